@@ -1,0 +1,39 @@
+package dev.flotilla.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */
+public interface Replica {
+  /** Larger commands would delay the other shards' entries, so callers split them. */
+  int MAX_COMMAND_BYTES = 1 << 20;
+
+  int shard();
+
+  /** True from {@link StateMachine#onLeading} until {@link StateMachine#onDeposed}. */
+  boolean isLeading();
+
+  /** The names of the voting members. */
+  List<String> members();
+
+  /** A {@code NOT_LEADER} failure that hints at the leader, if this member knows one. */
+  Failure notLeader();
+
+  /**
+   * Appends a command. While this member leads, commands are applied in the order proposed, and
+   * each future completes right after its command has been applied. It fails with {@code
+   * NOT_LEADER} if the command never entered the log, and with {@code OUTCOME_UNKNOWN} if
+   * leadership was lost after it did. Once one proposal has failed, all later ones fail until the
+   * next {@link StateMachine#onLeading}. The caller bounds what it has in flight.
+   */
+  CompletableFuture<Void> propose(ByteString command);
+
+  /**
+   * Completes once it is certain that no other member had led a later term at the time of this
+   * call: at once under a lease, and otherwise after a quorum round. Call it after the read that it
+   * is to vouch for. It fails with {@code NOT_LEADER}.
+   */
+  CompletableFuture<Void> confirmLeadership();
+}

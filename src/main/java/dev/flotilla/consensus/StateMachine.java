@@ -1,0 +1,35 @@
+package dev.flotilla.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
+
+/**
+ * What a Raft group replicates. Every method runs on the loop.
+ *
+ * <p>All of its durable state is in {@link Space#STATE}, under keys that start with the shard's
+ * number, and only {@link #apply} changes them. A snapshot is a copy of that key range, so a state
+ * machine has no snapshot code: it is closed before one is installed, and opened anew afterward.
+ */
+public interface StateMachine {
+  /** Opens a shard's state machine on what the store holds for it, which may be nothing. */
+  interface Factory {
+    StateMachine open(Replica replica);
+  }
+
+  /**
+   * Applies a committed command by adding its changes to {@code batch}. The batch is written, with
+   * the applied index, before anything else happens on the loop. Every replica must make the same
+   * changes.
+   */
+  void apply(long index, ByteString command, Batch batch);
+
+  /** This member leads, and has applied every entry of earlier terms. */
+  void onLeading();
+
+  /** This member has stopped leading. It is called before pending proposals fail. */
+  void onDeposed();
+
+  /** The state is about to be replaced or removed. A leader is deposed first. */
+  void close();
+}

@@ -1,0 +1,41 @@
+package dev.flotilla.fleet;
+
+/**
+ * What a tenant may ask for. An operator can change each one.
+ *
+ * @param valueBytes one value, or one row
+ * @param requestMillis one request's running time
+ * @param transactionBytes the pages that one transaction changes
+ * @param queryMemoryBytes what SQLite may allocate for one stream
+ */
+public record Limits(
+    int statementBytes,
+    int requestBytes,
+    int valueBytes,
+    int answerBytes,
+    int parameters,
+    int columns,
+    long requestMillis,
+    long idleTransactionMillis,
+    long idleStreamMillis,
+    long transactionBytes,
+    long databaseBytes,
+    long queryMemoryBytes) {
+
+  private static final int MIB = 1 << 20;
+
+  public static final Limits DEFAULT =
+      new Limits(
+          /* statementBytes= */ MIB,
+          /* requestBytes= */ 16 * MIB,
+          /* valueBytes= */ 8 * MIB,
+          /* answerBytes= */ 32 * MIB,
+          /* parameters= */ 32_766,
+          /* columns= */ 2_000,
+          /* requestMillis= */ 30_000,
+          /* idleTransactionMillis= */ 10_000,
+          /* idleStreamMillis= */ 300_000,
+          /* transactionBytes= */ 256L * MIB,
+          /* databaseBytes= */ 10_240L * MIB,
+          /* queryMemoryBytes= */ 512L * MIB);
+}

@@ -1,0 +1,45 @@
+package dev.flotilla.protocol;
+
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.CreateAccount;
+import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.UpdateAccount;
+
+/**
+ * What the active sequencer serves. A standby fails with {@code NOT_LEADER}. A change is answered
+ * once it is published and its shard has committed it, and so are the {@code CONFLICT} and {@code
+ * NOT_FOUND} that depend on one.
+ */
+public final class ControlCalls {
+  public static final Method<CreateAccount, Account> CREATE_ACCOUNT =
+      new Method<>(
+          100, "control.create_account", Lane.REQUEST, CreateAccount.parser(), Account.parser());
+
+  public static final Method<UpdateAccount, Account> UPDATE_ACCOUNT =
+      new Method<>(
+          101, "control.update_account", Lane.REQUEST, UpdateAccount.parser(), Account.parser());
+
+  public static final Method<CreateDatabase, Database> CREATE_DATABASE =
+      new Method<>(
+          102, "control.create_database", Lane.REQUEST, CreateDatabase.parser(), Database.parser());
+
+  public static final Method<DeleteDatabase, Database> DELETE_DATABASE =
+      new Method<>(
+          103, "control.delete_database", Lane.REQUEST, DeleteDatabase.parser(), Database.parser());
+
+  /** The sequencer chooses the id. */
+  public static final Method<Group, Group> CREATE_GROUP =
+      new Method<>(104, "control.create_group", Lane.REQUEST, Group.parser(), Group.parser());
+
+  /** Refused while the group has databases. */
+  public static final Method<DeleteGroup, Group> DELETE_GROUP =
+      new Method<>(105, "control.delete_group", Lane.REQUEST, DeleteGroup.parser(), Group.parser());
+
+  private ControlCalls() {}
+}

@@ -1,0 +1,46 @@
+package dev.flotilla.protocol;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountView;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.routing.Entries;
+import dev.flotilla.wire.routing.EntriesQuery;
+import dev.flotilla.wire.routing.Heartbeat;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.routing.ListDatabases;
+import dev.flotilla.wire.routing.Located;
+import dev.flotilla.wire.routing.Lookup;
+import dev.flotilla.wire.routing.Placements;
+
+/** What a routing replica serves to edges and hosts. No call waits on the central region. */
+public final class RoutingCalls {
+  public static final Method<Lookup, Located> LOOKUP =
+      new Method<>(200, "routing.lookup", Lane.REQUEST, Lookup.parser(), Located.parser());
+
+  /** {@code NOT_FOUND} only after a full round, and {@code UNAVAILABLE} short of one. */
+  public static final Method<AccountQuery, AccountView> ACCOUNT =
+      new Method<>(
+          201, "routing.account", Lane.REQUEST, AccountQuery.parser(), AccountView.parser());
+
+  /** {@code UNAVAILABLE} short of a full round. */
+  public static final Method<ListDatabases, DatabasePage> LIST =
+      new Method<>(
+          202, "routing.list", Lane.REQUEST, ListDatabases.parser(), DatabasePage.parser());
+
+  /** Every shard that the replica knows, from its own map. */
+  public static final Method<Empty, Placements> PLACEMENTS =
+      new Method<>(203, "routing.placements", Lane.REQUEST, Empty.parser(), Placements.parser());
+
+  /** The published entries that the replica has for a shard, past its cursor. */
+  public static final Method<EntriesQuery, Entries> ENTRIES =
+      new Method<>(204, "routing.entries", Lane.REQUEST, EntriesQuery.parser(), Entries.parser());
+
+  public static final Method<Heartbeat, HeartbeatReply> HEARTBEAT =
+      new Method<>(
+          205, "routing.heartbeat", Lane.REQUEST, Heartbeat.parser(), HeartbeatReply.parser());
+
+  private RoutingCalls() {}
+}

@@ -1,0 +1,51 @@
+package dev.flotilla.protocol;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Cursor;
+import dev.flotilla.wire.shard.FindByName;
+import dev.flotilla.wire.shard.Follow;
+import dev.flotilla.wire.shard.Found;
+import dev.flotilla.wire.shard.Incarnation;
+import dev.flotilla.wire.shard.ObjectInfo;
+import dev.flotilla.wire.shard.Query;
+
+/**
+ * What a host serves. But for the two calls that found a shard, only its leader answers; another
+ * member fails with {@code NOT_LEADER}.
+ */
+public final class ShardCalls {
+  public static final Method<Empty, Incarnation> INCARNATION =
+      new Method<>(300, "shard.incarnation", Lane.REQUEST, Empty.parser(), Incarnation.parser());
+
+  /** Answered once the founder's state is on disk. It can be repeated. */
+  public static final Method<Found, Empty> FOUND =
+      new Method<>(301, "shard.found", Lane.REQUEST, Found.parser(), Empty.parser());
+
+  public static final Method<Follow, Cursor> FOLLOW =
+      new Method<>(302, "shard.follow", Lane.REQUEST, Follow.parser(), Cursor.parser());
+
+  /**
+   * {@code NOT_FOUND} if the database has been deleted. {@code UNAVAILABLE} if its create has not
+   * reached the shard.
+   */
+  public static final Method<Query, Answer> QUERY =
+      new Method<>(303, "shard.query", Lane.REQUEST, Query.parser(), Answer.parser());
+
+  /**
+   * {@code NOT_FOUND} if the shard does not hold the database now: it has been deleted, or its
+   * create cannot have been acknowledged yet.
+   */
+  public static final Method<Route, ObjectInfo> DESCRIBE =
+      new Method<>(304, "shard.describe", Lane.REQUEST, Route.parser(), ObjectInfo.parser());
+
+  /** {@code NOT_FOUND} if the shard holds no database of that name now. */
+  public static final Method<FindByName, ObjectInfo> FIND_BY_NAME =
+      new Method<>(
+          305, "shard.find_by_name", Lane.REQUEST, FindByName.parser(), ObjectInfo.parser());
+
+  private ShardCalls() {}
+}

@@ -1,0 +1,97 @@
+package dev.flotilla.runtime;
+
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Why a call has no answer. It crosses the network intact, and the edge turns it into an HTTP
+ * error. Every code but {@link Code#OUTCOME_UNKNOWN} and {@link Code#INTERNAL} promises that
+ * nothing of the call was or will be applied.
+ */
+public final class Failure extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(Failure.class);
+
+  /** The kinds of failure. The name is what clients see, and the number is what nodes send. */
+  public enum Code {
+    BAD_REQUEST(1, 400),
+    STREAM_EXPIRED(2, 400),
+    UNAUTHORIZED(3, 401),
+    FORBIDDEN(4, 403),
+    /** The account is over its storage limit. */
+    BLOCKED(5, 403),
+    NOT_FOUND(6, 404),
+    CONFLICT(7, 409),
+    TOO_LARGE(8, 413),
+    OVERLOADED(9, 429),
+    UNAVAILABLE(10, 503),
+    /** The request never left this node, so another node may be tried. */
+    UNREACHABLE(11, 503),
+    /** The node does not lead that shard, or is not the active sequencer. See {@link #hint}. */
+    NOT_LEADER(12, 503),
+    OUTCOME_UNKNOWN(13, 504),
+    INTERNAL(14, 500);
+
+    private final int number;
+    private final int httpStatus;
+
+    Code(int number, int httpStatus) {
+      this.number = number;
+      this.httpStatus = httpStatus;
+    }
+
+    public int number() {
+      return number;
+    }
+
+    public int httpStatus() {
+      return httpStatus;
+    }
+
+    /** A failure of this kind. {@code message} is for the user: it names the cause. */
+    public Failure because(String message) {
+      return new Failure(this, message, "");
+    }
+  }
+
+  private final Code code;
+  private final String reason;
+  private final String hint;
+
+  public Failure(Code code, String reason, String hint) {
+    super(reason, null, false, false);
+    this.code = code;
+    this.reason = reason;
+    this.hint = hint;
+  }
+
+  /** The failure behind a future's exception. Any other exception is a bug, and is logged. */
+  public static Failure of(Throwable thrown) {
+    if (thrown instanceof CompletionException && thrown.getCause() != null) {
+      return of(thrown.getCause());
+    }
+    if (thrown instanceof Failure failure) {
+      return failure;
+    }
+    LOG.error("Unexpected exception", thrown);
+    return Code.INTERNAL.because("internal error; the node's log has the details");
+  }
+
+  public Code code() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return reason;
+  }
+
+  /** The node to try next, or empty. */
+  public String hint() {
+    return hint;
+  }
+
+  public boolean mayHaveApplied() {
+    return code == Code.OUTCOME_UNKNOWN || code == Code.INTERNAL;
+  }
+}

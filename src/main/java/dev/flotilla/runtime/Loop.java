@@ -1,0 +1,37 @@
+package dev.flotilla.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that runs a node's protocol code, and that node's clocks.
+ *
+ * <p>Every role's state belongs to this thread, and every future that crosses between roles
+ * completes on it, so nothing on it locks and nothing on it may block. A task that throws has found
+ * a broken invariant, and stops the node. Other threads may call only {@link #execute} and the
+ * clocks.
+ */
+public interface Loop extends Executor {
+  /** A task that has not run yet. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** The monotonic clock. It keeps counting while the process is paused. */
+  long nanoTime();
+
+  /** The wall clock. It can jump, so no safety argument may rest on it. */
+  long wallMillis();
+
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Runs {@code task} after {@code firstDelay}, and again {@code period} after each run. */
+  default void repeat(Duration firstDelay, Duration period, Runnable task) {
+    schedule(
+        firstDelay,
+        () -> {
+          task.run();
+          repeat(period, period, task);
+        });
+  }
+}

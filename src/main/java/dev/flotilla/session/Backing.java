@@ -1,0 +1,47 @@
+package dev.flotilla.session;
+
+import java.util.SortedMap;
+
+/**
+ * The pages behind one session, and the database's write lock. It is called only from the thread
+ * that is running the session. Pages are numbered from 1, and their arrays are never changed.
+ */
+public interface Backing {
+  int PAGE_BYTES = 4096;
+
+  /** The answer to a request for the write lock. */
+  enum Lock {
+    GRANTED,
+    /** Another session is writing. */
+    BUSY,
+    /** Something has been committed since this session's snapshot. */
+    STALE
+  }
+
+  /** Takes a snapshot of the latest commit, in place of any earlier one. */
+  void beginRead();
+
+  /** The length of the snapshot; 0 for a database that has never been written. */
+  int pageCount();
+
+  /** A page of the snapshot. An unchecked exception fails the statement with an I/O error. */
+  byte[] read(int page);
+
+  void endRead();
+
+  Lock beginWrite();
+
+  /**
+   * Commits a transaction, and moves the snapshot to it. The write lock stays held.
+   *
+   * @param pages those that were written, all within {@code pageCount}
+   * @param rowsWritten SQLite's count of the rows that the transaction changed
+   */
+  void commit(SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten);
+
+  /** Gives the write lock back. */
+  void endWrite();
+
+  /** Whether the account is over its storage limit, so that it may not grow. */
+  boolean isOverLimit();
+}

@@ -1,0 +1,119 @@
+package dev.flotilla.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.flotilla.consensus.Replica;
+import dev.flotilla.consensus.StateMachine;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A replicated state machine that follows the catalog feed: a data shard, or a shard of the ledger.
+ *
+ * <p>Each entry names the shard's previous one, and is applied only when that is the cursor. So a
+ * duplicate changes nothing and a gap is never skipped, whoever delivers entries and however often.
+ */
+public abstract class Shard implements StateMachine {
+  private static final char CURSOR = '^';
+
+  protected final NodeContext context;
+  protected final Replica replica;
+
+  /** The last entry applied. */
+  private long cursor;
+
+  /** On the leader, the last entry proposed, and the proposal that holds it. */
+  private long proposedCursor;
+
+  private CompletableFuture<Void> lastProposal = CompletableFuture.completedFuture(null);
+
+  protected Shard(NodeContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    byte[] stored = context.store().get(Space.STATE, key(replica.shard(), CURSOR).bytes());
+    this.cursor = stored == null ? 0 : Longs.fromByteArray(stored);
+  }
+
+  /** The start of a key in a shard's replicated state. */
+  public static Key key(int shard, char tag) {
+    return new Key().int32(shard).tag(tag);
+  }
+
+  /** Applies the shard's next feed entry. The store shows the effects of all earlier ones. */
+  protected abstract void applyEntry(long index, Entry entry, Batch batch);
+
+  /** Applies a command that was given to {@link #propose}. */
+  protected abstract void applyOwn(long index, ByteString command, Batch batch);
+
+  public final Replica replica() {
+    return replica;
+  }
+
+  public final long cursor() {
+    return cursor;
+  }
+
+  /**
+   * Commits those of the published {@code entries} that continue the shard's feed, and gives the
+   * cursor that results.
+   */
+  public final CompletableFuture<Long> follow(List<Entry> entries) {
+    if (!replica.isLeading()) {
+      return failedFuture(replica.notLeader());
+    }
+    for (Entry entry : entries) {
+      checkState(entry.getShard() == replica.shard(), "given another shard's entry");
+      if (entry.getPreviousInShard() == proposedCursor) {
+        proposedCursor = entry.getSequence();
+        lastProposal = replica.propose(Command.newBuilder().setEntry(entry).build().toByteString());
+      }
+    }
+    return lastProposal.thenApply(_ -> cursor);
+  }
+
+  /** Runs {@code read} on the leader, and answers once it is sure to have seen every commit. */
+  public final <T> CompletableFuture<T> readLatest(Supplier<T> read) {
+    if (!replica.isLeading()) {
+      return failedFuture(replica.notLeader());
+    }
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(read, Runnable::run);
+    return replica.confirmLeadership().thenCompose(_ -> result);
+  }
+
+  /** See {@link Replica#propose}. */
+  protected final CompletableFuture<Void> propose(MessageLite command) {
+    return replica.propose(
+        Command.newBuilder().setOwn(command.toByteString()).build().toByteString());
+  }
+
+  @Override
+  public final void apply(long index, ByteString bytes, Batch batch) {
+    Command command = Records.parse(Command.parser(), bytes);
+    if (command.hasOwn()) {
+      applyOwn(index, command.getOwn(), batch);
+    } else if (command.getEntry().getPreviousInShard() == cursor) {
+      cursor = command.getEntry().getSequence();
+      batch.put(Space.STATE, key(replica.shard(), CURSOR).bytes(), Longs.toByteArray(cursor));
+      applyEntry(index, command.getEntry(), batch);
+    }
+  }
+
+  /** Subclasses that override this call it first. */
+  @Override
+  public void onLeading() {
+    proposedCursor = cursor;
+    lastProposal = CompletableFuture.completedFuture(null);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.flotilla.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+
+/** Parses protobuf records that Flotilla wrote itself, so that bad bytes are a broken invariant. */
+public final class Records {
+  private Records() {}
+
+  public static <T> @Nullable T get(View view, Space space, byte[] key, Parser<T> parser) {
+    byte[] value = view.get(space, key);
+    return value == null ? null : parse(parser, value);
+  }
+
+  public static <T> T parse(Parser<T> parser, byte[] bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a stored record does not parse", e);
+    }
+  }
+
+  public static <T> T parse(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a logged record does not parse", e);
+    }
+  }
+}

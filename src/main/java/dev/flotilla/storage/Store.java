@@ -1,0 +1,34 @@
+package dev.flotilla.storage;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's disk. All roles share it, and so share each fsync.
+ *
+ * <p>A crash keeps a prefix of the batches, each whole, that includes every synced one. Bytes that
+ * fail their checksum are never returned. A store that cannot read, write or sync stops the node,
+ * so callers handle no I/O errors.
+ */
+public interface Store extends View {
+  /** The store as it was at one moment. */
+  interface Snapshot extends View, AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Makes the batch visible at once, and durable at the next sync. Call it on the loop. */
+  void write(Batch batch);
+
+  /** Completes on the loop, in call order, once every earlier write is durable. */
+  CompletableFuture<Void> sync();
+
+  Snapshot snapshot();
+
+  /**
+   * A random number, never 0, that stays the same for only as long as the store can prove that it
+   * holds every write that it ever synced. An empty disk, an old copy and a reboot of the machine
+   * each give a new one; a restart of the process does not. State that was stored under another
+   * incarnation may be missing promises that this node has made.
+   */
+  long incarnation();
+}

@@ -1,0 +1,41 @@
+package dev.flotilla.transport;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Authenticated messages between nodes, by node name. Use it on the loop only.
+ *
+ * <p>A message arrives at most once, perhaps late. Messages on one lane to one node that do arrive
+ * usually keep their order, but need not across a reconnection. A node can send to itself. No
+ * handler runs, and no future completes, inside the call that sent the message.
+ */
+public interface Network {
+  /** Serves one method. It may throw a failure, or complete its future with one. */
+  interface Handler<Q, A> {
+    CompletableFuture<A> handle(String from, Q request);
+  }
+
+  /** Takes one method's one-way messages. */
+  interface Listener<Q> {
+    void receive(String from, Q message);
+  }
+
+  /**
+   * Fails with the handler's own failure; with {@code UNREACHABLE} if the request was never sent;
+   * or with {@code OUTCOME_UNKNOWN} if it was sent and then the time ran out, the connection broke
+   * or the peer fell silent. A peer that is known to be down or silent gives {@code UNREACHABLE} at
+   * once, so a long timeout does not slow a failover.
+   */
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, Method<Q, A> method, Q request, Duration timeout);
+
+  /** Sends without an answer. The message is dropped if the peer is down or far behind. */
+  <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message);
+
+  <Q extends MessageLite, A extends MessageLite> void serve(
+      Method<Q, A> method, Handler<Q, A> handler);
+
+  <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener);
+}
