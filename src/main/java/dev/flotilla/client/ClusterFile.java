@@ -1,0 +1,60 @@
+package dev.flotilla.client;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** {@code cluster.json}: how to reach a running cluster, and how to start each node again. */
+public record ClusterFile(String adminToken, List<Edge> edges, List<Node> nodes) {
+  public static final String NAME = "cluster.json";
+
+  /** Where {@code flotilla up} keeps a cluster, unless it is told another folder. */
+  public static final String DEFAULT_DIR = ".flotilla";
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  /** An HTTP entry point. Its URL has no final slash. */
+  public record Edge(String site, URI url) {}
+
+  /**
+   * One process.
+   *
+   * @param roles in lower case
+   * @param pid the JVM's, as {@code flotilla up} started it
+   * @param command starts the node again, from any folder, even with {@code dataDir} emptied
+   */
+  public record Node(
+      String name,
+      String site,
+      List<String> roles,
+      long pid,
+      String dataDir,
+      URI metricsUrl,
+      List<String> command) {}
+
+  /** Reads the file at {@code path}, or the one in it if it is a folder. */
+  public static ClusterFile read(Path path) throws IOException {
+    Path file = Files.isDirectory(path) ? path.resolve(NAME) : path;
+    if (Files.notExists(file)) {
+      throw new IOException(file + " does not exist; start a cluster with `flotilla up`");
+    }
+    return JSON.readValue(file.toFile(), ClusterFile.class);
+  }
+
+  public byte[] toJson() throws IOException {
+    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+  }
+
+  @Override
+  public String toString() {
+    return "ClusterFile" + edges;
+  }
+}
