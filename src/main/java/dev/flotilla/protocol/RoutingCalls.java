@@ -1,6 +1,5 @@
 package dev.flotilla.protocol;
 
-import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.routing.AccountQuery;
@@ -14,6 +13,7 @@ import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.routing.Located;
 import dev.flotilla.wire.routing.Lookup;
 import dev.flotilla.wire.routing.Placements;
+import dev.flotilla.wire.routing.PlacementsQuery;
 
 /** What a routing replica serves to edges and hosts. No call waits on the central region. */
 public final class RoutingCalls {
@@ -30,9 +30,10 @@ public final class RoutingCalls {
       new Method<>(
           202, "routing.list", Lane.REQUEST, ListDatabases.parser(), DatabasePage.parser());
 
-  /** Every shard that the replica knows, from its own map. */
-  public static final Method<Empty, Placements> PLACEMENTS =
-      new Method<>(203, "routing.placements", Lane.REQUEST, Empty.parser(), Placements.parser());
+  /** Every shard that the replica knows. A round that falls short is no failure. */
+  public static final Method<PlacementsQuery, Placements> PLACEMENTS =
+      new Method<>(
+          203, "routing.placements", Lane.REQUEST, PlacementsQuery.parser(), Placements.parser());
 
   /** The published entries that the replica has for a shard, past its cursor. */
   public static final Method<EntriesQuery, Entries> ENTRIES =

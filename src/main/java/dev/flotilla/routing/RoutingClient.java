@@ -1,0 +1,96 @@
+package dev.flotilla.routing;
+
+import static java.util.Comparator.comparingInt;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls the nearest routing replica that can answer. Routing calls change nothing, so they are
+ * resent freely. Use it on the loop only.
+ */
+public final class RoutingClient {
+  /** How many replicas one call may put to work, so that a refusal is not multiplied. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  private final NodeContext context;
+  private final List<Node> replicas;
+
+  public RoutingClient(NodeContext context) {
+    this.context = context;
+    this.replicas = new ArrayList<>(context.topology().with(Role.ROUTING));
+    // The sort is stable, so the rotation spreads a site's nodes over its replicas.
+    Collections.rotate(replicas, context.name().hashCode());
+    replicas.sort(comparingInt(context.self()::distanceTo));
+  }
+
+  /**
+   * Fails with a replica's verdict, such as {@code NOT_FOUND}, or else with {@code UNAVAILABLE}.
+   */
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      Method<Q, A> method, Q request, Duration timeout) {
+    Call<Q, A> call = new Call<>(method, request, timeout);
+    call.tryNextReplica();
+    return call.result;
+  }
+
+  private final class Call<Q extends MessageLite, A extends MessageLite> {
+    private final CompletableFuture<A> result = new CompletableFuture<>();
+    private final Method<Q, A> method;
+    private final Q request;
+    private final long deadlineNanos;
+    private int next;
+    private int attempts;
+    private String reason = "no routing replica is within reach";
+
+    Call(Method<Q, A> method, Q request, Duration timeout) {
+      this.method = method;
+      this.request = request;
+      this.deadlineNanos = context.loop().nanoTime() + timeout.toNanos();
+    }
+
+    void tryNextReplica() {
+      long leftNanos = deadlineNanos - context.loop().nanoTime();
+      if (next == replicas.size() || attempts == MAX_ATTEMPTS || leftNanos <= 0) {
+        result.completeExceptionally(Code.UNAVAILABLE.because(reason));
+        return;
+      }
+      context
+          .network()
+          .call(replicas.get(next++).name(), method, request, Duration.ofNanos(leftNanos))
+          .whenComplete((answer, thrown) -> {
+            if (thrown == null) {
+              result.complete(answer);
+            } else {
+              onFailure(Failure.of(thrown));
+            }
+          });
+    }
+
+    private void onFailure(Failure failure) {
+      switch (failure.code()) {
+        case UNREACHABLE -> tryNextReplica();
+        case OUTCOME_UNKNOWN, INTERNAL -> {
+          attempts++;
+          tryNextReplica();
+        }
+        case UNAVAILABLE, OVERLOADED -> {
+          attempts++;
+          reason = failure.getMessage();
+          tryNextReplica();
+        }
+        default -> result.completeExceptionally(failure);
+      }
+    }
+  }
+}

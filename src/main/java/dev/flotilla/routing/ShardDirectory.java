@@ -1,0 +1,82 @@
+package dev.flotilla.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.routing.Placements;
+import dev.flotilla.wire.routing.PlacementsQuery;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's copy of where the shards are. It is refreshed in the background, and the last answer
+ * stands for as long as no routing replica gives a newer one. Use it on the loop only.
+ */
+public final class ShardDirectory implements ShardClient.Directory {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SEARCH_PAUSE = Duration.ofMillis(50);
+
+  private final NodeContext context;
+  private final RoutingClient routing;
+  private final SharedRun<Void> search;
+  private Placements latest = Placements.getDefaultInstance();
+  private Map<Integer, Placement> byShard = Map.of();
+
+  public ShardDirectory(NodeContext context, RoutingClient routing) {
+    this.context = context;
+    this.routing = routing;
+    this.search = new SharedRun<>(context.loop(), SEARCH_PAUSE, () -> refresh(true));
+  }
+
+  public void start() {
+    refresh(false);
+    Duration phase = Duration.ofNanos(context.random().nextLong(PERIOD.toNanos()));
+    context.loop().repeat(phase, PERIOD, () -> refresh(false));
+  }
+
+  @Override
+  public CompletableFuture<Placement> placement(int shard) {
+    Placement known = byShard.get(shard);
+    if (known != null) {
+      return completedFuture(known);
+    }
+    return search
+        .join()
+        .thenApply(_ -> {
+          Placement found = byShard.get(shard);
+          if (found == null) {
+            throw Code.UNAVAILABLE.because("no site within reach knows shard " + shard);
+          }
+          return found;
+        });
+  }
+
+  @Override
+  public List<Placement> known() {
+    return latest.getShardsList();
+  }
+
+  private CompletableFuture<Void> refresh(boolean afterRound) {
+    PlacementsQuery query =
+        PlacementsQuery.newBuilder()
+            .setKnownVersion(latest.getVersion())
+            .setAfterRound(afterRound)
+            .build();
+    return routing.call(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
+  }
+
+  private void adopt(Placements answer) {
+    if (answer.getVersion() > latest.getVersion()) {
+      latest = answer;
+      byShard = Maps.uniqueIndex(answer.getShardsList(), Placement::getShard);
+    }
+  }
+}
