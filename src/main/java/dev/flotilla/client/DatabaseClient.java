@@ -1,0 +1,51 @@
+package dev.flotilla.client;
+
+import static dev.flotilla.client.EdgeClient.segment;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Queries to one database, on one edge. Each call is one Hrana pipeline. */
+public final class DatabaseClient {
+  private final EdgeClient edge;
+  private final String path;
+  private final String token;
+
+  DatabaseClient(EdgeClient edge, String org, String name, String token) {
+    this.edge = edge;
+    this.path = "/db/" + segment(org) + "/" + segment(name) + "/v2/pipeline";
+    this.token = token;
+  }
+
+  /** Runs the statements on a stream of their own, each whatever became of the others. */
+  public CompletableFuture<Reply<Answer>> execute(Sql... statements) {
+    return stream(null, List.of(statements), /* close= */ true);
+  }
+
+  /**
+   * Runs the statements in one transaction, which is rolled back at the first error. The last
+   * result, after those of the statements, is the commit's.
+   */
+  public CompletableFuture<Reply<Answer>> transaction(List<Sql> statements) {
+    return post(
+        Pipelines.transaction(statements),
+        json -> Pipelines.transactionAnswer(json, statements.size()));
+  }
+
+  /** Runs the statements on the stream that {@code baton} continues, or on a new one. */
+  public CompletableFuture<Reply<Answer>> stream(
+      @Nullable String baton, List<Sql> statements, boolean close) {
+    return post(
+        Pipelines.statements(baton, statements, close),
+        json -> Pipelines.statementsAnswer(json, statements.size()));
+  }
+
+  private CompletableFuture<Reply<Answer>> post(JsonNode body, Function<JsonNode, Answer> decoder) {
+    return edge.call(HttpMethod.POST, path, token, Map.of(), body, decoder);
+  }
+}
