@@ -1,0 +1,164 @@
+package dev.flotilla.sim;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.transport.Network;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One process's end of the simulated network. Messages are immutable, so they are not copied. */
+final class Endpoint implements Network {
+  private final SimNetwork network;
+  private final Machine machine;
+  private final SimLoop loop;
+  private final Map<Integer, Handler<?, ?>> handlers = new HashMap<>();
+  private final Map<Integer, Listener<?>> listeners = new HashMap<>();
+
+  Endpoint(SimNetwork network, Machine machine, SimLoop loop) {
+    this.network = network;
+    this.machine = machine;
+    this.loop = loop;
+  }
+
+  SimLoop loop() {
+    return loop;
+  }
+
+  @Override
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, Method<Q, A> method, Q request, Duration timeout) {
+    Link link = network.link(machine, node);
+    Call<A> call = new Call<>(link, method, timeout);
+    if (loop.isStopped() || !link.isBelievedToWork()) {
+      call.failSoon(Code.UNREACHABLE.because(node + " is out of reach"));
+    } else if (network.loses(new Message(machine.name(), node, method, request, false))) {
+      link.breakConnection(method.lane());
+    } else {
+      Endpoint peer = link.peer().endpoint();
+      link.carry(method.lane(), peer, () -> peer.answer(this, method, request, call));
+    }
+    return call.result;
+  }
+
+  @Override
+  public <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message) {
+    Link link = network.link(machine, node);
+    if (loop.isStopped() || !link.takesOneWayMessages()) {
+      return;
+    }
+    if (network.loses(new Message(machine.name(), node, method, message, false))) {
+      link.breakConnection(method.lane());
+    } else {
+      Endpoint peer = link.peer().endpoint();
+      link.carry(method.lane(), peer, () -> peer.receive(machine.name(), method, message));
+    }
+  }
+
+  @Override
+  public <Q extends MessageLite, A extends MessageLite> void serve(
+      Method<Q, A> method, Handler<Q, A> handler) {
+    checkState(handlers.put(method.number(), handler) == null, "%s is served", method.name());
+  }
+
+  @Override
+  public <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener) {
+    checkState(listeners.put(method.number(), listener) == null, "%s is served", method.name());
+  }
+
+  @SuppressWarnings("unchecked") // The method's number fixes its types.
+  private <Q extends MessageLite> void receive(String from, Method<Q, ?> method, Q message) {
+    Listener<Q> listener = (Listener<Q>) listeners.get(method.number());
+    if (listener != null) {
+      listener.receive(from, message);
+    }
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> void answer(
+      Endpoint caller, Method<Q, A> method, Q request, Call<A> call) {
+    String from = caller.machine.name();
+    handle(from, method, request)
+        .whenComplete((answer, thrown) -> {
+          Failure failure = thrown == null ? null : Failure.of(thrown);
+          if (loop.isStopped()) {
+            return;
+          }
+          if (failure == null
+              && network.loses(new Message(machine.name(), from, method, answer, true))) {
+            call.link.breakConnection(method.lane());
+          } else {
+            network
+                .link(machine, from)
+                .carry(method.lane(), caller, () -> call.finish(answer, failure));
+          }
+        });
+  }
+
+  @SuppressWarnings("unchecked") // The method's number fixes its types.
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> handle(
+      String from, Method<Q, A> method, Q request) {
+    Handler<Q, A> handler = (Handler<Q, A>) handlers.get(method.number());
+    if (handler == null) {
+      return failedFuture(
+          Code.UNAVAILABLE.because(machine.name() + " does not serve " + method.name()));
+    }
+    try {
+      return handler.handle(from, request);
+    } catch (RuntimeException thrown) {
+      return failedFuture(thrown);
+    }
+  }
+
+  /** A request that waits for its answer. */
+  final class Call<A extends MessageLite> {
+    private final CompletableFuture<A> result = new CompletableFuture<>();
+    private final Link link;
+    private final Lane lane;
+    private final Loop.Timer timer;
+
+    private Call(Link link, Method<?, A> method, Duration timeout) {
+      this.link = link;
+      this.lane = method.lane();
+      this.timer =
+          loop.schedule(
+              timeout,
+              () -> finish(null, Code.OUTCOME_UNKNOWN.because(method.name() + " timed out")));
+      link.track(this);
+    }
+
+    Lane lane() {
+      return lane;
+    }
+
+    void failSoon(Failure failure) {
+      if (end()) {
+        loop.executeAfter(1_000, () -> result.completeExceptionally(failure));
+      }
+    }
+
+    private void finish(A answer, Failure failure) {
+      if (!end()) {
+        return;
+      }
+      if (failure == null) {
+        result.complete(answer);
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    private boolean end() {
+      timer.cancel();
+      return link.untrack(this);
+    }
+  }
+}

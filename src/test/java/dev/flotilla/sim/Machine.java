@@ -1,0 +1,133 @@
+package dev.flotilla.sim;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** One node's clocks and disk, which last, and its process, which faults stop and start. */
+public final class Machine {
+  private final World world;
+  private final Topology.Node node;
+  private final Clocks clocks;
+  private final Disk disk;
+  private Consumer<NodeContext> program = _ -> {};
+  private SimLoop loop;
+  private Endpoint endpoint;
+  private NodeContext context;
+  private boolean powered = true;
+
+  Machine(World world, Topology.Node node) {
+    this.world = world;
+    this.node = node;
+    this.clocks = new Clocks(world);
+    this.disk = new Disk(world.splitRandom());
+    newProcess();
+  }
+
+  public String name() {
+    return node.name();
+  }
+
+  public Topology.Node node() {
+    return node;
+  }
+
+  /** The context of the latest process. */
+  public NodeContext context() {
+    return context;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  /** Whether it has a process, paused or not. */
+  public boolean isUp() {
+    return !loop.isStopped();
+  }
+
+  public boolean isPaused() {
+    return isUp() && loop.isPaused();
+  }
+
+  /** Runs {@code program} now, and again after every restart. */
+  public void boot(Consumer<NodeContext> program) {
+    this.program = program;
+    program.accept(context);
+  }
+
+  /** Kills the process, if there is one. Peers soon see its connections close. */
+  public void crash() {
+    if (isUp()) {
+      loop.stop();
+      disk.dropSomeUnsynced();
+      world.network().reassess();
+    }
+  }
+
+  /** Like a crash, but peers hear only silence, and the disk gets a new incarnation. */
+  public void powerLoss() {
+    powered = false;
+    crash();
+    disk.forgetIncarnation();
+    clocks.reboot();
+  }
+
+  /** Starts a new process on the disk, after killing any that runs. */
+  public void restart() {
+    crash();
+    powered = true;
+    newProcess();
+    world.network().onRestart(this);
+    program.accept(context);
+  }
+
+  /** Freezes the process, as SIGSTOP does. Its clocks run on, and messages wait for it. */
+  public void pause() {
+    checkState(isUp(), "%s is down", name());
+    loop.pause();
+    world.network().reassess();
+  }
+
+  public void resume() {
+    loop.resume();
+    world.network().reassess();
+  }
+
+  public void jumpWallClock(Duration by) {
+    clocks.jumpWall(by);
+  }
+
+  /** Each background task takes up to this long. The default is 200 microseconds. */
+  public void setBackgroundTime(Duration most) {
+    loop.setBackgroundTime(most);
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  Endpoint endpoint() {
+    return endpoint;
+  }
+
+  private void newProcess() {
+    loop = new SimLoop(world, this, clocks);
+    endpoint = new Endpoint(world.network(), this, loop);
+    context =
+        new NodeContext(
+            node,
+            world.topology(),
+            world.limits(),
+            loop,
+            world.splitRandom(),
+            endpoint,
+            new MemoryStore(disk, loop, this::crash),
+            loop::runInBackground,
+            new SimpleMeterRegistry());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.flotilla.sim;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.transport.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The wires between a world's machines, and their faults. */
+public final class SimNetwork {
+  /** A peer that has not answered for this long counts as down. */
+  public static final Duration SILENCE = Duration.ofSeconds(1);
+
+  /** One-way delays by {@code Node.distanceTo}. Each message takes up to half as long again. */
+  private static final long[] LATENCY_NANOS = {5_000, 100_000, 1_000_000, 10_000_000};
+
+  /** A request, a one-way message, or a successful answer. */
+  public record Message(
+      String from, String to, Method<?, ?> method, MessageLite body, boolean isAnswer) {}
+
+  private record Direction(String from, String to) {}
+
+  private final World world;
+  private final Map<Direction, Link> links = new LinkedHashMap<>();
+  private final Set<Direction> cuts = new HashSet<>();
+  private final List<Consumer<Message>> observers = new ArrayList<>();
+  private Predicate<Message> doomed = _ -> false;
+  private double lossRate;
+  private double delayRate;
+  private long delayNanos;
+
+  SimNetwork(World world) {
+    this.world = world;
+  }
+
+  /** Shows {@code observer} each message as it leaves its node. */
+  public void observe(Consumer<Message> observer) {
+    observers.add(observer);
+  }
+
+  /** Loses the messages that match, in place of any earlier rule. Each breaks its connection. */
+  public void dropIf(Predicate<Message> rule) {
+    doomed = rule;
+  }
+
+  /** Loses this share of the messages between nodes. Each breaks its connection. */
+  public void setLoss(double rate) {
+    lossRate = rate;
+  }
+
+  /** Holds this share of the messages between nodes, and those behind them, up to {@code most}. */
+  public void setDelay(double rate, Duration most) {
+    delayRate = rate;
+    delayNanos = most.toNanos();
+  }
+
+  /** Stops what {@code from} sends to {@code to}, but not the reverse. */
+  public void cut(String from, String to) {
+    cuts.add(new Direction(from, to));
+    reassess();
+  }
+
+  /** Cuts {@code side} off from all other nodes, both ways, on top of earlier cuts. */
+  public void partition(Collection<String> side) {
+    for (Machine other : world.machines()) {
+      if (!side.contains(other.name())) {
+        for (String node : side) {
+          cuts.add(new Direction(node, other.name()));
+          cuts.add(new Direction(other.name(), node));
+        }
+      }
+    }
+    reassess();
+  }
+
+  public void isolate(String... side) {
+    partition(List.of(side));
+  }
+
+  /** Ends every cut. Loss and delay stay. */
+  public void heal() {
+    cuts.clear();
+    reassess();
+  }
+
+  public boolean isCut(String from, String to) {
+    return !cuts.isEmpty() && cuts.contains(new Direction(from, to));
+  }
+
+  Link link(Machine from, String to) {
+    return links.computeIfAbsent(
+        new Direction(from.name(), to), _ -> new Link(world, from, world.machine(to)));
+  }
+
+  /** Lets each link react to a change in the cuts or the machines. */
+  void reassess() {
+    links.values().forEach(Link::reassess);
+  }
+
+  void onRestart(Machine machine) {
+    links.values().forEach(link -> link.onRestart(machine));
+  }
+
+  /** Records a message as sent, and says whether it is lost. */
+  boolean loses(Message message) {
+    world.trace(((long) message.method().number() << 32) + message.body().getSerializedSize());
+    observers.forEach(observer -> observer.accept(message));
+    return doomed.test(message) || (!message.from().equals(message.to()) && happens(lossRate));
+  }
+
+  long drawLatencyNanos(int distance) {
+    long usual = world.random().nextLong(LATENCY_NANOS[distance], LATENCY_NANOS[distance] * 3 / 2);
+    return distance > 0 && happens(delayRate)
+        ? usual + world.random().nextLong(delayNanos + 1)
+        : usual;
+  }
+
+  private boolean happens(double rate) {
+    return rate > 0 && world.random().nextDouble() < rate;
+  }
+}
