@@ -1,0 +1,27 @@
+package dev.flotilla.usage;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.transport.Network;
+import java.util.function.IntFunction;
+
+/** Connects a host's ledger shards to the network. */
+public final class Ledger {
+  private Ledger() {}
+
+  /**
+   * Serves {@link LedgerCalls}.
+   *
+   * @param shards gives this node's replica of a ledger shard, or throws {@code NOT_LEADER}
+   */
+  public static void serve(NodeContext context, IntFunction<LedgerShard> shards) {
+    Network network = context.network();
+    network.serve(
+        LedgerCalls.USAGE,
+        (_, query) -> shards.apply(query.getLedgerShard()).usage(query.getAccount()));
+    network.serve(
+        LedgerCalls.REPORT, (_, report) -> shards.apply(report.getLedgerShard()).report(report));
+    network.serve(
+        LedgerCalls.WATCH,
+        (_, watch) -> shards.apply(watch.getLedgerShard()).watch(watch.getVersion()));
+  }
+}

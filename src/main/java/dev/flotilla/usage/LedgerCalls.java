@@ -1,0 +1,26 @@
+package dev.flotilla.usage;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.QuotaUpdate;
+import dev.flotilla.wire.usage.Report;
+import dev.flotilla.wire.usage.UsageQuery;
+import dev.flotilla.wire.usage.WatchQuotas;
+
+/** What a ledger shard's leader serves. Another member fails with {@code NOT_LEADER}. */
+public final class LedgerCalls {
+  /** An account that nothing has been reported for has all zeros. */
+  public static final Method<UsageQuery, Usage> USAGE =
+      new Method<>(600, "ledger.usage", Lane.REQUEST, UsageQuery.parser(), Usage.parser());
+
+  /** Answered once these totals, or later ones, are committed. It can be repeated. */
+  static final Method<Report, Empty> REPORT =
+      new Method<>(601, "ledger.report", Lane.REQUEST, Report.parser(), Empty.parser());
+
+  static final Method<WatchQuotas, QuotaUpdate> WATCH =
+      new Method<>(602, "ledger.watch", Lane.REQUEST, WatchQuotas.parser(), QuotaUpdate.parser());
+
+  private LedgerCalls() {}
+}

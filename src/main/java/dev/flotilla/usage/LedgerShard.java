@@ -1,0 +1,159 @@
+package dev.flotilla.usage;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.flotilla.consensus.Replica;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Balance;
+import dev.flotilla.wire.usage.QuotaUpdate;
+import dev.flotilla.wire.usage.Report;
+import dev.flotilla.wire.usage.Total;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One shard of the ledger: the usage and the limits of its accounts.
+ *
+ * <p>It keeps the latest {@link Total} from each data shard for each account, and their sum. A
+ * total replaces an older one and the sum moves by the difference, so a repeated, late or reordered
+ * report changes nothing. Usage and limits come by different paths, and either may come first.
+ */
+public final class LedgerShard extends Shard {
+  /** Then the account. The value is a {@link Balance}. */
+  private static final char BALANCE = 'b';
+
+  /** Then the account and the data shard. The value is a {@link Total}. */
+  private static final char TOTAL = 't';
+
+  /** A host has one report in flight, so this is reached only when commits stall. */
+  private static final int MAX_REPORTS_IN_FLIGHT = 1_024;
+
+  private final OverLimitSet overLimit;
+  private int reportsInFlight;
+
+  public LedgerShard(NodeContext context, Replica replica) {
+    super(context, replica);
+    this.overLimit = new OverLimitSet(context, replica.shard());
+  }
+
+  CompletableFuture<Usage> usage(long account) {
+    return readLatest(() -> balance(account).getUsage());
+  }
+
+  CompletableFuture<Empty> report(Report report) {
+    if (!replica.isLeading()) {
+      return failedFuture(replica.notLeader());
+    }
+    // A data shard's new leader reports everything again, and little of that is news.
+    List<Total> news =
+        report.getTotalsList().stream()
+            .filter(total -> total.getVersion() > counted(total).getVersion())
+            .toList();
+    if (news.isEmpty()) {
+      return completedFuture(Empty.getDefaultInstance());
+    }
+    if (reportsInFlight == MAX_REPORTS_IN_FLIGHT) {
+      return failedFuture(Code.OVERLOADED.because("the usage ledger is behind on its reports"));
+    }
+    reportsInFlight++;
+    return propose(Report.newBuilder().addAllTotals(news).build())
+        .whenComplete((_, _) -> reportsInFlight--)
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  CompletableFuture<QuotaUpdate> watch(long version) {
+    return replica.isLeading() ? overLimit.watch(version) : failedFuture(replica.notLeader());
+  }
+
+  @Override
+  protected void applyEntry(long index, Entry entry, Batch batch) {
+    if (entry.hasAccount()) {
+      Account account = entry.getAccount();
+      Balance.Builder balance = balance(account.getId()).toBuilder().clearStorageLimitBytes();
+      if (account.hasStorageLimitBytes()) {
+        balance.setStorageLimitBytes(account.getStorageLimitBytes());
+      }
+      settle(index, account.getId(), balance.build(), batch);
+    }
+  }
+
+  @Override
+  protected void applyOwn(long index, ByteString command, Batch batch) {
+    // The store does not show this batch yet, so its own changes are tracked here.
+    Map<Source, Total> totals = new LinkedHashMap<>();
+    Map<Long, Balance.Builder> balances = new LinkedHashMap<>();
+    for (Total total : Records.parse(Report.parser(), command).getTotalsList()) {
+      Total counted = totals.computeIfAbsent(Source.of(total), _ -> counted(total));
+      if (total.getVersion() > counted.getVersion()) {
+        totals.put(Source.of(total), total);
+        batch.put(Space.STATE, totalKey(total), total.toByteArray());
+        Balance.Builder balance =
+            balances.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());
+        balance.setUsage(replace(balance.getUsage(), counted.getUsage(), total.getUsage()));
+      }
+    }
+    balances.forEach((account, balance) -> settle(index, account, balance.build(), batch));
+  }
+
+  @Override
+  public void onDeposed() {
+    overLimit.failWatchers(replica.notLeader());
+  }
+
+  @Override
+  public void close() {}
+
+  private void settle(long index, long account, Balance balance, Batch batch) {
+    batch.put(Space.STATE, balanceKey(account), balance.toByteArray());
+    boolean over =
+        balance.hasStorageLimitBytes()
+            && balance.getUsage().getStorageBytes() > balance.getStorageLimitBytes();
+    overLimit.set(index, account, over, batch);
+  }
+
+  /** {@code sum}, with one of its terms changed from {@code old} to {@code now}. */
+  private static Usage replace(Usage sum, Usage old, Usage now) {
+    return Usage.newBuilder()
+        .setWrites(sum.getWrites() - old.getWrites() + now.getWrites())
+        .setRowsWritten(sum.getRowsWritten() - old.getRowsWritten() + now.getRowsWritten())
+        .setRowsRead(sum.getRowsRead() - old.getRowsRead() + now.getRowsRead())
+        .setStorageBytes(sum.getStorageBytes() - old.getStorageBytes() + now.getStorageBytes())
+        .setDatabases(sum.getDatabases() - old.getDatabases() + now.getDatabases())
+        .build();
+  }
+
+  private Balance balance(long account) {
+    return requireNonNullElse(
+        Records.get(context.store(), Space.STATE, balanceKey(account), Balance.parser()),
+        Balance.getDefaultInstance());
+  }
+
+  /** What the sum now holds from the same source as {@code total}. */
+  private Total counted(Total total) {
+    return requireNonNullElse(
+        Records.get(context.store(), Space.STATE, totalKey(total), Total.parser()),
+        Total.getDefaultInstance());
+  }
+
+  private byte[] balanceKey(long account) {
+    return key(replica.shard(), BALANCE).int64(account).bytes();
+  }
+
+  private byte[] totalKey(Total total) {
+    return key(replica.shard(), TOTAL).int64(total.getAccount()).int32(total.getShard()).bytes();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.flotilla.usage;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.usage.Report;
+import dev.flotilla.wire.usage.Total;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a host's committed totals to the ledger. It holds only the latest from each source, so
+ * neither its memory nor its calls grow with the number of writes. It needs no disk: the totals are
+ * in the data shards' state, and each new leader records them all again.
+ */
+public final class Reporter implements Meter {
+  /** The gap between reports to one ledger shard. A change after a quiet spell leaves at once. */
+  static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** Under 100 KB, and a few milliseconds of the ledger's loop. */
+  static final int MAX_TOTALS_IN_REPORT = 1_000;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A total, and when the oldest change in it that the ledger may lack was recorded. */
+  private record Unsent(Total total, long sinceNanos) {
+    Unsent merge(Unsent later) {
+      return later.total.getVersion() > total.getVersion()
+          ? new Unsent(later.total, sinceNanos)
+          : this;
+    }
+  }
+
+  private final Loop loop;
+  private final ShardClient shards;
+  private final Timer lag;
+  private final Map<Integer, Outbox> outboxes = new TreeMap<>();
+
+  public Reporter(NodeContext context, ShardClient shards) {
+    this.loop = context.loop();
+    this.shards = shards;
+    this.lag =
+        Timer.builder("flotilla.usage.lag")
+            .description("From a commit on a data shard until the ledger has confirmed it")
+            .serviceLevelObjectives(
+                Duration.ofMillis(250), Duration.ofSeconds(1), Duration.ofSeconds(5))
+            .register(context.metrics());
+  }
+
+  @Override
+  public void record(Total total) {
+    outboxes.computeIfAbsent(total.getLedgerShard(), Outbox::new).add(total);
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    for (Outbox outbox : outboxes.values()) {
+      if (outbox.lastFailure != null) {
+        status.addStuck(
+            "usage is waiting for ledger shard %d: %s"
+                .formatted(outbox.ledgerShard, outbox.lastFailure.getMessage()));
+      }
+    }
+  }
+
+  /** What one ledger shard has yet to be sent, longest waiting first. */
+  private final class Outbox {
+    private final int ledgerShard;
+    private final SequencedMap<Source, Unsent> unsent = new LinkedHashMap<>();
+    private @Nullable Failure lastFailure;
+
+    /** A report is in flight, or a call to {@link #send} is scheduled. */
+    private boolean busy;
+
+    Outbox(int ledgerShard) {
+      this.ledgerShard = ledgerShard;
+    }
+
+    void add(Total total) {
+      unsent.merge(Source.of(total), new Unsent(total, loop.nanoTime()), Unsent::merge);
+      if (!busy) {
+        busy = true;
+        loop.execute(this::send);
+      }
+    }
+
+    private void send() {
+      if (unsent.isEmpty()) {
+        busy = false;
+        return;
+      }
+      List<Unsent> batch = new ArrayList<>();
+      while (!unsent.isEmpty() && batch.size() < MAX_TOTALS_IN_REPORT) {
+        batch.add(unsent.pollFirstEntry().getValue());
+      }
+      Report.Builder report = Report.newBuilder().setLedgerShard(ledgerShard);
+      batch.forEach(each -> report.addTotals(each.total()));
+      shards
+          .call(ledgerShard, LedgerCalls.REPORT, report.build(), TIMEOUT)
+          .whenComplete((_, thrown) -> {
+            if (thrown == null) {
+              onCommitted(batch);
+            } else {
+              onFailed(batch, Failure.of(thrown));
+            }
+          });
+    }
+
+    private void onCommitted(List<Unsent> batch) {
+      lastFailure = null;
+      long now = loop.nanoTime();
+      batch.forEach(each -> lag.record(now - each.sinceNanos(), TimeUnit.NANOSECONDS));
+      loop.schedule(batch.size() == MAX_TOTALS_IN_REPORT ? Duration.ZERO : PAUSE, this::send);
+    }
+
+    private void onFailed(List<Unsent> batch, Failure failure) {
+      lastFailure = failure;
+      for (Unsent each : batch.reversed()) {
+        Source source = Source.of(each.total());
+        Unsent later = unsent.get(source);
+        unsent.putFirst(source, later == null ? each : each.merge(later));
+      }
+      loop.schedule(PAUSE, this::send);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package dev.flotilla.usage;
+
+import dev.flotilla.wire.usage.Total;
+
+/** One account on one data shard. Versions of totals compare only within a source. */
+record Source(int shard, long account) {
+  static Source of(Total total) {
+    return new Source(total.getShard(), total.getAccount());
+  }
+}
