@@ -1,0 +1,120 @@
+package dev.flotilla.usage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Replica;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Report;
+import dev.flotilla.wire.usage.Total;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A ledger shard of one member on the node "ledger", and a client for it on the node "host". */
+final class LedgerRig implements Replica, ShardClient.Directory {
+  static final int SHARD = 1;
+
+  final World world = new World(1, Topologies.of("host", "ledger"));
+  final NodeContext host = world.context("host");
+  final ShardClient client = new ShardClient(host, this);
+  LedgerShard ledger;
+  long index;
+
+  LedgerRig() {
+    world
+        .machine("ledger")
+        .boot(context -> {
+          ledger = new LedgerShard(context, this);
+          ledger.onLeading();
+          Ledger.serve(context, _ -> ledger);
+        });
+  }
+
+  static Total total(int shard, long account, long version, long writes, long storageBytes) {
+    return Total.newBuilder()
+        .setLedgerShard(SHARD)
+        .setShard(shard)
+        .setAccount(account)
+        .setVersion(version)
+        .setUsage(Usage.newBuilder().setWrites(writes).setStorageBytes(storageBytes))
+        .build();
+  }
+
+  CompletableFuture<?> startReport(Total... totals) {
+    return ledger.report(Report.newBuilder().addAllTotals(List.of(totals)).build());
+  }
+
+  void report(Total... totals) {
+    world.await(startReport(totals));
+  }
+
+  /** Null lifts the limit. */
+  void setLimit(long account, Long bytes) {
+    Account.Builder changed = Account.newBuilder().setId(account);
+    if (bytes != null) {
+      changed.setStorageLimitBytes(bytes);
+    }
+    Entry.Builder entry = Entry.newBuilder().setShard(SHARD).setAccount(changed);
+    entry.setPreviousInShard(ledger.cursor()).setSequence(ledger.cursor() + 1);
+    world.await(ledger.follow(List.of(entry.build())));
+  }
+
+  Usage usage(long account) {
+    return world.await(ledger.usage(account));
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(ByteString command) {
+    CompletableFuture<Void> logged = world.context("ledger").store().sync();
+    return logged.thenCompose(_ -> {
+      Batch batch = new Batch();
+      ledger.apply(++index, command, batch);
+      world.context("ledger").store().write(batch);
+      return world.context("ledger").store().sync();
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return completedFuture(null);
+  }
+
+  @Override
+  public int shard() {
+    return SHARD;
+  }
+
+  @Override
+  public boolean isLeading() {
+    return true;
+  }
+
+  @Override
+  public List<String> members() {
+    return List.of("ledger");
+  }
+
+  @Override
+  public Failure notLeader() {
+    return Failure.Code.NOT_LEADER.because("not the leader");
+  }
+
+  @Override
+  public CompletableFuture<Placement> placement(int shard) {
+    return completedFuture(known().getFirst());
+  }
+
+  @Override
+  public List<Placement> known() {
+    return List.of(Placement.newBuilder().setShard(SHARD).addAllMembers(members()).build());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.flotilla.usage;
+
+import static dev.flotilla.usage.LedgerRig.total;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.wire.usage.QuotaUpdate;
+import org.junit.jupiter.api.Test;
+
+class LedgerShardTest {
+  private final LedgerRig rig = new LedgerRig();
+
+  @Test
+  void sumsTheLatestTotalOfEachShard() {
+    rig.report(total(1000, 7, 1, 3, 100), total(1001, 7, 1, 4, 50), total(1000, 8, 2, 9, 9));
+    rig.report(total(1000, 7, 5, 6, 20));
+
+    assertThat(rig.usage(7).getWrites()).isEqualTo(10);
+    assertThat(rig.usage(7).getStorageBytes()).isEqualTo(70);
+    assertThat(rig.usage(8).getWrites()).isEqualTo(9);
+  }
+
+  @Test
+  void repeatedAndReorderedTotalsInTheLogChangeNothing() {
+    rig.startReport(total(1000, 7, 4, 4, 0), total(1000, 7, 5, 5, 0), total(1000, 7, 2, 2, 0));
+    rig.startReport(total(1000, 7, 5, 5, 0));
+    rig.report(total(1000, 7, 3, 3, 0));
+
+    assertThat(rig.index).isEqualTo(3);
+    assertThat(rig.usage(7).getWrites()).isEqualTo(5);
+  }
+
+  @Test
+  void aReportWithNoNewsCostsNoLogEntry() {
+    rig.report(total(1000, 7, 5, 5, 0));
+    rig.report(total(1000, 7, 5, 5, 0));
+
+    assertThat(rig.index).isEqualTo(1);
+  }
+
+  @Test
+  void usageMayArriveBeforeItsAccount() {
+    rig.report(total(1000, 7, 1, 1, 101));
+    assertThat(since(0).getOverList()).isEmpty();
+
+    rig.setLimit(7, 100L);
+    assertThat(since(0).getOverList()).containsExactly(7L);
+    assertThat(rig.usage(7).getWrites()).isEqualTo(1);
+  }
+
+  @Test
+  void anAccountIsOverOnlyWhileItExceedsALimit() {
+    rig.setLimit(7, 100L);
+    rig.report(total(1000, 7, 1, 1, 100));
+    assertThat(since(0).getOverList()).isEmpty();
+
+    rig.report(total(1001, 7, 1, 1, 1));
+    QuotaUpdate over = since(0);
+    assertThat(over.getOverList()).containsExactly(7L);
+
+    rig.setLimit(7, null);
+    assertThat(since(over.getVersion()).getNoLongerOverList()).containsExactly(7L);
+  }
+
+  @Test
+  void aWatcherIsSentOnlyWhatItLacks() {
+    block(1);
+    long version = since(0).getVersion();
+    block(2);
+
+    assertThat(since(version).getWhole()).isFalse();
+    assertThat(since(version).getOverList()).containsExactly(2L);
+  }
+
+  @Test
+  void aWatcherThatMissedTooMuchIsSentTheWholeSet() {
+    block(1);
+    long version = since(0).getVersion();
+    for (int i = 0; i <= OverLimitSet.RECENT_CHANGES; i++) {
+      block(2 + i);
+    }
+
+    assertThat(since(version).getWhole()).isTrue();
+    assertThat(since(version).getOverCount()).isEqualTo(OverLimitSet.RECENT_CHANGES + 2);
+  }
+
+  @Test
+  void everythingSurvivesARestart() {
+    block(7);
+    QuotaUpdate before = since(0);
+    rig.world.machine("ledger").restart();
+
+    assertThat(since(0)).isEqualTo(before);
+    rig.report(total(1000, 7, 1, 1, 1));
+    assertThat(rig.usage(7).getWrites()).isEqualTo(1);
+  }
+
+  private void block(long account) {
+    rig.setLimit(account, 0L);
+    rig.report(total(1000, account, 1, 1, 1));
+  }
+
+  private QuotaUpdate since(long version) {
+    return rig.world.await(rig.ledger.watch(version));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.flotilla.usage;
+
+import static dev.flotilla.usage.LedgerRig.total;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class QuotaWatcherTest {
+  private final LedgerRig rig = new LedgerRig();
+  private final World world = rig.world;
+  private final QuotaWatcher watcher = new QuotaWatcher(rig.host, rig.client);
+
+  @BeforeEach
+  void blockAnAccount() {
+    watcher.start();
+    rig.setLimit(7, 100L);
+    rig.report(total(1000, 7, 1, 1, 101));
+    world.runFor(ofMillis(20));
+  }
+
+  @Test
+  void hearsOfABlockAndOfItsEnd() {
+    assertThat(watcher.isOverLimit(7)).isTrue();
+    assertThat(watcher.isOverLimit(8)).isFalse();
+
+    rig.report(total(1000, 7, 2, 2, 100));
+    world.runFor(ofMillis(220));
+    assertThat(watcher.isOverLimit(7)).isFalse();
+  }
+
+  @Test
+  void costsLittleWhileNothingChanges() {
+    List<Message> messages = new ArrayList<>();
+    world.network().observe(messages::add);
+    world.runFor(ofSeconds(20));
+
+    assertThat(messages)
+        .hasSizeBetween(10, 20)
+        .allMatch(message -> message.body().getSerializedSize() <= 4);
+  }
+
+  @Test
+  void keepsTheLastSetWhileCutOff() {
+    world.network().isolate("host");
+    rig.setLimit(7, null);
+    world.machine("ledger").restart();
+    world.runFor(ofSeconds(30));
+    assertThat(watcher.isOverLimit(7)).isTrue();
+
+    world.network().heal();
+    world.runFor(ofSeconds(1));
+    assertThat(watcher.isOverLimit(7)).isFalse();
+  }
+
+  @Test
+  void ignoresALeaderThatIsBehind() {
+    Machine ledger = world.machine("ledger");
+    Image blocked = ledger.disk().copy();
+    rig.setLimit(7, null);
+    world.runUntil(() -> !watcher.isOverLimit(7));
+
+    ledger.crash();
+    ledger.disk().restore(blocked);
+    ledger.restart();
+    assertThat(world.runUntil(() -> watcher.isOverLimit(7), ofSeconds(10))).isFalse();
+  }
+}

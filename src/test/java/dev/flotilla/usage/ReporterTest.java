@@ -1,0 +1,91 @@
+package dev.flotilla.usage;
+
+import static dev.flotilla.usage.LedgerRig.total;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.usage.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReporterTest {
+  private final LedgerRig rig = new LedgerRig();
+  private final World world = rig.world;
+  private final Reporter reporter = new Reporter(rig.host, rig.client);
+  private final List<Report> sent = new ArrayList<>();
+
+  @BeforeEach
+  void watchReports() {
+    world
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof Report report) {
+            sent.add(report);
+          }
+        });
+  }
+
+  @Test
+  void callsDoNotGrowWithWritesAndStopWithThem() {
+    write(2_000);
+    world.runFor(ofSeconds(10));
+
+    assertThat(rig.usage(7).getWrites()).isEqualTo(2_000);
+    assertThat(sent).hasSizeBetween(9, 11).allMatch(report -> report.getTotalsCount() == 1);
+    assertThat(rig.host.metrics().timer("flotilla.usage.lag").max(TimeUnit.MILLISECONDS))
+        .isBetween(200.0, 220.0);
+  }
+
+  @Test
+  void aBacklogLeavesInBoundedReportsWithNoPause() {
+    for (long account = 1; account <= 2_500; account++) {
+      reporter.record(total(1000, account, 1, account, 0));
+    }
+    world.runFor(Reporter.PAUSE);
+
+    assertThat(sent).extracting(Report::getTotalsCount).containsExactly(1_000, 1_000, 500);
+    assertThat(rig.usage(2_500).getWrites()).isEqualTo(2_500);
+  }
+
+  @Test
+  void lostAnswersCountNothingTwice() {
+    world.network().setLoss(0.5);
+    write(3_000);
+    world.network().setLoss(0);
+    world.runFor(ofSeconds(1));
+
+    assertThat(rig.usage(7).getWrites()).isEqualTo(3_000);
+  }
+
+  @Test
+  void aPartitionIsReportedAndThenMadeUpFor() {
+    world.network().isolate("ledger");
+    write(5_000);
+    assertThat(stuck()).singleElement().asString().contains("ledger shard 1");
+
+    world.network().heal();
+    world.runFor(ofSeconds(1));
+    assertThat(rig.usage(7).getWrites()).isEqualTo(5_000);
+    assertThat(stuck()).isEmpty();
+  }
+
+  /** One write a millisecond. */
+  private void write(int count) {
+    for (int i = 1; i <= count; i++) {
+      reporter.record(total(1000, 7, i, i, 0));
+      world.runFor(ofMillis(1));
+    }
+  }
+
+  private List<String> stuck() {
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    reporter.describe(status);
+    return status.getStuckList();
+  }
+}
