@@ -1,0 +1,100 @@
+package dev.flotilla.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WALRecoveryMode;
+
+/** An open RocksDB: a column family for each space, and the default one for facts of its own. */
+final class Rocks implements AutoCloseable {
+  private static final byte[] SYNC_POINT = "sync_point".getBytes(UTF_8);
+  private static final byte[] OWNER = "owner".getBytes(UTF_8);
+
+  static {
+    // Left to itself, RocksDB leaks a copy of its library each time that the process is killed.
+    try {
+      Path folder = Files.createTempDirectory("flotilla-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      RocksDB.loadLibrary();
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unpack RocksDB's library", e);
+    }
+  }
+
+  private final Tuning tuning = new Tuning();
+  private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
+  private final RocksDB db;
+
+  Rocks(Path folder, WALRecoveryMode recovery, boolean readOnly) throws RocksDBException {
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (Space space : Space.values()) {
+      descriptors.add(
+          new ColumnFamilyDescriptor(space.name().getBytes(UTF_8), tuning.family(space)));
+    }
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.facts()));
+    DBOptions options = tuning.database().setWalRecoveryMode(recovery);
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      db =
+          readOnly
+              ? RocksDB.openReadOnly(options, folder.toString(), descriptors, handles)
+              : RocksDB.open(options, folder.toString(), descriptors, handles);
+    } catch (RocksDBException e) {
+      tuning.close();
+      throw e;
+    }
+    for (Space space : Space.values()) {
+      families.put(space, handles.get(families.size()));
+    }
+  }
+
+  RocksDB db() {
+    return db;
+  }
+
+  @SuppressWarnings("NullAway") // Every space has one.
+  ColumnFamilyHandle family(Space space) {
+    return families.get(space);
+  }
+
+  SyncPoint syncPoint() throws RocksDBException {
+    byte[] stored = db.get(SYNC_POINT);
+    return stored == null ? SyncPoint.NONE : SyncPoint.of(stored);
+  }
+
+  void setSyncPoint(SyncPoint point) throws RocksDBException {
+    db.put(SYNC_POINT, point.bytes());
+  }
+
+  @Nullable String owner() throws RocksDBException {
+    byte[] stored = db.get(OWNER);
+    return stored == null ? null : new String(stored, UTF_8);
+  }
+
+  void setOwner(String owner) throws RocksDBException {
+    db.put(OWNER, owner.getBytes(UTF_8));
+  }
+
+  @Override
+  public void close() {
+    db.close();
+    tuning.close();
+  }
+}

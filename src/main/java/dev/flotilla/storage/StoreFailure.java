@@ -1,0 +1,22 @@
+package dev.flotilla.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Why a store cannot go on. The message is for the operator. */
+public final class StoreFailure extends RuntimeException {
+  private final boolean healedByRestart;
+
+  StoreFailure(String message, @Nullable Throwable cause, boolean healedByRestart) {
+    super(message, cause);
+    this.healedByRestart = healedByRestart;
+  }
+
+  StoreFailure(String message) {
+    this(message, null, false);
+  }
+
+  /** The store is corrupt, and the next start will replace it with an empty one. */
+  public boolean isHealedByRestart() {
+    return healedByRestart;
+  }
+}

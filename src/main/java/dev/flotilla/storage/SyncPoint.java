@@ -1,0 +1,36 @@
+package dev.flotilla.storage;
+
+import java.nio.ByteBuffer;
+
+/**
+ * How far a store has been synced. One is written to the log before each fsync, and to the {@link
+ * Mark} after it.
+ */
+record SyncPoint(long incarnation, long counter) {
+  static final int BYTES = 2 * Long.BYTES;
+
+  /** What an empty store and a missing mark hold. */
+  static final SyncPoint NONE = new SyncPoint(0, 0);
+
+  static SyncPoint of(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new SyncPoint(buffer.getLong(), buffer.getLong());
+  }
+
+  byte[] bytes() {
+    return ByteBuffer.allocate(BYTES).putLong(incarnation).putLong(counter).array();
+  }
+
+  SyncPoint next() {
+    return new SyncPoint(incarnation, counter + 1);
+  }
+
+  /** Whether a store at this point holds every write that was synced up to {@code mark}. */
+  boolean covers(SyncPoint mark) {
+    return incarnation != 0 && incarnation == mark.incarnation && counter >= mark.counter;
+  }
+
+  boolean isBehind(SyncPoint mark) {
+    return incarnation == mark.incarnation && counter < mark.counter;
+  }
+}

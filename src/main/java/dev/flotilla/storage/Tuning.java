@@ -1,0 +1,102 @@
+package dev.flotilla.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksObject;
+
+/**
+ * RocksDB's options for a node of 4 GiB, and the native objects behind them. The cache takes 256
+ * MiB. The memtables take about as much, because the limit on the log flushes them.
+ */
+final class Tuning implements AutoCloseable {
+  /** A shard, a tag and an id: what the keys of one hot scan in {@link Space#STATE} share. */
+  static final int PREFIX_BYTES = 13;
+
+  private static final long MIB = 1 << 20;
+
+  private final List<RocksObject> owned = new ArrayList<>();
+  private final Cache cache = own(new LRUCache(256 * MIB));
+  private final Filter bloom = own(new BloomFilter(10));
+
+  DBOptions database() {
+    Properties withoutSetters = new Properties();
+    // A log file that has gone missing is then corruption, and not a silent hole in the history.
+    withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
+    return own(DBOptions.getDBOptionsFromProps(withoutSetters))
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        .setManualWalFlush(true)
+        .setMaxTotalWalSize(256 * MIB)
+        .setAllowConcurrentMemtableWrite(false)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxBackgroundJobs(4)
+        // Tables trickle to the disk, so that the log's fsync never queues behind a whole one.
+        .setBytesPerSync(MIB)
+        .setMaxOpenFiles(1024)
+        .setMaxManifestFileSize(16 * MIB)
+        .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
+        .setMaxLogFileSize(4 * MIB)
+        .setKeepLogFileNum(4);
+  }
+
+  ColumnFamilyOptions family(Space space) {
+    return switch (space) {
+      case LOG -> common(64 * MIB);
+      case ROUTING, CONTROL -> withMemtableBloom(common(16 * MIB));
+      case STATE ->
+          withMemtableBloom(common(64 * MIB))
+              .useFixedLengthPrefixExtractor(PREFIX_BYTES)
+              // Each read after a new range tombstone sorts all of those in the memtable again.
+              .setMemtableMaxRangeDeletions(1_000);
+    };
+  }
+
+  ColumnFamilyOptions facts() {
+    return common(16 * MIB);
+  }
+
+  private ColumnFamilyOptions common(long memtableBytes) {
+    return own(new ColumnFamilyOptions())
+        .setWriteBufferSize(memtableBytes)
+        // A stall would stop the loop, so bursts are given room.
+        .setMaxWriteBufferNumber(5)
+        .setLevel0SlowdownWritesTrigger(48)
+        .setLevel0StopWritesTrigger(64)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8 << 10)
+                .setFilterPolicy(bloom)
+                // In pieces and in the cache, so that memory does not grow with the data.
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  private static ColumnFamilyOptions withMemtableBloom(ColumnFamilyOptions options) {
+    return options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
+  }
+
+  private <T extends RocksObject> T own(T object) {
+    owned.add(object);
+    return object;
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(RocksObject::close);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.flotilla.transport;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.NettyLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frames over one socket. The frames written in one turn of the loop leave in one system call.
+ *
+ * <pre>
+ * | body length: 4 | kind: 1 | tag: 8 | method: 2 | body: a protobuf message |
+ * </pre>
+ *
+ * The tag pairs an answer with its call. Fields that a kind does not use are 0.
+ */
+final class Connection extends ByteToMessageDecoder {
+  static final byte HELLO = 1;
+  static final byte WELCOME = 2;
+  static final byte PROOF = 3;
+  static final byte PING = 4;
+  static final byte ALIVE = 5;
+  static final byte MESSAGE = 6;
+  static final byte CALL = 7;
+  static final byte ANSWER = 8;
+  static final byte FAILED = 9;
+
+  private static final int HEADER_BYTES = 15;
+  private static final int MAX_HANDSHAKE_BYTES = 512;
+
+  /** Past this, a buffer is handed to the socket rather than grown. */
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** One end of the protocol. */
+  interface Owner {
+    /** Bytes have arrived, though perhaps not yet a whole frame. */
+    void onBytes();
+
+    /** Throws if the peer has broken the protocol, which closes the connection. */
+    void onFrame(byte kind, long tag, int method, byte[] body) throws IOException;
+
+    /** The connection has ended for any reason but {@link Connection#abort}. */
+    void onClosed(String reason);
+  }
+
+  private final NettyLoop loop;
+  private final Channel channel;
+  private final Owner owner;
+  private int maxBodyBytes = MAX_HANDSHAKE_BYTES;
+  private @Nullable ByteBuf unflushed;
+  private boolean flushScheduled;
+  private boolean closed;
+
+  Connection(NettyLoop loop, Channel channel, Owner owner) {
+    this.loop = loop;
+    this.channel = channel;
+    this.owner = owner;
+  }
+
+  /** Lifts the tiny limit that holds until the peer has proved who it is. */
+  void trust(int maxBodyBytes) {
+    this.maxBodyBytes = maxBodyBytes;
+  }
+
+  void signal(byte kind) {
+    write(kind, 0, 0, Empty.getDefaultInstance());
+  }
+
+  void write(byte kind, long tag, int method, MessageLite message) {
+    if (closed) {
+      return;
+    }
+    byte[] body = message.toByteArray();
+    ByteBuf buffer = unflushed;
+    if (buffer == null) {
+      buffer = unflushed = channel.alloc().ioBuffer(HEADER_BYTES + body.length);
+    }
+    buffer.writeInt(body.length).writeByte(kind).writeLong(tag).writeShort(method).writeBytes(body);
+    if (buffer.readableBytes() >= BUFFER_BYTES) {
+      handOver();
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.atEndOfTurn(this::flush);
+    }
+  }
+
+  /** The bytes that wait for room in the socket. */
+  long backlogBytes() {
+    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
+    return backlog == null ? 0 : backlog.totalPendingWriteBytes();
+  }
+
+  /** Closes with a reset, so that the kernel stops resending what the peer never took. */
+  void abort() {
+    closed = true;
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
+  }
+
+  private void handOver() {
+    if (unflushed != null) {
+      ByteBuf buffer = unflushed;
+      unflushed = null;
+      channel.write(buffer, channel.voidPromise());
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    handOver();
+    channel.flush();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    loop.runOrHalt(() -> {
+      try {
+        readFrames(in);
+      } catch (IOException e) {
+        end(String.valueOf(e.getMessage()));
+      }
+    });
+    if (closed) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  private void readFrames(ByteBuf in) throws IOException {
+    if (!closed) {
+      owner.onBytes();
+    }
+    while (!closed && in.readableBytes() >= HEADER_BYTES) {
+      int length = in.getInt(in.readerIndex());
+      if (length < 0 || length > maxBodyBytes) {
+        throw new IOException("it sent a frame that is too long, or is not a Flotilla node");
+      }
+      int missing = HEADER_BYTES + length - in.readableBytes();
+      if (missing > 0) {
+        in.ensureWritable(missing); // Grow once, not once for each piece of a large frame.
+        return;
+      }
+      byte kind = in.skipBytes(Integer.BYTES).readByte();
+      long tag = in.readLong();
+      int method = in.readUnsignedShort();
+      byte[] body = new byte[length];
+      in.readBytes(body);
+      owner.onFrame(kind, tag, method, body);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    end("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    end(String.valueOf(cause.getMessage()));
+  }
+
+  private void end(String reason) {
+    if (!closed) {
+      closed = true;
+      flush();
+      channel.close();
+      // Later, because a failed write lands here from inside the owner's own call.
+      loop.execute(() -> owner.onClosed(reason));
+    }
+  }
+}

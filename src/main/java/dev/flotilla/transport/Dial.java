@@ -1,0 +1,112 @@
+package dev.flotilla.transport;
+
+import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.wire.transport.Hello;
+import dev.flotilla.wire.transport.Welcome;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a link to reach its peer, and then the connection that came of it. Once it has
+ * been abandoned, it tells the link nothing more.
+ */
+final class Dial implements Connection.Owner {
+  /** A fresh attempt finds a healed network sooner than the kernel's ever slower retries would. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  private final Endpoint endpoint;
+  private final Link link;
+  private final Hello hello;
+  private @Nullable Connection connection;
+  private boolean trusted;
+  private boolean abandoned;
+
+  Dial(Endpoint endpoint, Link link, Hello hello) {
+    this.endpoint = endpoint;
+    this.link = link;
+    this.hello = hello;
+  }
+
+  /** The name is looked up anew each time, and off the loop, because that can block. */
+  void start(InetSocketAddress address) {
+    Thread.startVirtualThread(() -> {
+      var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+      if (!endpoint.loop().group().isShuttingDown()) {
+        endpoint.loop().execute(() -> connect(resolved));
+      }
+    });
+  }
+
+  void abandon() {
+    abandoned = true;
+    if (connection != null) {
+      connection.abort();
+    }
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      onClosed("the host name " + address.getHostString() + " is not known");
+      return;
+    }
+    NettyLoop loop = endpoint.loop();
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop.group())
+            .channel(loop.clientChannel())
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    long startNanos = loop.nanoTime();
+    connecting.addListener(_ -> loop.runOrHalt(() -> onConnected(connecting, startNanos)));
+  }
+
+  private void onConnected(ChannelFuture connecting, long startNanos) {
+    if (!connecting.isSuccess()) {
+      onClosed(String.valueOf(connecting.cause().getMessage()));
+    } else if (abandoned) {
+      connecting.channel().close();
+    } else {
+      connection = new Connection(endpoint.loop(), connecting.channel(), this);
+      connecting.channel().pipeline().addLast(connection);
+      connection.write(Connection.HELLO, 0, 0, hello);
+      link.onConnected(endpoint.loop().nanoTime() - startNanos);
+    }
+  }
+
+  @Override
+  public void onBytes() {
+    if (trusted) {
+      link.onHeard();
+    }
+  }
+
+  @Override
+  public void onFrame(byte kind, long tag, int method, byte[] body) throws IOException {
+    if (trusted) {
+      link.onFrame(kind, tag, body);
+      return;
+    }
+    if (kind != Connection.WELCOME || connection == null) {
+      throw new IOException("it skipped the handshake");
+    }
+    connection.write(
+        Connection.PROOF, 0, 0, endpoint.handshake().prove(hello, Welcome.parseFrom(body)));
+    connection.trust(endpoint.maxMessageBytes());
+    trusted = true;
+    link.onOpen(connection);
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    if (!abandoned) {
+      link.onLost(reason);
+    }
+  }
+}

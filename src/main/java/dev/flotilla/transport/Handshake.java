@@ -1,0 +1,97 @@
+package dev.flotilla.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.flotilla.wire.transport.Hello;
+import dev.flotilla.wire.transport.Proof;
+import dev.flotilla.wire.transport.Welcome;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Set;
+
+/**
+ * Two nodes prove to each other that they hold the fleet's secret, without sending it. Each signs
+ * both nonces, both names and its own side, so a proof is of no use on another connection or in the
+ * other direction. Later frames are neither signed nor encrypted.
+ */
+final class Handshake {
+  private static final int VERSION = 1;
+  private static final int NONCE_BYTES = 16;
+  private static final byte DIALLER = 'd';
+  private static final byte ACCEPTOR = 'a';
+
+  private final SecureRandom random = new SecureRandom();
+  private final String self;
+  private final Set<String> nodes;
+  private final HashFunction hmac;
+
+  Handshake(String self, Set<String> nodes, String secret) {
+    this.self = self;
+    this.nodes = nodes;
+    this.hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
+  }
+
+  Hello hello(String peer, Method.Lane lane) {
+    return Hello.newBuilder()
+        .setVersion(VERSION)
+        .setFrom(self)
+        .setTo(peer)
+        .setLane(lane.name())
+        .setNonce(nonce())
+        .build();
+  }
+
+  Welcome welcome(Hello hello) {
+    Welcome.Builder welcome = Welcome.newBuilder();
+    if (hello.getVersion() != VERSION) {
+      welcome.setRefusal(
+          "the nodes speak protocol versions %d and %d".formatted(hello.getVersion(), VERSION));
+    } else if (!hello.getTo().equals(self) || !nodes.contains(hello.getFrom())) {
+      welcome.setRefusal("the nodes' fleet files disagree on names or addresses");
+    } else {
+      ByteString nonce = nonce();
+      welcome.setNonce(nonce).setProof(ByteString.copyFrom(sign(ACCEPTOR, hello, nonce)));
+    }
+    return welcome.build();
+  }
+
+  /** Checks the acceptor's proof, and gives the dialler's. */
+  Proof prove(Hello hello, Welcome welcome) throws IOException {
+    if (!welcome.getRefusal().isEmpty()) {
+      throw new IOException(welcome.getRefusal());
+    }
+    check(welcome.getProof(), sign(ACCEPTOR, hello, welcome.getNonce()));
+    byte[] proof = sign(DIALLER, hello, welcome.getNonce());
+    return Proof.newBuilder().setProof(ByteString.copyFrom(proof)).build();
+  }
+
+  void verify(Hello hello, Welcome welcome, Proof proof) throws IOException {
+    check(proof.getProof(), sign(DIALLER, hello, welcome.getNonce()));
+  }
+
+  private static void check(ByteString given, byte[] expected) throws IOException {
+    if (!MessageDigest.isEqual(given.toByteArray(), expected)) {
+      throw new IOException("it does not hold this fleet's node secret");
+    }
+  }
+
+  private byte[] sign(byte side, Hello hello, ByteString acceptorNonce) {
+    return hmac.newHasher()
+        .putByte(side)
+        .putInt(hello.getSerializedSize())
+        .putBytes(hello.toByteArray())
+        .putBytes(acceptorNonce.toByteArray())
+        .hash()
+        .asBytes();
+  }
+
+  private ByteString nonce() {
+    byte[] nonce = new byte[NONCE_BYTES];
+    random.nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
+  }
+}

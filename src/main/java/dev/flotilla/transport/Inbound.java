@@ -1,0 +1,133 @@
+package dev.flotilla.transport;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.transport.Failed;
+import dev.flotilla.wire.transport.Hello;
+import dev.flotilla.wire.transport.Proof;
+import dev.flotilla.wire.transport.Welcome;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection that a peer has dialled. It takes that peer's messages and answers its calls. */
+final class Inbound implements Connection.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
+  private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
+
+  /**
+   * While bytes arrive, a sign of life goes back at least this often. A ping cannot do that job
+   * alone, because it may be queued behind a large message.
+   */
+  private static final long ALIVE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private sealed interface State {}
+
+  private record AwaitingHello() implements State {}
+
+  private record AwaitingProof(Hello hello, Welcome welcome) implements State {}
+
+  private record Trusted(String peer) implements State {}
+
+  private final Endpoint endpoint;
+  private final Connection connection;
+  private final BiConsumer<Hello, Connection> onTrusted;
+  private final Loop.Timer handshakeTimer;
+  private State state = new AwaitingHello();
+  private long lastAliveNanos;
+
+  Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Connection> onTrusted) {
+    this.endpoint = endpoint;
+    this.onTrusted = onTrusted;
+    this.connection = new Connection(endpoint.loop(), channel, this);
+    this.handshakeTimer = endpoint.loop().schedule(HANDSHAKE_TIME, connection::abort);
+    this.lastAliveNanos = endpoint.loop().nanoTime();
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  @Override
+  public void onBytes() {
+    long now = endpoint.loop().nanoTime();
+    if (state instanceof Trusted && now - lastAliveNanos >= ALIVE_NANOS) {
+      lastAliveNanos = now;
+      connection.signal(Connection.ALIVE);
+    }
+  }
+
+  @Override
+  public void onFrame(byte kind, long tag, int method, byte[] body) throws IOException {
+    switch (state) {
+      case Trusted(String peer) -> onTrustedFrame(peer, kind, tag, method, body);
+      case AwaitingHello() when kind == Connection.HELLO -> onHello(Hello.parseFrom(body));
+      case AwaitingProof(Hello hello, Welcome welcome) when kind == Connection.PROOF -> {
+        endpoint.handshake().verify(hello, welcome, Proof.parseFrom(body));
+        handshakeTimer.cancel();
+        connection.trust(endpoint.maxMessageBytes());
+        state = new Trusted(hello.getFrom());
+        onTrusted.accept(hello, connection);
+      }
+      case AwaitingHello _, AwaitingProof _ -> throw new IOException("it skipped the handshake");
+    }
+  }
+
+  private void onHello(Hello hello) throws IOException {
+    Welcome welcome = endpoint.handshake().welcome(hello);
+    connection.write(Connection.WELCOME, 0, 0, welcome);
+    if (!welcome.getRefusal().isEmpty()) {
+      throw new IOException(welcome.getRefusal());
+    }
+    state = new AwaitingProof(hello, welcome);
+  }
+
+  private void onTrustedFrame(String peer, byte kind, long tag, int method, byte[] body)
+      throws IOException {
+    switch (kind) {
+      case Connection.PING -> connection.signal(Connection.ALIVE);
+      case Connection.MESSAGE -> endpoint.handlers().receive(peer, method, body);
+      case Connection.CALL ->
+          endpoint
+              .handlers()
+              .handle(peer, method, body)
+              .whenComplete((answer, thrown) -> reply(tag, answer, thrown));
+      default -> throw new IOException("it sent a frame of unknown kind " + kind);
+    }
+  }
+
+  private void reply(long tag, MessageLite answer, @Nullable Throwable thrown) {
+    if (thrown != null) {
+      fail(tag, Failure.of(thrown));
+    } else if (answer.getSerializedSize() > endpoint.maxMessageBytes()) {
+      fail(tag, Code.OUTCOME_UNKNOWN.because("the answer is too large to pass between nodes"));
+    } else if (connection.backlogBytes() > 4 * Endpoint.MAX_BACKLOG_BYTES) {
+      // More patient than the dialler, because a dropped answer leaves the outcome unknown.
+      fail(tag, Code.OUTCOME_UNKNOWN.because("too many answers are waiting for the network"));
+    } else {
+      connection.write(Connection.ANSWER, tag, 0, answer);
+    }
+  }
+
+  private void fail(long tag, Failure failure) {
+    Failed failed =
+        Failed.newBuilder()
+            .setCode(failure.code().number())
+            .setReason(failure.getMessage())
+            .setHint(failure.hint())
+            .build();
+    connection.write(Connection.FAILED, tag, 0, failed);
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    handshakeTimer.cancel();
+    LOG.debug("An accepted connection has ended: {}", reason);
+  }
+}

@@ -1,0 +1,215 @@
+package dev.flotilla.transport;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.transport.Failed;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane to one peer. It dials when it is first needed, and watches for silence.
+ *
+ * <p>Silence is counted in ticks of this node's own loop, so a pause of this process counts as one
+ * tick however long it was. Any byte from the peer ends a silence. While the link is connecting or
+ * in doubt, messages are held back: if the peer then proves to be gone, they are known not to have
+ * been sent, and their callers can safely go elsewhere.
+ */
+final class Link {
+  private static final int PING_TICKS = 2;
+  private static final int DOUBT_TICKS = 5;
+  static final int SILENT_TICKS = 14;
+  private static final int HANDSHAKE_TICKS = 60;
+
+  /** An unused link pings too, so that a dead one is seldom found by a call. */
+  private static final int IDLE_PING_TICKS = 40;
+
+  private static final int MAX_MESSAGES = 1 << 16;
+
+  private record Held(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {}
+
+  private final Endpoint endpoint;
+  private final Peer peer;
+  private final Method.Lane lane;
+  private final OpenCalls calls;
+  private List<Held> held = new ArrayList<>();
+  private long heldBytes;
+  private @Nullable Dial dial;
+
+  /** Set once the dial has passed its handshake. */
+  private @Nullable Connection connection;
+
+  /** Something has been written since the peer was last heard. */
+  private boolean unacknowledged;
+
+  /** Ticks since the peer was last heard, and those of them in which it was expected to speak. */
+  private int quietTicks;
+
+  private int silentTicks;
+
+  /** A distant peer is allowed its round trip on top of each limit. */
+  private int roundTripTicks;
+
+  Link(Endpoint endpoint, Peer peer, Method.Lane lane) {
+    this.endpoint = endpoint;
+    this.peer = peer;
+    this.lane = lane;
+    this.calls = new OpenCalls(peer.name());
+  }
+
+  boolean isFull() {
+    long backlogBytes = connection == null ? 0 : connection.backlogBytes();
+    return heldBytes + backlogBytes > Endpoint.MAX_BACKLOG_BYTES
+        || held.size() + calls.size() >= MAX_MESSAGES;
+  }
+
+  boolean wasHeardLately() {
+    return connection != null && quietTicks < SILENT_TICKS / 2;
+  }
+
+  /** Sends a call's request, or with no {@code call} a one-way message. */
+  void send(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {
+    if (connection == null || silentTicks >= DOUBT_TICKS + roundTripTicks) {
+      held.add(new Held(method, message, call));
+      heldBytes += message.getSerializedSize();
+      dial();
+      return;
+    }
+    unacknowledged = true;
+    if (call == null) {
+      connection.write(Connection.MESSAGE, 0, method.number(), message);
+    } else {
+      connection.write(Connection.CALL, calls.add(call), method.number(), message);
+    }
+  }
+
+  /** Starts to connect, unless the link is open or an attempt is under way. */
+  void dial() {
+    if (dial == null) {
+      silentTicks = 0;
+      dial = new Dial(endpoint, this, endpoint.handshake().hello(peer.name(), lane));
+      dial.start(peer.address());
+    }
+  }
+
+  void tick(long nowNanos) {
+    calls.failOverdue(nowNanos);
+    refuseOverdue(nowNanos);
+    quietTicks++;
+    if (connection != null) {
+      watch(connection);
+    } else if (dial != null && ++silentTicks >= HANDSHAKE_TICKS) {
+      onLost("it does not answer");
+    } else if (!held.isEmpty() && silentTicks >= SILENT_TICKS + roundTripTicks) {
+      peer.onTrouble(this, "it does not answer");
+      refuseHeld("it does not answer");
+    }
+  }
+
+  private void watch(Connection open) {
+    if (unacknowledged || calls.size() > 0 || quietTicks >= IDLE_PING_TICKS) {
+      silentTicks++;
+    }
+    if (silentTicks >= SILENT_TICKS + roundTripTicks) {
+      onLost("it has fallen silent");
+    } else if (silentTicks == PING_TICKS) {
+      unacknowledged = true;
+      open.signal(Connection.PING);
+    }
+  }
+
+  void onConnected(long roundTripNanos) {
+    roundTripTicks = (int) Math.min(roundTripNanos / NettyNetwork.TICK.toNanos(), SILENT_TICKS);
+    silentTicks = 0;
+  }
+
+  void onOpen(Connection opened) {
+    connection = opened;
+    peer.onReached();
+    onHeard();
+  }
+
+  void onHeard() {
+    unacknowledged = false;
+    quietTicks = 0;
+    silentTicks = 0;
+    if (!held.isEmpty()) {
+      takeHeld().forEach(next -> send(next.method(), next.message(), next.call()));
+    }
+  }
+
+  void onFrame(byte kind, long tag, byte[] body) throws IOException {
+    Call<?> call = calls.get(tag);
+    if (call == null) {
+      return; // A sign of life, or an answer that came too late.
+    }
+    switch (kind) {
+      case Connection.ANSWER -> call.answer(body);
+      case Connection.FAILED -> call.result().completeExceptionally(toFailure(body));
+      default -> throw new IOException("it sent a frame of unknown kind " + kind);
+    }
+    calls.remove(tag);
+  }
+
+  void onLost(String reason) {
+    // The peer is judged before any call fails, so that a caller who tries again is told at once.
+    hangUp();
+    peer.onTrouble(this, reason);
+    close(reason);
+  }
+
+  /** Drops the connection, and fails all that waited on it. */
+  void close(String reason) {
+    hangUp();
+    refuseHeld(reason);
+    calls.failAll(reason);
+  }
+
+  private void hangUp() {
+    if (dial != null) {
+      dial.abandon();
+    }
+    dial = null;
+    connection = null;
+  }
+
+  private void refuseHeld(String reason) {
+    for (Held next : takeHeld()) {
+      if (next.call() != null) {
+        peer.refuse(next.call(), reason);
+      }
+    }
+  }
+
+  private void refuseOverdue(long nowNanos) {
+    if (held.isEmpty()) {
+      return;
+    }
+    for (Held next : takeHeld()) {
+      if (next.call() != null && next.call().isOverdue(nowNanos)) {
+        peer.refuse(next.call(), "it did not answer in time");
+      } else {
+        send(next.method(), next.message(), next.call());
+      }
+    }
+  }
+
+  private List<Held> takeHeld() {
+    List<Held> taken = held;
+    held = new ArrayList<>();
+    heldBytes = 0;
+    return taken;
+  }
+
+  private static Failure toFailure(byte[] body) throws IOException {
+    Failed failed = Failed.parseFrom(body);
+    for (Code code : Code.values()) {
+      if (code.number() == failed.getCode()) {
+        return new Failure(code, failed.getReason(), failed.getHint());
+      }
+    }
+    return Code.OUTCOME_UNKNOWN.because(failed.getReason());
+  }
+}

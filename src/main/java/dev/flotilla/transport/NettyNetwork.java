@@ -1,0 +1,149 @@
+package dev.flotilla.transport;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.wire.transport.Hello;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The production network: TCP on the node's loop. A node's calls to itself are never encoded. */
+public final class NettyNetwork implements Network {
+  /** How often time-outs and silence are looked for. */
+  static final Duration TICK = Duration.ofMillis(50);
+
+  private final String self;
+  private final NettyLoop loop;
+  private final Endpoint endpoint;
+  private final Handlers handlers;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final OpenCalls ownCalls;
+
+  /**
+   * Makes no connection until one is needed.
+   *
+   * @param addresses of every node, by name; they may be unresolved
+   * @param secret what the nodes of one fleet share
+   */
+  public NettyNetwork(
+      NettyLoop loop,
+      String self,
+      Map<String, InetSocketAddress> addresses,
+      String secret,
+      int maxMessageBytes) {
+    this.self = self;
+    this.loop = loop;
+    this.handlers = new Handlers(self);
+    this.ownCalls = new OpenCalls(self);
+    Handshake handshake = new Handshake(self, peers.keySet(), secret);
+    this.endpoint = new Endpoint(loop, handshake, handlers, maxMessageBytes);
+    addresses.forEach((name, address) -> peers.put(name, new Peer(endpoint, name, address)));
+    peers.remove(self);
+    loop.execute(() -> loop.repeat(TICK, TICK, this::tick));
+  }
+
+  /** Starts to accept connections. Call it once every handler is in place. */
+  public ChannelFuture bind(InetSocketAddress address) {
+    return new ServerBootstrap()
+        .group(loop.group())
+        .channel(loop.serverChannel())
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                Inbound inbound = new Inbound(endpoint, channel, NettyNetwork.this::onAccepted);
+                channel.pipeline().addLast(inbound.connection());
+              }
+            })
+        .bind(address);
+  }
+
+  /** For a gauge, so it may be read from any thread and be a little stale. */
+  public long peersDown() {
+    return peers.values().stream().filter(Peer::isDown).count();
+  }
+
+  @Override
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, Method<Q, A> method, Q request, Duration timeout) {
+    CompletableFuture<A> result = new CompletableFuture<>();
+    Call<A> call = new Call<>(method, loop.nanoTime() + timeout.toNanos(), result);
+    Peer peer = peers.get(node);
+    if (node.equals(self)) {
+      long tag = ownCalls.add(call);
+      loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), result));
+    } else if (peer == null) {
+      failLater(result, Code.UNREACHABLE.because("the fleet has no node named " + node));
+    } else if (request.getSerializedSize() > endpoint.maxMessageBytes()) {
+      failLater(result, Code.TOO_LARGE.because("the request is too large to pass between nodes"));
+    } else {
+      peer.send(method, request, call);
+    }
+    return result;
+  }
+
+  @Override
+  public <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message) {
+    Peer peer = peers.get(node);
+    if (node.equals(self)) {
+      loop.execute(() -> handlers.receiveOwn(method, message));
+    } else if (peer != null) {
+      checkArgument(
+          message.getSerializedSize() <= endpoint.maxMessageBytes(),
+          "a %s message is too large",
+          method.name());
+      peer.send(method, message, null);
+    }
+  }
+
+  @Override
+  public <Q extends MessageLite, A extends MessageLite> void serve(
+      Method<Q, A> method, Handler<Q, A> handler) {
+    handlers.serve(method, handler);
+  }
+
+  @Override
+  public <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener) {
+    handlers.listen(method, listener);
+  }
+
+  private <A> void answerOwn(long tag, CompletableFuture<A> handled, CompletableFuture<A> result) {
+    handled.whenComplete((answer, thrown) -> {
+      ownCalls.remove(tag);
+      if (thrown == null) {
+        result.complete(answer);
+      } else {
+        result.completeExceptionally(Failure.of(thrown));
+      }
+    });
+  }
+
+  private void failLater(CompletableFuture<?> result, Failure failure) {
+    loop.execute(() -> result.completeExceptionally(failure));
+  }
+
+  private void onAccepted(Hello hello, Connection connection) {
+    Peer peer = peers.get(hello.getFrom());
+    if (peer != null) {
+      peer.onAccepted(hello.getLane(), connection);
+    }
+  }
+
+  private void tick() {
+    long now = loop.nanoTime();
+    ownCalls.failOverdue(now);
+    for (Peer peer : peers.values()) {
+      peer.tick(now);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.flotilla.transport;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Method.Lane;
+import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Another node: the links to it, and whether it is known to be down. While it is, messages to it
+ * are refused at once, and its urgent link keeps dialling.
+ */
+final class Peer {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final int REDIAL_TICKS = 2;
+
+  private final Endpoint endpoint;
+  private final String name;
+  private final InetSocketAddress address;
+  private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
+  private final Map<String, Connection> acceptedByLane = new HashMap<>();
+
+  /** Why the peer is taken to be down, or null if it is not. */
+  private @Nullable String trouble;
+
+  private long ticks;
+
+  Peer(Endpoint endpoint, String name, InetSocketAddress address) {
+    this.endpoint = endpoint;
+    this.name = name;
+    this.address = address;
+  }
+
+  String name() {
+    return name;
+  }
+
+  InetSocketAddress address() {
+    return address;
+  }
+
+  boolean isDown() {
+    return trouble != null;
+  }
+
+  /** Sends a call's request, or with no {@code call} a one-way message. */
+  void send(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {
+    Link link = link(method.lane());
+    if (trouble == null && !link.isFull()) {
+      link.send(method, message, call);
+    } else if (call != null) {
+      refuse(call, trouble != null ? trouble : "too many messages are waiting for it");
+    }
+  }
+
+  /** Fails a call that was never sent. */
+  void refuse(Call<?> call, String reason) {
+    Failure failure = Code.UNREACHABLE.because("cannot reach node " + name + ": " + reason);
+    endpoint.loop().execute(() -> call.result().completeExceptionally(failure));
+  }
+
+  void tick(long nowNanos) {
+    if (++ticks % REDIAL_TICKS == 0 && isDown()) {
+      link(Lane.URGENT).dial();
+    }
+    for (Link link : links.values()) {
+      link.tick(nowNanos);
+    }
+  }
+
+  /** One link has failed. Unless another shows that the peer is alive, so has the peer. */
+  void onTrouble(Link failed, String reason) {
+    if (isDown()) {
+      trouble = reason;
+    } else if (links.values().stream().noneMatch(Link::wasHeardLately)) {
+      LOG.warn("Cannot reach node {}: {}", name, reason);
+      trouble = reason;
+      links.values().stream().filter(link -> link != failed).forEach(link -> link.close(reason));
+    }
+  }
+
+  void onReached() {
+    if (isDown()) {
+      LOG.info("Node {} is within reach", name);
+      trouble = null;
+    }
+  }
+
+  /** The peer has dialled this node, so it is up, and has given up its last such connection. */
+  void onAccepted(String lane, Connection connection) {
+    Connection replaced = acceptedByLane.put(lane, connection);
+    if (replaced != null) {
+      replaced.abort();
+    }
+    if (isDown()) {
+      // An attempt from before the peer came back may yet fail, and would then condemn it again.
+      link(Lane.URGENT).close("it is being dialled again");
+      onReached();
+    }
+  }
+
+  private Link link(Lane lane) {
+    Link link = links.get(lane);
+    if (link == null) {
+      link = new Link(endpoint, this, lane);
+      links.put(lane, link);
+    }
+    return link;
+  }
+}
