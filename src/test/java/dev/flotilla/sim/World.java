@@ -20,8 +20,8 @@ import java.util.random.RandomGenerator;
  * A fleet of machines in virtual time, on the calling thread. One seed decides everything.
  *
  * <p>Every machine is up from the start, with nothing running on it. Nothing happens outside the
- * {@code run} and {@code await} methods. They throw if a task throws or logs an exception as an
- * error, since either is a broken invariant.
+ * {@code run} and {@code await} methods. They throw if a task throws, even inside a future's
+ * callback, or logs an exception as an error, since each is a broken invariant.
  */
 public final class World {
   private static final Duration PATIENCE = Duration.ofSeconds(60);

@@ -125,6 +125,18 @@ class WorldTest {
     assertThatThrownBy(() -> world.runFor(ofSeconds(1))).hasMessageContainingAll("on a", "planted");
   }
 
+  @Test
+  void aBugThatACallbackSwallowsFailsTheRun() {
+    echo(1).thenRun(() -> heard.get(7));
+    assertThatThrownBy(() -> world.runFor(ofSeconds(1)))
+        .hasCauseInstanceOf(IndexOutOfBoundsException.class);
+
+    world.machine("b").crash();
+    echo(2).whenComplete((_, _) -> heard.get(7));
+    assertThatThrownBy(() -> world.runFor(ofSeconds(1)))
+        .hasCauseInstanceOf(IndexOutOfBoundsException.class);
+  }
+
   private CompletableFuture<Int64Value> echo(long value) {
     return world.context("a").network().call("b", ECHO, Int64Value.of(value), ofSeconds(30));
   }
