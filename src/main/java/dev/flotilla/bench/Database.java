@@ -1,0 +1,30 @@
+package dev.flotilla.bench;
+
+import dev.flotilla.client.DatabaseClient;
+import dev.flotilla.client.EdgeClient;
+
+/** A database that the generator made. Only its worker's thread may query it. */
+final class Database {
+  final Account account;
+  final App app;
+  final String name;
+  final String id;
+  final Model model = new Model();
+
+  /** When a request to it was last due. */
+  long usedNanos = System.nanoTime();
+
+  private final String token;
+
+  Database(Account account, App app, String name, String id, String token) {
+    this.account = account;
+    this.app = app;
+    this.name = name;
+    this.id = id;
+    this.token = token;
+  }
+
+  DatabaseClient at(EdgeClient edge) {
+    return edge.database(account.slug(), name, token);
+  }
+}

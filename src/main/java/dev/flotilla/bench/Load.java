@@ -1,0 +1,148 @@
+package dev.flotilla.bench;
+
+import dev.flotilla.client.ClusterFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The traffic: Poisson arrivals of queries and of lifecycles, until it is stopped. */
+final class Load {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final Workers workers;
+  private final Workload workload;
+  private final Population population;
+  private final Consumer<Sample> samples;
+  private final LongConsumer lateness;
+  private final Popularity popularity;
+
+  /** For each edge, those of the other sites; all of them if there is no other site. */
+  private final List<int[]> elsewhere;
+
+  private final List<Pacer> pacers = new ArrayList<>();
+  private final long startNanos;
+
+  /**
+   * Starts it. Any of the workers' threads may call the listeners.
+   *
+   * @param lateness told how many nanoseconds after it was due each query was sent
+   */
+  Load(
+      Workers workers,
+      Workload workload,
+      Population population,
+      Consumer<Sample> samples,
+      LongConsumer lateness) {
+    this.workers = workers;
+    this.workload = workload;
+    this.population = population;
+    this.samples = samples;
+    this.lateness = lateness;
+    this.popularity = new Popularity(workload.databases, workload.zipf, workload.drift);
+    this.elsewhere = workers.edges().stream().map(e -> elsewhere(workers.edges(), e)).toList();
+    this.startNanos = System.nanoTime();
+    for (int thread = 0; thread < workers.count(); thread++) {
+      Queries queries = new Queries(thread);
+      pacers.add(new Pacer(workers.thread(thread).loop(), queries::advance, queries::send));
+      if (workload.lifecycles > 0) {
+        Lifecycles lifecycles = new Lifecycles(thread);
+        pacers.add(new Pacer(workers.thread(thread).loop(), lifecycles::advance, lifecycles::run));
+      }
+    }
+    pacers.forEach(Pacer::start);
+  }
+
+  /** Returns once every request has ended. */
+  void stop() {
+    pacers.stream().map(Pacer::stop).toList().forEach(CompletableFuture::join);
+  }
+
+  private static int[] elsewhere(List<ClusterFile.Edge> edges, ClusterFile.Edge home) {
+    int[] others =
+        IntStream.range(0, edges.size())
+            .filter(edge -> !edges.get(edge).site().equals(home.site()))
+            .toArray();
+    return others.length > 0 ? others : IntStream.range(0, edges.size()).toArray();
+  }
+
+  private int entry(int home, RandomGenerator random) {
+    int[] others = elsewhere.get(home % elsewhere.size());
+    return random.nextDouble() < workload.remote ? others[random.nextInt(others.length)] : home;
+  }
+
+  private long nanosAt(double seconds) {
+    return startNanos + (long) (seconds * NANOS_PER_SECOND);
+  }
+
+  /**
+   * One thread's queries. Every thread draws the same arrivals and keeps those of its own
+   * databases, so the traffic does not depend on the number of threads, and none hands work over.
+   */
+  private final class Queries {
+    private final RandomGenerator arrivals = new SplittableRandom(workload.seed);
+    private final RandomGenerator random;
+    private final int thread;
+    private double seconds;
+    private int index;
+
+    Queries(int thread) {
+      this.thread = thread;
+      this.random = new SplittableRandom(workload.seed + 1 + thread);
+    }
+
+    long advance() {
+      if (thread >= workload.databases) {
+        return startNanos + Long.MAX_VALUE / 2;
+      }
+      do {
+        seconds += arrivals.nextExponential() / workload.rate;
+        index = popularity.draw(arrivals, seconds);
+      } while (index % workers.count() != thread);
+      return nanosAt(seconds);
+    }
+
+    CompletableFuture<?> send(long dueNanos) {
+      lateness.accept(System.nanoTime() - dueNanos);
+      Database database = population.database(index);
+      boolean idle = dueNanos - database.usedNanos >= workload.idleSeconds * NANOS_PER_SECOND;
+      database.usedNanos = dueNanos;
+      boolean write = random.nextDouble() < workload.writes;
+      Sample.Kind read = idle ? Sample.Kind.WAKE_UP : Sample.Kind.WARM_READ;
+      Sample.Kind kind = write ? Sample.Kind.WRITE : read;
+      Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
+      return query
+          .send(workers.edge(index, entry(index, random)))
+          .thenAccept(
+              verdict -> samples.accept(new Sample(kind, database.name, dueNanos, verdict)));
+    }
+  }
+
+  /** One thread's share of the short-lived databases. */
+  private final class Lifecycles {
+    private final RandomGenerator random;
+    private final int thread;
+    private double seconds;
+
+    Lifecycles(int thread) {
+      this.thread = thread;
+      this.random = new SplittableRandom(workload.seed - 1 - thread);
+    }
+
+    long advance() {
+      seconds += random.nextExponential() * workers.count() / workload.lifecycles;
+      return nanosAt(seconds);
+    }
+
+    CompletableFuture<?> run(long dueNanos) {
+      int home = random.nextInt(workers.edges().size());
+      String name = "preview-" + thread + "-" + Long.toUnsignedString(dueNanos, 36);
+      return new Lifecycle(population, name, dueNanos, random, samples)
+          .run(workers.edge(thread, home), workers.edge(thread, entry(home, random)));
+    }
+  }
+}

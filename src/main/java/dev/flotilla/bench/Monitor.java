@@ -1,0 +1,96 @@
+package dev.flotilla.bench;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.Http;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every node's metrics once a second, from when it is made until it is finished. */
+final class Monitor implements AutoCloseable {
+  /**
+   * What one node spent, and the most that it held.
+   *
+   * @param woken how often its host opened a sleeping database
+   */
+  record Cost(
+      String node,
+      double cpuSeconds,
+      long woken,
+      long peakHeapBytes,
+      long peakDescriptors,
+      long peakLogEntries) {}
+
+  private final Http http = new Http();
+  private final List<Watched> nodes;
+
+  Monitor(List<ClusterFile.Node> nodes) {
+    this.nodes = nodes.stream().map(Watched::new).toList();
+    scrapeAll().join();
+    http.loop().scheduleWithFixedDelay(this::scrapeAll, 1, 1, SECONDS);
+  }
+
+  List<Cost> finish() {
+    return scrapeAll()
+        .thenApplyAsync(_ -> nodes.stream().map(Watched::cost).toList(), http.loop())
+        .join();
+  }
+
+  private CompletableFuture<Void> scrapeAll() {
+    return CompletableFuture.allOf(
+        nodes.stream()
+            .map(watched ->
+                Metrics.scrape(http, watched.node)
+                    .thenAcceptAsync(page -> page.ifPresent(watched::add), http.loop()))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+
+  private static final class Watched {
+    private final ClusterFile.Node node;
+    private @Nullable Metrics last;
+    private double cpuNanos;
+    private double woken;
+    private double heapBytes;
+    private double descriptors;
+    private double logEntries;
+
+    Watched(ClusterFile.Node node) {
+      this.node = node;
+    }
+
+    void add(Metrics now) {
+      cpuNanos += increase(now, "process_cpu_time_ns_total");
+      woken += increase(now, "flotilla_objects_woken_total");
+      heapBytes = Math.max(heapBytes, now.sum("jvm_memory_used_bytes", "area=\"heap\""));
+      descriptors = Math.max(descriptors, now.sum("process_files_open_files"));
+      logEntries = Math.max(logEntries, now.sum("flotilla_log_entries"));
+      last = now;
+    }
+
+    /** A counter that has gone down belongs to a new process, which started it at 0. */
+    private double increase(Metrics now, String counter) {
+      if (last == null) {
+        return 0;
+      }
+      double change = now.sum(counter) - last.sum(counter);
+      return change >= 0 ? change : now.sum(counter);
+    }
+
+    Cost cost() {
+      return new Cost(
+          node.name(),
+          cpuNanos / 1e9,
+          (long) woken,
+          (long) heapBytes,
+          (long) descriptors,
+          (long) logEntries);
+    }
+  }
+}

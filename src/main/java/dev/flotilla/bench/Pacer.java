@@ -1,0 +1,88 @@
+package dev.flotilla.bench;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts work when it is due, whether or not earlier work has ended. It lives on one loop. */
+final class Pacer {
+  /** When it has fallen behind, it lets the loop read answers after this many starts. */
+  private static final int BURST = 64;
+
+  private final ScheduledExecutorService loop;
+  private final LongSupplier schedule;
+  private final LongFunction<CompletableFuture<?>> work;
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private long dueNanos;
+  private int running;
+  private boolean stopping;
+  private long endNanos;
+  private boolean ended;
+
+  /**
+   * @param schedule gives each time at which work is due, in order
+   * @param work starts the work that was due at the given time
+   */
+  Pacer(
+      ScheduledExecutorService loop,
+      LongSupplier schedule,
+      LongFunction<CompletableFuture<?>> work) {
+    this.loop = loop;
+    this.schedule = schedule;
+    this.work = work;
+  }
+
+  void start() {
+    loop.execute(() -> {
+      dueNanos = schedule.getAsLong();
+      tick();
+    });
+  }
+
+  /** Starts nothing that is due after now, and completes once all the rest has ended. */
+  CompletableFuture<Void> stop() {
+    long now = System.nanoTime();
+    loop.execute(() -> {
+      stopping = true;
+      endNanos = now;
+      settle();
+    });
+    return drained;
+  }
+
+  private void tick() {
+    try {
+      for (int i = 0; i < BURST && !settle() && dueNanos - System.nanoTime() <= 0; i++) {
+        running++;
+        work.apply(dueNanos).whenComplete((_, thrown) -> onEnd(thrown));
+        dueNanos = schedule.getAsLong();
+      }
+      if (!settle()) {
+        loop.schedule(this::tick, dueNanos - System.nanoTime(), NANOSECONDS);
+      }
+    } catch (RuntimeException e) {
+      drained.completeExceptionally(e);
+    }
+  }
+
+  private void onEnd(@Nullable Throwable thrown) {
+    if (thrown != null) {
+      drained.completeExceptionally(thrown);
+    }
+    running--;
+    settle();
+  }
+
+  /** Whether all work has been started. */
+  private boolean settle() {
+    ended |= stopping && dueNanos - endNanos > 0;
+    if (ended && running == 0) {
+      drained.complete(null);
+    }
+    return ended;
+  }
+}

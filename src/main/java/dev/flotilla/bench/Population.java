@@ -1,0 +1,141 @@
+package dev.flotilla.bench;
+
+import dev.flotilla.client.AccountClient;
+import dev.flotilla.client.Answer;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Reply;
+import dev.flotilla.client.Sql;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The accounts and databases that a run queries. Database i is created at edge i mod n, its home,
+ * and belongs to the thread of task i.
+ */
+final class Population {
+  private final Workers workers;
+  private final Workload workload;
+  private final List<Account> accounts = new ArrayList<>();
+  private final Database[] databases;
+
+  /** Creates the accounts, under names that no other run uses. */
+  Population(Workers workers, Workload workload, String adminToken) {
+    this.workers = workers;
+    this.workload = workload;
+    this.databases = new Database[workload.databases];
+    String run = UUID.randomUUID().toString().substring(0, 8);
+    for (int i = 0; i < workload.accounts; i++) {
+      String slug = "bench-" + run + "-" + i;
+      EdgeClient edge = workers.edge(0, i);
+      String token = edge.admin(adminToken).createOrganization(slug, null).join().value();
+      Reply<String> groupToken =
+          edge.account(slug, token).mintGroupToken(Account.GROUP, AccountClient.Grant.FULL).join();
+      accounts.add(new Account(slug, token, groupToken.value()));
+    }
+  }
+
+  List<Account> accounts() {
+    return accounts;
+  }
+
+  List<Database> databases() {
+    return Arrays.asList(databases);
+  }
+
+  Database database(int index) {
+    return databases[index];
+  }
+
+  EdgeClient home(int index) {
+    return workers.edge(index, index);
+  }
+
+  /** Creates every database, with its schema and rows. */
+  void fill() {
+    workers.forEach(databases.length, this::create);
+  }
+
+  CompletableFuture<Void> create(int index) {
+    RandomGenerator random = new SplittableRandom(workload.seed * databases.length + index);
+    Account account = anyAccount(random);
+    String name = name(index);
+    return insist(index, () -> account.at(home(index)).createDatabase(name, Account.GROUP, name))
+        .thenCompose(reply -> {
+          databases[index] = adopt(account, reply.value(), random);
+          return setUp(index);
+        });
+  }
+
+  /** The name of a database, which is also the idempotency key of its create. */
+  static String name(int index) {
+    return "app-" + index;
+  }
+
+  Account anyAccount(RandomGenerator random) {
+    return accounts.get(random.nextInt(accounts.size()));
+  }
+
+  /** Chooses a new database's app, and the kind of token that it is queried with. */
+  Database adopt(Account account, AccountClient.Created created, RandomGenerator random) {
+    App app = Apps.ALL.get(random.nextInt(Apps.ALL.size()));
+    String token =
+        random.nextDouble() < workload.groupTokens ? account.groupToken() : created.token();
+    return new Database(account, app, created.database().name(), created.database().id(), token);
+  }
+
+  /** It is one transaction, so a repeat that finds a table proves that an earlier try committed. */
+  private CompletableFuture<Void> setUp(int index) {
+    Database database = databases[index];
+    List<Sql> sql = new ArrayList<>(database.app.migration());
+    sql.addAll(database.app.seed(database.name));
+    AtomicBoolean doubtful = new AtomicBoolean();
+    Supplier<CompletableFuture<Verdict>> attempt =
+        () ->
+            database
+                .at(home(index))
+                .transaction(sql)
+                .thenApply(reply -> {
+                  doubtful.compareAndSet(false, reply.unknown());
+                  return doubtful.get() && alreadyExists(reply)
+                      ? Verdict.RIGHT
+                      : Verdict.ofQuery(reply, database.id);
+                });
+    return workers
+        .retry(index, attempt, verdict -> verdict instanceof Verdict.Failed)
+        .thenAccept(verdict -> {
+          if (!(verdict instanceof Verdict.Right)) {
+            throw new IllegalStateException("cannot set up " + database.name + ": " + verdict);
+          }
+          database.account.setUpWrites().increment();
+        });
+  }
+
+  private static boolean alreadyExists(Reply<Answer> reply) {
+    return reply.ok()
+        && reply.value().failure().filter(e -> e.message().contains("already exists")).isPresent();
+  }
+
+  /** Deletes every database. The API has no way to delete the accounts. */
+  void clear() {
+    workers.forEach(
+        databases.length,
+        index -> {
+          Database database = databases[index];
+          AccountClient account = database.account.at(home(index));
+          return insist(index, () -> account.deleteDatabase(database.name, "end-" + database.name))
+              .thenApply(Reply::value);
+        });
+  }
+
+  /** Repeats a call that is safe to repeat until it has a definite answer. */
+  <T> CompletableFuture<Reply<T>> insist(int task, Supplier<CompletableFuture<Reply<T>>> call) {
+    return workers.retry(task, call, reply -> Verdict.ofStatus(reply) instanceof Verdict.Failed);
+  }
+}

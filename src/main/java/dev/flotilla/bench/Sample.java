@@ -1,0 +1,33 @@
+package dev.flotilla.bench;
+
+/**
+ * One finished request, or one finished chain of them.
+ *
+ * @param database the name of the database that it was about
+ * @param dueNanos when it should have been sent
+ */
+record Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict verdict) {
+  /** The waits that are reported apart. */
+  enum Kind {
+    WARM_READ,
+    WRITE,
+    /** A read of a database that has had no query for a while. Hosts may not have let it sleep. */
+    WAKE_UP,
+    CREATE,
+    /** Create, migrate, seed and read, one after another. */
+    CREATE_TO_FIRST_ANSWER,
+    DELETE,
+    /** A query that follows a delete, and must be told 404. */
+    AFTER_DELETE;
+
+    /** Whether it is one of the queries that {@code --rate} counts. */
+    boolean isQuery() {
+      return this == WARM_READ || this == WRITE || this == WAKE_UP;
+    }
+  }
+
+  /** A sample that ends now. */
+  Sample(Kind kind, String database, long dueNanos, Verdict verdict) {
+    this(kind, database, dueNanos, System.nanoTime(), verdict);
+  }
+}

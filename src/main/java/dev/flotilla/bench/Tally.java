@@ -1,0 +1,107 @@
+package dev.flotilla.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * Adds samples up. Waits and errors count only if their request was due after {@link #begin}; a
+ * wrong answer always counts. Any thread may call it.
+ */
+final class Tally implements Consumer<Sample> {
+  private static final int EXAMPLES = 10;
+
+  /**
+   * @param queries those that were answered rightly
+   * @param sendDelay how late the generator sent queries, which is part of their waits
+   */
+  record Summary(
+      long queries,
+      Map<String, Waits.Summary> waits,
+      Waits.Summary sendDelay,
+      Map<String, Integer> errors,
+      long wrongAnswers,
+      List<String> wrongExamples) {}
+
+  private final long timeoutNanos;
+  private final Map<Sample.Kind, Waits> waits = new EnumMap<>(Sample.Kind.class);
+  private final Waits sendDelay = new Waits();
+  private final LongAdder queries = new LongAdder();
+  private final Multiset<String> errors = ConcurrentHashMultiset.create();
+  private final List<String> wrongExamples = new ArrayList<>();
+  private long wrongAnswers;
+  private volatile long beginNanos = System.nanoTime() + Long.MAX_VALUE / 2;
+
+  Tally(Duration timeout) {
+    this.timeoutNanos = timeout.toNanos();
+    for (Sample.Kind kind : Sample.Kind.values()) {
+      waits.put(kind, new Waits());
+    }
+  }
+
+  void begin() {
+    beginNanos = System.nanoTime();
+  }
+
+  /** A request with no right answer has waited at least the timeout, so failing never helps. */
+  @Override
+  public void accept(Sample sample) {
+    if (sample.verdict() instanceof Verdict.Wrong(String reason)) {
+      wrong(sample.database() + ": " + reason);
+    }
+    if (sample.dueNanos() - beginNanos < 0) {
+      return;
+    }
+    long waited = sample.doneNanos() - sample.dueNanos();
+    boolean right = sample.verdict() instanceof Verdict.Right;
+    Waits histogram = requireNonNull(waits.get(sample.kind()));
+    histogram.add(right ? waited : Math.max(waited, timeoutNanos));
+    if (right && sample.kind().isQuery()) {
+      queries.increment();
+    }
+    if (sample.verdict() instanceof Verdict.Failed failed) {
+      errors.add(label(sample.kind()) + ": " + failed.code());
+    }
+  }
+
+  void sentLate(long nanos) {
+    if (System.nanoTime() - nanos - beginNanos >= 0) {
+      sendDelay.add(nanos);
+    }
+  }
+
+  synchronized void wrong(String description) {
+    if (wrongAnswers++ < EXAMPLES) {
+      wrongExamples.add(description);
+    }
+  }
+
+  synchronized Summary summary() {
+    Map<String, Waits.Summary> byKind = new LinkedHashMap<>();
+    waits.forEach((kind, histogram) -> byKind.put(label(kind), histogram.summary()));
+    Map<String, Integer> byCode = new TreeMap<>();
+    errors.forEachEntry(byCode::put);
+    return new Summary(
+        queries.sum(),
+        byKind,
+        sendDelay.summary(),
+        byCode,
+        wrongAnswers,
+        List.copyOf(wrongExamples));
+  }
+
+  private static String label(Sample.Kind kind) {
+    return kind.name().toLowerCase(Locale.ROOT);
+  }
+}

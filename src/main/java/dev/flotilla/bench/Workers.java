@@ -1,0 +1,129 @@
+package dev.flotilla.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Http;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The generator's threads, each with its own connections. Task i belongs to thread i mod n. */
+final class Workers implements AutoCloseable {
+  /** Enough for a stall of a second at a few thousand requests a second, in a default ulimit. */
+  private static final int CONNECTIONS = 8_192;
+
+  /** Tasks at once in {@link #forEach}. It fills the catalog's batches without overloading it. */
+  private static final int IN_FLIGHT = 256;
+
+  private static final Duration RETRY_FOR = Duration.ofMinutes(2);
+  private static final long RETRY_PAUSE_MILLIS = 200;
+
+  private final List<Http> threads;
+  private final List<ClusterFile.Edge> edges;
+  private final Duration timeout;
+
+  Workers(List<ClusterFile.Edge> edges, int count, Duration timeout) {
+    this.edges = edges;
+    this.timeout = timeout;
+    int perEdge = Math.max(1, CONNECTIONS / count / edges.size());
+    this.threads = Stream.generate(() -> new Http(perEdge)).limit(count).toList();
+  }
+
+  int count() {
+    return threads.size();
+  }
+
+  List<ClusterFile.Edge> edges() {
+    return edges;
+  }
+
+  Http thread(int task) {
+    return threads.get(task % threads.size());
+  }
+
+  /** Edge number {@code edge}, as the task's thread reaches it. */
+  EdgeClient edge(int task, int edge) {
+    return new EdgeClient(thread(task), edges.get(edge % edges.size()).url(), timeout);
+  }
+
+  /** Runs tasks 0 to {@code count - 1}, each on its thread, and waits. A failure ends them all. */
+  void forEach(int count, IntFunction<CompletableFuture<?>> task) {
+    int lanes = Math.max(1, IN_FLIGHT / count()) * count();
+    AtomicBoolean failed = new AtomicBoolean();
+    List<CompletableFuture<Void>> done = new ArrayList<>();
+    for (int first = 0; first < lanes; first++) {
+      Lane lane = new Lane(task, count, lanes, failed, new CompletableFuture<>());
+      run(lane, first);
+      done.add(lane.done());
+    }
+    try {
+      CompletableFuture.allOf(done.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Every {@code stride}-th task, one after another. */
+  private record Lane(
+      IntFunction<CompletableFuture<?>> task,
+      int count,
+      int stride,
+      AtomicBoolean failed,
+      CompletableFuture<Void> done) {}
+
+  private void run(Lane lane, int index) {
+    if (index >= lane.count() || lane.failed().get()) {
+      lane.done().complete(null);
+      return;
+    }
+    CompletableFuture.supplyAsync(() -> lane.task().apply(index), thread(index).loop())
+        .thenCompose(started -> started)
+        .whenComplete((_, thrown) -> {
+          if (thrown == null) {
+            run(lane, index + lane.stride());
+          } else {
+            lane.failed().set(true);
+            lane.done().completeExceptionally(thrown);
+          }
+        });
+  }
+
+  /**
+   * Repeats an attempt, on the task's thread, while it ends in a way that calls for another. Only
+   * setting up and auditing do this; measured requests are sent once.
+   */
+  <T> CompletableFuture<T> retry(
+      int task, Supplier<CompletableFuture<T>> attempt, Predicate<T> again) {
+    return retry(task, attempt, again, System.nanoTime() + RETRY_FOR.toNanos());
+  }
+
+  private <T> CompletableFuture<T> retry(
+      int task, Supplier<CompletableFuture<T>> attempt, Predicate<T> again, long endNanos) {
+    return attempt
+        .get()
+        .thenCompose(outcome -> {
+          if (!again.test(outcome) || System.nanoTime() - endNanos > 0) {
+            return CompletableFuture.completedFuture(outcome);
+          }
+          CompletableFuture<Void> pause = new CompletableFuture<>();
+          thread(task)
+              .loop()
+              .schedule(() -> pause.complete(null), RETRY_PAUSE_MILLIS, MILLISECONDS);
+          return pause.thenCompose(_ -> retry(task, attempt, again, endNanos));
+        });
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Http::close);
+  }
+}
