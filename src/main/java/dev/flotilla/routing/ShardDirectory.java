@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.routing.Placements;

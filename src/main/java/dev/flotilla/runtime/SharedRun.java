@@ -1,6 +1,5 @@
-package dev.flotilla.routing;
+package dev.flotilla.runtime;
 
-import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,20 +10,20 @@ import org.jspecify.annotations.Nullable;
  * asked. Runs never overlap, and start at least a pause apart, so their cost does not depend on the
  * number of callers.
  */
-final class SharedRun<T> {
+public final class SharedRun<T> {
   private final Loop loop;
   private final Duration pause;
   private final Supplier<CompletableFuture<T>> task;
   private @Nullable CompletableFuture<T> next;
   private boolean busy;
 
-  SharedRun(Loop loop, Duration pause, Supplier<CompletableFuture<T>> task) {
+  public SharedRun(Loop loop, Duration pause, Supplier<CompletableFuture<T>> task) {
     this.loop = loop;
     this.pause = pause;
     this.task = task;
   }
 
-  CompletableFuture<T> join() {
+  public CompletableFuture<T> join() {
     if (next == null) {
       next = new CompletableFuture<>();
     }

@@ -1,0 +1,110 @@
+package dev.flotilla.host;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Replica;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.usage.Total;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a shard that holds tenants' databases. */
+final class DataShard extends Shard implements ShardState.Listener {
+  final ShardState state;
+
+  private final Services services;
+  private final Runnable onClosed;
+  private @Nullable Leadership leadership;
+
+  DataShard(Services services, Replica replica, Runnable onClosed) {
+    super(services.context(), replica);
+    this.services = services;
+    this.onClosed = onClosed;
+    this.state = new ShardState(context.store(), replica.shard(), this);
+  }
+
+  /**
+   * What serves the shard's databases.
+   *
+   * @throws Failure {@code NOT_LEADER} on any other member
+   */
+  Leadership leadership() {
+    if (leadership == null) {
+      throw replica.notLeader();
+    }
+    return leadership;
+  }
+
+  CompletableFuture<Void> propose(DataCommand.Builder command) {
+    return propose(command.build());
+  }
+
+  @Override
+  protected void applyEntry(long index, Entry entry, Batch batch) {
+    switch (entry.getChangeCase()) {
+      case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
+      case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);
+      default -> {}
+    }
+  }
+
+  @Override
+  protected void applyOwn(long index, ByteString command, Batch batch) {
+    state.apply(index, Records.parse(DataCommand.parser(), command), batch);
+  }
+
+  @Override
+  public void onLeading() {
+    super.onLeading();
+    leadership = new Leadership(services, this);
+    state.totals.forEach(services.meter()::record);
+  }
+
+  @Override
+  public void onDeposed() {
+    Leadership ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      ended.end(replica.notLeader());
+    }
+  }
+
+  @Override
+  public void close() {
+    onClosed.run();
+  }
+
+  @Override
+  public void onTotal(Total total) {
+    if (leadership != null) {
+      services.meter().record(total);
+    }
+  }
+
+  @Override
+  public void onDeleted(ObjectRecord last) {
+    if (leadership != null) {
+      leadership.onDeleted(last);
+    }
+  }
+
+  @Override
+  public void onRejected(Commit commit) {
+    if (leadership != null) {
+      leadership.onRejected(commit);
+    }
+  }
+
+  @Override
+  public void onGarbage() {
+    if (leadership != null) {
+      leadership.reclaimer.onGarbage();
+    }
+  }
+}

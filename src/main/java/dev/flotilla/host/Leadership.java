@@ -1,0 +1,221 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.Home;
+import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.routing.EntriesQuery;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.ObjectInfo;
+import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Usage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A data shard's leader, for one term: it wakes the objects, and judges the routes to them. */
+final class Leadership implements Home {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(20);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+
+  final Reclaimer reclaimer;
+
+  private final Services services;
+  private final DataShard shard;
+  private final ReadTally reads;
+  private final SharedRun<Long> catchUp;
+
+  /** By the sequence number of the create. */
+  private final Map<Long, DatabaseObject> awake = new HashMap<>();
+
+  Leadership(Services services, DataShard shard) {
+    this.services = services;
+    this.shard = shard;
+    this.reads = new ReadTally(shard::propose);
+    this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot);
+    this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
+  }
+
+  CompletableFuture<Answer> query(Query query) {
+    if (query.getRoute().getSequence() <= shard.cursor()) {
+      return serve(query);
+    }
+    // The shard may be deposed meanwhile, so the query goes to whatever leads it afterward.
+    return catchUp.join().handle((_, _) -> query).thenCompose(it -> shard.leadership().serve(it));
+  }
+
+  CompletableFuture<ObjectInfo> describe(Route route) {
+    return describe(() -> find(route));
+  }
+
+  CompletableFuture<ObjectInfo> describe(long account, String name) {
+    return describe(() -> shard.state.records.named(account, name).filter(ObjectRecord::hasVolume));
+  }
+
+  /** Does the leader's periodic work. */
+  void tick() {
+    reads.flush();
+    reclaimer.tick();
+  }
+
+  void end(Failure cause) {
+    reclaimer.stop();
+    List<DatabaseObject> objects = List.copyOf(awake.values());
+    awake.clear();
+    objects.forEach(object -> object.stop(cause));
+  }
+
+  void onDeleted(ObjectRecord last) {
+    DatabaseObject object = awake.remove(sequenceOf(last));
+    if (object != null) {
+      object.stop(notFound(), last.getVolume().getHead().getVersion());
+    }
+  }
+
+  /**
+   * After a delete this is routine, and the object is gone. Otherwise its replies must not leave.
+   */
+  void onRejected(Commit commit) {
+    DatabaseObject object = awake.get(commit.getLayer());
+    if (object != null) {
+      object.stop(
+          Failure.of(new IllegalStateException("the log rejected " + commit.getRevision())));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> replicate(Commit commit) {
+    return shard.propose(DataCommand.newBuilder().setCommit(commit));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return shard.replica().confirmLeadership();
+  }
+
+  @Override
+  public void countRowsRead(Database database, long rows) {
+    reads.add(database, rows);
+  }
+
+  @Override
+  public void reportDamage(DamagedPageException damage) {
+    LOG.error("Shard {} is damaged here: {}", shard.replica().shard(), damage.getMessage());
+    services.rebuild().accept(shard.replica().shard());
+  }
+
+  @Override
+  public void forget(DatabaseObject object) {
+    awake.remove(object.database().getRoute().getSequence(), object);
+  }
+
+  private CompletableFuture<Answer> serve(Query query) {
+    Route route = query.getRoute();
+    boolean opensStream = query.getBaton().isEmpty();
+    if (opensStream && services.residents().isOverloaded()) {
+      return failedFuture(Code.OVERLOADED.because("the database's host has too many requests"));
+    }
+    DatabaseObject object = awake.get(route.getSequence());
+    if (object == null) {
+      object = find(route).map(this::wake).orElse(null);
+    }
+    if (object == null || !object.database().getRoute().getId().equals(route.getId())) {
+      Failure absent =
+          route.getSequence() <= shard.cursor()
+              ? notFound()
+              : Code.UNAVAILABLE.because("the database's create has not reached its shard");
+      return confirmLeadership().thenCompose(_ -> failedFuture(absent));
+    }
+    if (!permits(query.getGrant(), object.database())) {
+      return failedFuture(Code.FORBIDDEN.because("the token is for another group or account"));
+    }
+    return object.query(query);
+  }
+
+  private DatabaseObject wake(ObjectRecord record) {
+    long sequence = sequenceOf(record);
+    Volume volume = record.getVolume();
+    var reader = shard.state.volumes.reader(sequence, volume);
+    DatabaseObject object =
+        services.residents().wake(this, record.getDatabase(), reader, volume.getHead());
+    awake.put(sequence, object);
+    return object;
+  }
+
+  private Optional<ObjectRecord> find(Route route) {
+    return shard
+        .state
+        .records
+        .get(route.getSequence())
+        .filter(ObjectRecord::hasVolume)
+        .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
+  }
+
+  private CompletableFuture<ObjectInfo> describe(Supplier<Optional<ObjectRecord>> find) {
+    return shard.readLatest(() -> find.get().map(this::info).orElseThrow(Leadership::notFound));
+  }
+
+  private ObjectInfo info(ObjectRecord record) {
+    return ObjectInfo.newBuilder()
+        .setDatabase(record.getDatabase())
+        .setUsage(
+            Usage.newBuilder()
+                .setWrites(record.getWrites())
+                .setRowsWritten(record.getRowsWritten())
+                .setRowsRead(record.getRowsRead() + reads.unflushed(sequenceOf(record)))
+                .setStorageBytes(ShardState.storageBytes(record.getVolume()))
+                .setDatabases(1))
+        .setLeader(services.context().name())
+        .addAllReplicas(shard.replica().members())
+        .setHistoryFromMillis(record.getVolume().getFloor().getTimeMillis())
+        .build();
+  }
+
+  private CompletableFuture<Long> pullFeed() {
+    EntriesQuery query =
+        EntriesQuery.newBuilder()
+            .setShard(shard.replica().shard())
+            .setAfter(shard.cursor())
+            .build();
+    return services
+        .routing()
+        .call(RoutingCalls.ENTRIES, query, CATCH_UP_TIMEOUT)
+        .thenCompose(entries -> shard.follow(entries.getEntriesList()));
+  }
+
+  private long oldestSnapshot(long sequence) {
+    DatabaseObject object = awake.get(sequence);
+    return object == null ? Long.MAX_VALUE : object.oldestSnapshot();
+  }
+
+  private static Failure notFound() {
+    return Code.NOT_FOUND.because("the database does not exist");
+  }
+
+  private static boolean permits(Grant grant, Database database) {
+    return grant.getAccount() == database.getAccount()
+        && (!grant.hasGroup()
+            || (grant.getGroup().equals(database.getGroup())
+                && grant.getGroupId().equals(database.getGroupId())));
+  }
+}

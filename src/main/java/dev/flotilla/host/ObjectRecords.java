@@ -1,0 +1,76 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.ObjectRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A data shard's databases, in a store or a snapshot of one. After the shard's number, the keys
+ * are:
+ *
+ * <pre>
+ * d sequence       ObjectRecord
+ * n account name   the sequence number of the database that has the name
+ * </pre>
+ */
+record ObjectRecords(View view, int shard) {
+  Optional<ObjectRecord> get(long sequence) {
+    return Optional.ofNullable(Records.get(view, STATE, key(sequence), ObjectRecord.parser()));
+  }
+
+  Optional<ObjectRecord> named(long account, String name) {
+    return Optional.ofNullable(view.get(STATE, nameKey(account, name)))
+        .flatMap(sequence -> get(Longs.fromByteArray(sequence)));
+  }
+
+  /** Up to {@code limit} records, in order of sequence number. */
+  List<ObjectRecord> after(long sequence, int limit) {
+    List<ObjectRecord> records = new ArrayList<>();
+    byte[] end = Key.after(Shard.key(shard, 'd').bytes());
+    try (View.Scan scan = view.scan(STATE, key(sequence + 1), end)) {
+      while (records.size() < limit && scan.next()) {
+        records.add(Records.parse(ObjectRecord.parser(), scan.value()));
+      }
+    }
+    return records;
+  }
+
+  void add(ObjectRecord record, Batch batch) {
+    Database database = record.getDatabase();
+    byte[] name = nameKey(database.getAccount(), database.getName());
+    batch.put(STATE, name, Longs.toByteArray(sequenceOf(record)));
+    update(record, batch);
+  }
+
+  void update(ObjectRecord record, Batch batch) {
+    batch.put(STATE, key(sequenceOf(record)), record.toByteArray());
+  }
+
+  void remove(ObjectRecord record, Batch batch) {
+    Database database = record.getDatabase();
+    batch.delete(STATE, nameKey(database.getAccount(), database.getName()));
+    batch.delete(STATE, key(sequenceOf(record)));
+  }
+
+  static long sequenceOf(ObjectRecord record) {
+    return record.getDatabase().getRoute().getSequence();
+  }
+
+  private byte[] key(long sequence) {
+    return Shard.key(shard, 'd').int64(sequence).bytes();
+  }
+
+  private byte[] nameKey(long account, String name) {
+    return Shard.key(shard, 'n').int64(account).text(name).bytes();
+  }
+}

@@ -1,0 +1,20 @@
+package dev.flotilla.host;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.Residents;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.usage.Meter;
+import java.util.function.IntConsumer;
+
+/**
+ * What a host's data shards share.
+ *
+ * @param rebuild discards this node's copy of a shard, and fetches it again from a peer
+ */
+record Services(
+    NodeContext context,
+    Residents residents,
+    RoutingClient routing,
+    Meter meter,
+    Retention retention,
+    IntConsumer rebuild) {}

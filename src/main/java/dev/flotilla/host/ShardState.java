@@ -1,0 +1,207 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.flotilla.catalog.Digests;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.Expiry;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.RowsRead;
+import dev.flotilla.wire.host.Summary;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Total;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * What a data shard replicates, and how each log entry changes it. Nothing here depends on which
+ * replica runs it, so replicas hold the same bytes.
+ */
+final class ShardState {
+  /** Hears of changes as they are applied, before they reach the store. */
+  interface Listener {
+    void onTotal(Total total);
+
+    void onDeleted(ObjectRecord last);
+
+    /** A commit did not follow on from its database's head, and was left out. */
+    void onRejected(Commit commit);
+
+    void onGarbage();
+  }
+
+  final ObjectRecords records;
+  final Volumes volumes;
+  final Totals totals;
+
+  private final byte[] summaryKey;
+  private final Listener listener;
+  private Summary summary;
+
+  ShardState(View store, int shard, Listener listener) {
+    this.records = new ObjectRecords(store, shard);
+    this.volumes = new Volumes(store, shard);
+    this.totals = new Totals(store, shard);
+    this.listener = listener;
+    this.summaryKey = Shard.key(shard, 's').bytes();
+    this.summary =
+        requireNonNullElse(
+            Records.get(store, STATE, summaryKey, Summary.parser()), Summary.getDefaultInstance());
+  }
+
+  Summary summary() {
+    return summary;
+  }
+
+  static long storageBytes(Volume volume) {
+    return (long) volume.getHead().getPagesInUse() * Page.BYTES;
+  }
+
+  void create(long index, Database database, Batch batch) {
+    ObjectRecord.Builder record = ObjectRecord.newBuilder().setDatabase(database);
+    if (database.hasSeed()) {
+      branch(database, batch).ifPresent(record::setVolume);
+    } else {
+      record.setVolume(Volumes.empty(database.getCreatedAtMillis()));
+    }
+    records.add(record.build(), batch);
+    count(index, database, 1, storageBytes(record.getVolume()), batch);
+  }
+
+  void delete(long index, Database database, Batch batch) {
+    long sequence = database.getRoute().getSequence();
+    records
+        .get(sequence)
+        .ifPresent(record -> {
+          records.remove(record, batch);
+          volumes.drop(index, sequence, record.getVolume(), batch);
+          count(index, database, -1, -storageBytes(record.getVolume()), batch);
+          listener.onDeleted(record);
+          listener.onGarbage();
+        });
+  }
+
+  void apply(long index, DataCommand command, Batch batch) {
+    switch (command.getKindCase()) {
+      case COMMIT -> commit(index, command.getCommit(), batch);
+      case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
+      case EXPIRY -> expire(index, command.getExpiry(), batch);
+      case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
+      case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
+    }
+  }
+
+  /** Empty if the source no longer has that moment. */
+  private Optional<Volume> branch(Database database, Batch batch) {
+    Seed seed = database.getSeed();
+    long layer = database.getRoute().getSequence();
+    Optional<Volume> source =
+        records.get(seed.getSource()).filter(ObjectRecord::hasVolume).map(ObjectRecord::getVolume);
+    Optional<Revision> start =
+        seed.hasAtMillis()
+            ? source.flatMap(of -> volumes.revisionAt(seed.getSource(), of, seed.getAtMillis()))
+            : source.map(Volume::getHead);
+    long now = database.getCreatedAtMillis();
+    return start.map(at -> volumes.branch(layer, seed.getSource(), source.get(), at, now, batch));
+  }
+
+  private void commit(long index, Commit commit, Batch batch) {
+    ObjectRecord before = records.get(commit.getLayer()).orElse(null);
+    if (before == null || !Volumes.continues(before.getVolume(), commit)) {
+      listener.onRejected(commit);
+      return;
+    }
+    Volume volume = volumes.commit(before.getVolume(), commit, batch);
+    ObjectRecord.Builder after = before.toBuilder().setVolume(volume);
+    if (!commit.getMore()) {
+      long rows = commit.getRowsWritten();
+      long grown = storageBytes(volume) - storageBytes(before.getVolume());
+      after.setWrites(before.getWrites() + 1).setRowsWritten(before.getRowsWritten() + rows);
+      changeTotal(
+          index,
+          before.getDatabase(),
+          usage ->
+              usage
+                  .setWrites(usage.getWrites() + 1)
+                  .setRowsWritten(usage.getRowsWritten() + rows)
+                  .setStorageBytes(usage.getStorageBytes() + grown),
+          batch);
+      if (grown != 0) {
+        storeSummary(summary.toBuilder().setBytes(summary.getBytes() + grown), batch);
+      }
+    }
+    records.update(after.build(), batch);
+  }
+
+  private void addRowsRead(long index, RowsRead read, Batch batch) {
+    for (RowsRead.OfAccount account : read.getAccountsList()) {
+      listener.onTotal(
+          totals.change(
+              index,
+              account.getAccount(),
+              account.getLedgerShard(),
+              usage -> usage.setRowsRead(usage.getRowsRead() + account.getRows()),
+              batch));
+    }
+    read.getDatabasesMap()
+        .forEach((sequence, rows) ->
+            records
+                .get(sequence)
+                .map(record -> record.toBuilder().setRowsRead(record.getRowsRead() + rows))
+                .ifPresent(record -> records.update(record.build(), batch)));
+  }
+
+  private void expire(long index, Expiry expiry, Batch batch) {
+    expiry
+        .getFloorsMap()
+        .forEach((sequence, floor) ->
+            records
+                .get(sequence)
+                .ifPresent(record -> {
+                  Volume volume = volumes.expire(index, sequence, record.getVolume(), floor, batch);
+                  records.update(record.toBuilder().setVolume(volume).build(), batch);
+                }));
+    listener.onGarbage();
+  }
+
+  /** Counts a database in or out. */
+  private void count(long index, Database database, int databases, long bytes, Batch batch) {
+    storeSummary(
+        Summary.newBuilder()
+            .setDigest(summary.getDigest() ^ Digests.of(database.getRoute()))
+            .setDatabases(summary.getDatabases() + databases)
+            .setBytes(summary.getBytes() + bytes),
+        batch);
+    changeTotal(
+        index,
+        database,
+        usage ->
+            usage
+                .setDatabases(usage.getDatabases() + databases)
+                .setStorageBytes(usage.getStorageBytes() + bytes),
+        batch);
+  }
+
+  private void changeTotal(
+      long index, Database database, Consumer<Usage.Builder> change, Batch batch) {
+    listener.onTotal(
+        totals.change(index, database.getAccount(), database.getLedgerShard(), change, batch));
+  }
+
+  private void storeSummary(Summary.Builder changed, Batch batch) {
+    summary = changed.build();
+    batch.put(STATE, summaryKey, summary.toByteArray());
+  }
+}

@@ -1,0 +1,89 @@
+package dev.flotilla.object;
+
+import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.session.Backing;
+import dev.flotilla.session.Session;
+import dev.flotilla.wire.pages.Revision;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** A SQLite session and its view of the working copy. Streams take turns to use one. */
+final class Connection implements Backing {
+  final Session session;
+
+  private final Engine engine;
+  private final WorkingCopy pages;
+  private Revision snapshot;
+  private @Nullable Stream stream;
+
+  Connection(Engine engine, WorkingCopy pages, Session.Factory sessions) {
+    this.engine = engine;
+    this.pages = pages;
+    this.snapshot = pages.head();
+    this.session = sessions.open(this);
+  }
+
+  /** Says whose statements the session runs from now on. */
+  void serve(@Nullable Stream stream) {
+    this.stream = stream;
+  }
+
+  @Override
+  public void beginRead() {
+    snapshot = pages.head();
+    pin(snapshot.getVersion());
+  }
+
+  @Override
+  public int pageCount() {
+    return snapshot.getPageCount();
+  }
+
+  @Override
+  public byte[] read(int page) {
+    try {
+      return pages.read(page, snapshot.getVersion()).bytes();
+    } catch (DamagedPageException damage) {
+      throw engine.noteDamage(damage);
+    }
+  }
+
+  @Override
+  public void endRead() {
+    pin(Stream.NO_SNAPSHOT);
+  }
+
+  @Override
+  public Lock beginWrite() {
+    if (snapshot.getVersion() != pages.head().getVersion()) {
+      return Lock.STALE;
+    }
+    return engine.tryLock(this) ? Lock.GRANTED : Lock.BUSY;
+  }
+
+  @Override
+  public void commit(SortedMap<Integer, byte[]> written, int pageCount, long rowsWritten) {
+    try {
+      engine.commit(written, pageCount, rowsWritten);
+    } catch (DamagedPageException damage) {
+      throw engine.noteDamage(damage);
+    }
+    beginRead();
+  }
+
+  @Override
+  public void endWrite() {
+    engine.unlock(this);
+  }
+
+  @Override
+  public boolean isOverLimit() {
+    return engine.isOverLimit();
+  }
+
+  private void pin(long version) {
+    if (stream != null) {
+      stream.snapshotVersion = version;
+    }
+  }
+}

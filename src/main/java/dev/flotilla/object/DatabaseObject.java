@@ -1,0 +1,241 @@
+package dev.flotilla.object;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.object.Turn.After;
+import dev.flotilla.pages.PageReader;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database that is awake on its shard's leader. It belongs to the loop.
+ *
+ * <p>The engine runs ahead of replication, but its commits reach the log only through here. So when
+ * the object stops, it knows which requests can have changed nothing, and says so.
+ */
+public final class DatabaseObject {
+  private static final int MAX_REQUESTS = 1_024;
+
+  /** How often parked requests look at their deadlines and at the log's backlog. */
+  private static final Duration PARKED_POLL = Duration.ofMillis(10);
+
+  /**
+   * A turn that changed more pages than this has the engine free them as soon as they are stored.
+   */
+  private static final int FEW_PAGES = 8;
+
+  private final Residents node;
+  private final Home home;
+  private final Database database;
+  private final OutputGate gate;
+  private final Engine engine;
+  private final IdleStreams idleStreams;
+
+  /** Admitted, and not yet answered. */
+  private final Set<Request> requests = new LinkedHashSet<>(2);
+
+  private int parkedRequests;
+  private boolean polling;
+  private long spareBytes;
+  private @Nullable Failure stopped;
+
+  DatabaseObject(Residents node, Home home, Database database, PageReader reader, Revision head) {
+    this.node = node;
+    this.home = home;
+    this.database = database;
+    this.gate = new OutputGate(home, head.getVersion(), node.backlogBytes);
+    this.engine =
+        new Engine(node, this, new WorkingCopy(reader, head, node.cache), gate.progress());
+    this.idleStreams = new IdleStreams(node);
+  }
+
+  public Database database() {
+    return database;
+  }
+
+  /** Runs a pipeline. The caller has checked its grant. */
+  public CompletableFuture<Answer> query(Query query) {
+    if (stopped != null) {
+      return failedFuture(stopped);
+    }
+    // A stream that is already open may hold the lock that the others wait for, so it is let in.
+    boolean opensStream = query.getBaton().isEmpty();
+    if (opensStream && requests.size() >= MAX_REQUESTS) {
+      return failedFuture(
+          Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting"));
+    }
+    Stream stream = opensStream ? new Stream(this) : idleStreams.resume(query.getBaton());
+    if (stream == null) {
+      return failedFuture(node.streamExpired());
+    }
+    long runningNanos = Duration.ofMillis(node.context.limits().requestMillis()).toNanos();
+    Request request = new Request(query, stream, node.context.loop().nanoTime() + runningNanos);
+    requests.add(request);
+    node.onAdmitted(this);
+    engine.run(request);
+    return request.reply;
+  }
+
+  /** The oldest version that any stream is reading, or a number above every version. */
+  public long oldestSnapshot() {
+    long oldest = idleStreams.oldestSnapshot();
+    for (Request request : requests) {
+      oldest = Math.min(oldest, request.stream.snapshotVersion);
+    }
+    return oldest;
+  }
+
+  /** Stops, and throws away what is not committed. Any commit in the log may still be applied. */
+  public void stop(Failure cause) {
+    stop(cause, Request.NO_COMMIT - 1);
+  }
+
+  /**
+   * Stops. A request fails with {@code cause} unless one of its commits can have been applied.
+   *
+   * @param lastVersion no commit above this version has been applied, or ever will be
+   */
+  public void stop(Failure cause, long lastVersion) {
+    if (stopped != null) {
+      return;
+    }
+    stopped = cause;
+    engine.stop();
+    idleStreams.clear();
+    node.onStopped(this, requests.size(), spareBytes);
+    gate.close(() -> home.forget(this));
+    List<Request> unanswered = List.copyOf(requests);
+    requests.clear();
+    for (Request request : unanswered) {
+      request.reply.completeExceptionally(
+          request.firstCommit <= lastVersion ? unknown(cause) : cause);
+    }
+  }
+
+  void onTurn(Turn turn) {
+    if (turn.damage() != null && stopped == null) {
+      home.reportDamage(turn.damage());
+    }
+    if (stopped != null) {
+      return;
+    }
+    Request request = turn.request();
+    if (!turn.commits().isEmpty()) {
+      long first = turn.commits().getFirst().getRevision().getVersion();
+      request.firstCommit = Math.min(request.firstCommit, first);
+      gate.submit(turn.commits());
+      if (turn.commits().size() > 1 || turn.commits().getFirst().getPagesCount() > FEW_PAGES) {
+        gate.hold(turn.headVersion(), engine::poke);
+      }
+    }
+    setParked(request, turn.outcome() instanceof Turn.Parked);
+    switch (turn.outcome()) {
+      case Turn.Parked _ -> pollWhileParked();
+      case Turn.Finished finished -> gate.hold(turn.headVersion(), () -> confirm(turn, finished));
+    }
+  }
+
+  void onBroken(Throwable bug) {
+    stop(Failure.of(bug));
+  }
+
+  /** Ends an idle stream that has timed out, or whose memory is wanted. */
+  void expire(Stream stream) {
+    idleStreams.resume(stream.baton);
+    engine.close(stream);
+    sleepIfWanted();
+  }
+
+  /**
+   * A turn that committed has shown that this node led until then. Any other turn may have read
+   * after a new leader wrote, so the lease is checked now, after the read.
+   */
+  private void confirm(Turn turn, Turn.Finished finished) {
+    Request request = turn.request();
+    if (!turn.commits().isEmpty()) {
+      answer(request, finished);
+      return;
+    }
+    home.confirmLeadership()
+        .whenComplete((_, thrown) -> {
+          if (stopped != null) {
+            return;
+          }
+          if (thrown == null) {
+            answer(request, finished);
+            return;
+          }
+          if (finished.after() != After.CLOSED) {
+            engine.close(request.stream);
+          }
+          Failure cause = Failure.of(thrown);
+          fail(request, request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause));
+        });
+  }
+
+  private void answer(Request request, Turn.Finished finished) {
+    Answer.Builder answer = Answer.newBuilder().addAllResults(finished.results());
+    if (finished.after() == After.CLOSED) {
+      node.addObjectBytes(finished.sessionBytes() - spareBytes);
+      spareBytes = finished.sessionBytes();
+    } else {
+      boolean inTransaction = finished.after() == After.IN_TRANSACTION;
+      answer.setBaton(idleStreams.suspend(request.stream, inTransaction, finished.sessionBytes()));
+    }
+    home.countRowsRead(database, finished.rowsRead());
+    retire(request);
+    request.reply.complete(answer.build());
+  }
+
+  private void fail(Request request, Failure cause) {
+    retire(request);
+    request.reply.completeExceptionally(cause);
+  }
+
+  private void retire(Request request) {
+    requests.remove(request);
+    node.onAnswered();
+    sleepIfWanted();
+  }
+
+  private void sleepIfWanted() {
+    if (requests.isEmpty() && idleStreams.isEmpty()) {
+      node.onQuiet(this);
+    }
+  }
+
+  private void setParked(Request request, boolean parked) {
+    parkedRequests += (parked ? 1 : 0) - (request.parked ? 1 : 0);
+    request.parked = parked;
+  }
+
+  private void pollWhileParked() {
+    if (polling || parkedRequests == 0 || stopped != null) {
+      return;
+    }
+    polling = true;
+    node.context
+        .loop()
+        .schedule(
+            PARKED_POLL,
+            () -> {
+              polling = false;
+              engine.poke();
+              pollWhileParked();
+            });
+  }
+
+  private static Failure unknown(Failure cause) {
+    return Code.OUTCOME_UNKNOWN.because("a write may have been applied: " + cause.getMessage());
+  }
+}

@@ -1,0 +1,219 @@
+package dev.flotilla.object;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.flotilla.object.Turn.After;
+import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.session.Session;
+import dev.flotilla.wire.pages.Commit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The half of an object that runs SQL. It never blocks a worker: a request that needs the write
+ * lock is parked, and other streams go on.
+ *
+ * <p>The methods in the first group are messages from the loop. They run in order on the workers,
+ * and all the state here belongs to whichever worker has the current one.
+ */
+final class Engine {
+  private final Residents node;
+  private final DatabaseObject object;
+  private final WorkingCopy pages;
+  private final OutputGate.Progress progress;
+  private final Executor mailbox;
+
+  private final Set<Connection> connections = new LinkedHashSet<>(2);
+  private final Deque<Request> parked = new ArrayDeque<>(1);
+
+  /** A connection that no stream has left a trace on, with its statements still prepared. */
+  private @Nullable Connection spare;
+
+  private @Nullable Connection writer;
+
+  // What the current turn has done.
+  private List<Commit> commits = List.of();
+  private long commitBytes;
+  private @Nullable DamagedPageException damage;
+
+  // The loop reads the first of these and writes the second.
+  private volatile Session.@Nullable Run running;
+  private volatile boolean stopped;
+
+  Engine(Residents node, DatabaseObject object, WorkingCopy pages, OutputGate.Progress progress) {
+    this.node = node;
+    this.object = object;
+    this.pages = pages;
+    this.progress = progress;
+    this.mailbox = MoreExecutors.newSequentialExecutor(node.workers);
+  }
+
+  // Messages from the loop.
+
+  void run(Request request) {
+    post(() -> takeTurn(request, /* wasParked= */ false));
+  }
+
+  /** Rolls back the stream's transaction, and frees its connection. */
+  void close(Stream stream) {
+    post(() -> release(stream, /* keepSpare= */ false));
+  }
+
+  /** Lets go of stored commits, and looks at the parked requests again. */
+  void poke() {
+    post(() -> {
+      long now = node.context.loop().nanoTime();
+      List<Request> late = parked.stream().filter(it -> now - it.deadlineNanos >= 0).toList();
+      parked.removeAll(late);
+      late.forEach(request -> takeTurn(request, /* wasParked= */ true));
+    });
+  }
+
+  void stop() {
+    stopped = true;
+    Session.Run run = running;
+    if (run != null) {
+      run.interrupt();
+    }
+    mailbox.execute(() -> connections.forEach(connection -> connection.session.close()));
+  }
+
+  // Calls from SQLite, through a connection.
+
+  boolean tryLock(Connection connection) {
+    if (!mayWrite()) {
+      return false;
+    }
+    writer = connection;
+    return true;
+  }
+
+  void unlock(Connection connection) {
+    if (connection.equals(writer)) {
+      writer = null;
+    }
+  }
+
+  void commit(SortedMap<Integer, byte[]> written, int pageCount, long rows) {
+    List<Commit> parts = pages.commit(written, pageCount, rows, node.context.loop().wallMillis());
+    if (commits.isEmpty()) {
+      commits = new ArrayList<>(parts.size());
+    }
+    commits.addAll(parts);
+    commitBytes += (long) written.size() * Connection.PAGE_BYTES;
+  }
+
+  boolean isOverLimit() {
+    return node.quotas.isOverLimit(object.database().getAccount());
+  }
+
+  DamagedPageException noteDamage(DamagedPageException found) {
+    damage = found;
+    return found;
+  }
+
+  // The work itself.
+
+  private void post(Runnable task) {
+    mailbox.execute(() -> {
+      if (stopped) {
+        return;
+      }
+      try {
+        pages.markStored(progress.storedVersion());
+        task.run();
+        resumeParked();
+      } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
+        // The working copy can no longer be trusted, but the node's other objects can.
+        stopped = true;
+        node.context.loop().execute(() -> object.onBroken(bug));
+      }
+    });
+  }
+
+  private void resumeParked() {
+    // Each gets at most one turn, because the log's backlog can park it again.
+    for (int left = parked.size(); left > 0 && mayWrite(); left--) {
+      takeTurn(parked.removeFirst(), /* wasParked= */ true);
+    }
+  }
+
+  private boolean mayWrite() {
+    return writer == null && progress.hasRoom(commitBytes);
+  }
+
+  private void takeTurn(Request request, boolean wasParked) {
+    Session.Run run = request.run != null ? request.run : start(request);
+    running = run;
+    if (stopped) {
+      return;
+    }
+    boolean finished = run.advance();
+    running = null;
+
+    Turn.Outcome outcome;
+    if (finished) {
+      outcome = finish(request.stream, run);
+    } else {
+      outcome = new Turn.Parked();
+      if (wasParked && commits.isEmpty()) {
+        parked.addFirst(request);
+      } else {
+        parked.addLast(request);
+      }
+    }
+    Turn turn = new Turn(request, commits, pages.head().getVersion(), outcome, damage);
+    commits = List.of();
+    commitBytes = 0;
+    damage = null;
+    node.context.loop().execute(() -> object.onTurn(turn));
+  }
+
+  private Session.Run start(Request request) {
+    Connection connection = request.stream.connection;
+    if (connection == null) {
+      connection = spare != null ? spare : new Connection(this, pages, node.sessions);
+      spare = null;
+      connections.add(connection);
+      request.stream.connection = connection;
+    }
+    connection.serve(request.stream);
+    boolean readOnly = request.query.getGrant().getReadOnly() || request.query.getOnlyIfReads();
+    request.run =
+        connection.session.start(request.query.getRequestsList(), readOnly, request.deadlineNanos);
+    return request.run;
+  }
+
+  private Turn.Finished finish(Stream stream, Session.Run run) {
+    Session session = requireNonNull(stream.connection).session;
+    if (!run.closedStream()) {
+      After after = session.inTransaction() ? After.IN_TRANSACTION : After.IDLE;
+      return new Turn.Finished(run.results(), after, run.rowsRead(), session.memoryBytes());
+    }
+    var results = run.results();
+    long rowsRead = run.rowsRead();
+    release(stream, /* keepSpare= */ true);
+    long spareBytes = spare == null ? 0 : spare.session.memoryBytes();
+    return new Turn.Finished(results, After.CLOSED, rowsRead, spareBytes);
+  }
+
+  private void release(Stream stream, boolean keepSpare) {
+    Connection connection = requireNonNull(stream.connection);
+    if (keepSpare && spare == null && connection.session.recycle()) {
+      spare = connection;
+    } else {
+      connection.session.close();
+      connections.remove(connection);
+    }
+    connection.serve(null);
+    stream.connection = null;
+  }
+}

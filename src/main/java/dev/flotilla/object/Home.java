@@ -1,0 +1,22 @@
+package dev.flotilla.object;
+
+import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.pages.Commit;
+import java.util.concurrent.CompletableFuture;
+
+/** What an object needs of the shard that holds it. It is called on the loop. */
+public interface Home {
+  /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
+  CompletableFuture<Void> replicate(Commit commit);
+
+  /** Completes once no other leader can have committed anything before this call. */
+  CompletableFuture<Void> confirmLeadership();
+
+  void countRowsRead(Database database, long rows);
+
+  void reportDamage(DamagedPageException damage);
+
+  /** The object has stopped and has nothing left in the log, so another may take its place. */
+  void forget(DatabaseObject object);
+}

@@ -1,0 +1,132 @@
+package dev.flotilla.object;
+
+import dev.flotilla.wire.pages.Commit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Feeds an object's commits to the log, and holds each reply until all that it could have seen is
+ * on a majority's disks. It belongs to the loop.
+ */
+final class OutputGate {
+  /**
+   * What one object may have in the log, so that a large commit takes turns with its neighbours'.
+   */
+  private static final int WINDOW_BYTES = 2 << 20;
+
+  /** Past these, no transaction starts to write until the log has caught up. */
+  private static final long OBJECT_BACKLOG_BYTES = 16L << 20;
+
+  private static final long NODE_BACKLOG_BYTES = 256L << 20;
+
+  /** How far replication has come. The engine reads it from the workers. */
+  static final class Progress {
+    private final AtomicLong backlog = new AtomicLong();
+    private final AtomicLong nodeBacklog;
+    private volatile long storedVersion;
+
+    private Progress(long storedVersion, AtomicLong nodeBacklog) {
+      this.storedVersion = storedVersion;
+      this.nodeBacklog = nodeBacklog;
+    }
+
+    long storedVersion() {
+      return storedVersion;
+    }
+
+    /** Whether to take another write, with {@code more} bytes on their way here. */
+    boolean hasRoom(long more) {
+      return backlog.get() + more < OBJECT_BACKLOG_BYTES && nodeBacklog.get() < NODE_BACKLOG_BYTES;
+    }
+
+    private void add(long bytes) {
+      backlog.addAndGet(bytes);
+      nodeBacklog.addAndGet(bytes);
+    }
+  }
+
+  private record Held(long version, Runnable release) {}
+
+  private final Home home;
+  private final Progress progress;
+  private final Deque<Commit> unsent = new ArrayDeque<>(1);
+  private final Deque<Held> held = new ArrayDeque<>(1);
+  private long bytesInLog;
+  private boolean closed;
+  private Runnable whenDrained = () -> {};
+
+  OutputGate(Home home, long storedVersion, AtomicLong nodeBacklog) {
+    this.home = home;
+    this.progress = new Progress(storedVersion, nodeBacklog);
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  void submit(List<Commit> commits) {
+    for (Commit commit : commits) {
+      progress.add(weight(commit));
+      unsent.addLast(commit);
+    }
+    send();
+  }
+
+  /** Runs {@code release} once {@code version} is stored. Versions must come in rising order. */
+  void hold(long version, Runnable release) {
+    if (version <= progress.storedVersion) {
+      release.run();
+    } else {
+      held.addLast(new Held(version, release));
+    }
+  }
+
+  /** Drops what is held or unsent, and says when the log has settled the rest. */
+  void close(Runnable whenDrained) {
+    closed = true;
+    held.clear();
+    unsent.forEach(commit -> progress.add(-weight(commit)));
+    unsent.clear();
+    if (bytesInLog == 0) {
+      whenDrained.run();
+    } else {
+      this.whenDrained = whenDrained;
+    }
+  }
+
+  private void send() {
+    while (!unsent.isEmpty() && bytesInLog < WINDOW_BYTES) {
+      Commit commit = unsent.removeFirst();
+      bytesInLog += commit.getSerializedSize();
+      home.replicate(commit).whenComplete((_, lost) -> onSettled(commit, lost == null));
+    }
+  }
+
+  /**
+   * A commit that is lost needs nothing here: the shard has been deposed, and stops its objects.
+   */
+  private void onSettled(Commit commit, boolean stored) {
+    bytesInLog -= commit.getSerializedSize();
+    progress.add(-weight(commit));
+    if (closed) {
+      if (bytesInLog == 0) {
+        whenDrained.run();
+      }
+    } else if (stored) {
+      if (!commit.getMore()) {
+        progress.storedVersion = commit.getRevision().getVersion();
+      }
+      while (!held.isEmpty() && held.getFirst().version() <= progress.storedVersion) {
+        held.removeFirst().release().run();
+      }
+      send();
+    }
+  }
+
+  /** The working copy holds whole pages until their commit is stored, however small the deltas. */
+  private static long weight(Commit commit) {
+    return (long) commit.getPagesCount() * Connection.PAGE_BYTES;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.flotilla.object;
+
+import dev.flotilla.session.Session;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One pipeline, from its admission to its reply. */
+final class Request {
+  static final long NO_COMMIT = Long.MAX_VALUE;
+
+  final Query query;
+  final Stream stream;
+  final long deadlineNanos;
+  final CompletableFuture<Answer> reply = new CompletableFuture<>();
+
+  /** The loop's: the version of its first commit that was handed to the log. */
+  long firstCommit = NO_COMMIT;
+
+  /** The loop's: its last turn ended in a wait for the write lock. */
+  boolean parked;
+
+  /** The engine's, from when it starts the request. */
+  Session.@Nullable Run run;
+
+  Request(Query query, Stream stream, long deadlineNanos) {
+    this.query = query;
+    this.stream = stream;
+    this.deadlineNanos = deadlineNanos;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.flotilla.object;
+
+import dev.flotilla.consensus.Replica;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.PageReader;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.PageChange;
+import dev.flotilla.wire.pages.Revision;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database's pages as its leader sees them: what the store holds, under the commits that are
+ * still being replicated. It belongs to the object's engine.
+ */
+final class WorkingCopy {
+  private static final int PART_BYTES = Replica.MAX_COMMAND_BYTES / 2;
+  private static final byte[] ZEROS = new byte[Page.BYTES];
+
+  /** Where SQLite's header, on page 1, counts the free pages. */
+  private static final int FREE_PAGES_OFFSET = 36;
+
+  private record Unstored(long version, Map<Integer, Page> pages) {}
+
+  private final PageReader reader;
+  private final PageCache cache;
+  private final long owner;
+
+  /** Oldest first. */
+  private final Deque<Unstored> unstored = new ArrayDeque<>(2);
+
+  private Revision head;
+  private long storedVersion;
+
+  WorkingCopy(PageReader reader, Revision head, PageCache cache) {
+    this.reader = reader;
+    this.cache = cache;
+    this.owner = cache.newOwner();
+    this.head = head;
+    this.storedVersion = head.getVersion();
+  }
+
+  Revision head() {
+    return head;
+  }
+
+  Page read(int number, long version) {
+    Page cached = cache.get(owner, number);
+    if (cached != null && cached.version() <= version) {
+      return cached;
+    }
+    Page page = load(number, version);
+    if (version == head.getVersion()) {
+      cache.put(owner, number, page);
+    }
+    return page;
+  }
+
+  /** Moves the head on, and gives the log entries that do the same on every replica. */
+  List<Commit> commit(
+      SortedMap<Integer, byte[]> written, int pageCount, long rows, long nowMillis) {
+    long version = head.getVersion() + 1;
+    Map<Integer, Page> pages = new HashMap<>();
+    List<PageChange> changes = new ArrayList<>();
+    for (var entry : written.headMap(head.getPageCount() + 1).entrySet()) {
+      Page before = read(entry.getKey(), head.getVersion());
+      if (!Arrays.equals(before.bytes(), entry.getValue())) {
+        changes.add(rewrite(entry.getKey(), before, entry.getValue(), pages));
+      }
+    }
+    // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
+    // damage, and so that nothing shows through from before the file was last shortened.
+    for (int number = head.getPageCount() + 1; number <= pageCount; number++) {
+      changes.add(rewrite(number, null, written.getOrDefault(number, ZEROS), pages));
+    }
+    int freePages = pageCount == 0 ? 0 : freePages(pages);
+
+    // Nothing has changed up to here, so a damaged page has left the copy as it was.
+    head =
+        Revision.newBuilder()
+            .setVersion(version)
+            .setPageCount(pageCount)
+            .setPagesInUse(pageCount - freePages)
+            .setTimeMillis(Math.max(nowMillis, head.getTimeMillis()))
+            .build();
+    unstored.addLast(new Unstored(version, pages));
+    pages.forEach((number, page) -> cache.put(owner, number, page));
+    return split(changes, rows);
+  }
+
+  /** The store now holds every commit up to {@code version}. */
+  void markStored(long version) {
+    storedVersion = version;
+    while (!unstored.isEmpty() && unstored.getFirst().version() <= version) {
+      unstored.removeFirst();
+    }
+  }
+
+  private Page load(int number, long version) {
+    for (Unstored commit : unstored.reversed()) {
+      Page page = commit.version() <= version ? commit.pages().get(number) : null;
+      if (page != null) {
+        return page;
+      }
+    }
+    // Above the stored version there may be parts of an earlier leader's unfinished commit.
+    return reader.read(number, Math.min(version, storedVersion));
+  }
+
+  private PageChange rewrite(
+      int number, @Nullable Page before, byte[] bytes, Map<Integer, Page> into) {
+    Page.Rewrite rewrite = Page.rewrite(number, before, head.getVersion() + 1, bytes);
+    into.put(number, rewrite.page());
+    return rewrite.change();
+  }
+
+  private int freePages(Map<Integer, Page> changed) {
+    Page first = changed.get(1);
+    byte[] header = (first != null ? first : read(1, head.getVersion())).bytes();
+    return ByteBuffer.wrap(header).getInt(FREE_PAGES_OFFSET);
+  }
+
+  private List<Commit> split(List<PageChange> changes, long rows) {
+    List<Commit> parts = new ArrayList<>(1);
+    Commit.Builder part =
+        Commit.newBuilder().setLayer(reader.layer()).setFamily(reader.family()).setRevision(head);
+    int bytes = 0;
+    for (PageChange change : changes) {
+      if (bytes >= PART_BYTES) {
+        parts.add(part.setMore(true).build());
+        part.clearPages().setPart(parts.size());
+        bytes = 0;
+      }
+      part.addPages(change);
+      bytes += change.getSerializedSize();
+    }
+    parts.add(part.setMore(false).setRowsWritten(rows).build());
+    return parts;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.flotilla.pages;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * A page record: the bytes in which a page differs from its previous version (a delta) or from a
+ * page of zeros (an image).
+ *
+ * <pre>
+ * 0  u8   format: 1 for an image, 2 for a delta
+ * 1  u32  CRC-32C of the whole page that results, XOR the page's number
+ * 5  runs of: u16 offset, u16 length, the bytes
+ * </pre>
+ */
+final class PageCodec {
+  private static final byte IMAGE = 1;
+  private static final byte DELTA = 2;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  private static final int RUN_HEADER_BYTES = 2 * Short.BYTES;
+  private static final byte[] ZEROS = new byte[Page.BYTES];
+
+  private PageCodec() {}
+
+  static byte[] image(int number, byte[] page) {
+    return encode(IMAGE, number, ZEROS, page);
+  }
+
+  static byte[] delta(int number, byte[] before, byte[] after) {
+    return encode(DELTA, number, before, after);
+  }
+
+  static boolean isImage(byte[] record) {
+    return record.length > 0 && record[0] == IMAGE;
+  }
+
+  /** Lays a record's runs over {@code page}. False if the record is malformed. */
+  static boolean apply(byte[] record, byte[] page) {
+    if (record.length < HEADER_BYTES) {
+      return false;
+    }
+    ByteBuffer runs = ByteBuffer.wrap(record).position(HEADER_BYTES);
+    while (runs.remaining() >= RUN_HEADER_BYTES) {
+      int offset = runs.getChar();
+      int length = runs.getChar();
+      if (length > runs.remaining() || offset + length > page.length) {
+        return false;
+      }
+      runs.get(page, offset, length);
+    }
+    return !runs.hasRemaining();
+  }
+
+  /** Whether {@code page} is the one that the record was made from. */
+  static boolean describes(byte[] record, int number, byte[] page) {
+    return ByteBuffer.wrap(record).getInt(1) == checksum(number, page);
+  }
+
+  private static byte[] encode(byte format, int number, byte[] before, byte[] after) {
+    // A run ends only at a gap as long as a run's header, so no record is longer than a single run.
+    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + RUN_HEADER_BYTES + Page.BYTES);
+    record.put(format).putInt(checksum(number, after));
+    int end = 0;
+    int skipped;
+    while ((skipped = Arrays.mismatch(before, end, Page.BYTES, after, end, Page.BYTES)) >= 0) {
+      int start = end + skipped;
+      end = start + 1;
+      for (int at = end; at < Page.BYTES && at - end < RUN_HEADER_BYTES; at++) {
+        if (before[at] != after[at]) {
+          end = at + 1;
+        }
+      }
+      record.putChar((char) start).putChar((char) (end - start)).put(after, start, end - start);
+    }
+    return Arrays.copyOf(record.array(), record.position());
+  }
+
+  private static int checksum(int number, byte[] page) {
+    CRC32C crc = new CRC32C();
+    crc.update(page);
+    return (int) crc.getValue() ^ number;
+  }
+}

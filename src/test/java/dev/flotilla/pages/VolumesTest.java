@@ -1,0 +1,228 @@
+package dev.flotilla.pages;
+
+import static dev.flotilla.storage.Space.STATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.pages.GarbageFinder.Position;
+import dev.flotilla.sim.MemoryStore;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the page store against whole copies of every revision of every database. */
+class VolumesTest {
+  private static final int SHARD = 1000;
+
+  private final MemoryStore store = new MemoryStore();
+  private final Volumes volumes = new Volumes(store, SHARD);
+  private final TreeMap<Long, Model> live = new TreeMap<>();
+  private Random random = new Random(0);
+  private Position position = Position.start(SHARD);
+
+  /** The log's index, the clock and the source of layer numbers, all in one. */
+  private long now;
+
+  private static final class Model {
+    final long layer;
+    final TreeMap<Long, List<byte[]>> filesByTime = new TreeMap<>();
+    Volume volume;
+
+    Model(long layer, Volume volume, List<byte[]> file) {
+      this.layer = layer;
+      this.volume = volume;
+      filesByTime.put(layer, file);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void everyKeptRevisionReadsBackAndDeletingEverythingLeavesNothing(long seed) {
+    random = new Random(seed);
+    for (int step = 0; step < 1500; step++) {
+      Model model = live.isEmpty() ? create() : pick(List.copyOf(live.values()));
+      switch (random.nextInt(40)) {
+        case 0 -> create();
+        case 1, 2 -> branch(model, pick(List.copyOf(model.filesByTime.keySet())));
+        case 3, 4, 5 -> delete(model);
+        case 6, 7 -> expire(model, pick(List.copyOf(model.filesByTime.keySet())));
+        case 8, 9 -> collect();
+        case 10 -> commit(model, random.nextInt(1, 9), /* abandon= */ true);
+        case 11, 12 -> commit(model, random.nextInt(1, 9), /* abandon= */ false);
+        case 13 -> live.values().forEach(this::verify);
+        default -> commit(model, Math.max(1, model.volume.getHead().getPageCount()), false);
+      }
+    }
+    collect();
+    live.values().forEach(this::verify);
+
+    List.copyOf(live.values()).forEach(this::delete);
+    collect();
+    assertThat(keyCount()).isZero();
+  }
+
+  @Test
+  void expiredHistoryIsRemovedInSeveralPasses() {
+    Model model = create();
+    for (int i = 0; i < 12_000; i++) {
+      commit(model, 1, false);
+    }
+    expire(model, now);
+    collect();
+
+    verify(model);
+    assertThat(keyCount()).isLessThanOrEqualTo(17);
+  }
+
+  @Test
+  void aBranchAThousandDeepSeesItsWholeAncestry() {
+    Model model = create();
+    commit(model, 8, false);
+    for (int depth = 0; depth < 1000; depth++) {
+      Model source = model;
+      model = branch(source, now);
+      commit(source, 8, false);
+      commit(model, 8, false);
+    }
+    verify(model);
+  }
+
+  @Test
+  void aLostRecordIsNoticed() {
+    Model model = create();
+    for (int i = 0; i < 3; i++) {
+      commit(model, 1, false);
+    }
+    store.write(
+        new Batch().delete(STATE, new PageKeys(SHARD).record(model.layer, 1, model.layer, 2)));
+
+    assertThatThrownBy(() -> volumes.reader(model.layer, model.volume).read(1, 3))
+        .isInstanceOf(DamagedPageException.class)
+        .hasMessageContaining("checksum");
+  }
+
+  private Model create() {
+    now++;
+    live.put(now, new Model(now, Volumes.empty(now), List.of()));
+    return live.get(now);
+  }
+
+  private Model branch(Model source, long time) {
+    now++;
+    Revision at = volumes.revisionAt(source.layer, source.volume, time).orElseThrow();
+    Volume volume =
+        write(batch -> volumes.branch(now, source.layer, source.volume, at, now, batch));
+    live.put(now, new Model(now, volume, source.filesByTime.floorEntry(time).getValue()));
+    return live.get(now);
+  }
+
+  private void commit(Model model, int pageCount, boolean abandon) {
+    Revision head = model.volume.getHead();
+    Revision next =
+        head.toBuilder()
+            .setVersion(head.getVersion() + 1)
+            .setPageCount(pageCount)
+            .setTimeMillis(++now)
+            .build();
+    PageReader reader = volumes.reader(model.layer, model.volume);
+    Commit.Builder part =
+        Commit.newBuilder().setLayer(model.layer).setFamily(reader.family()).setRevision(next);
+    List<byte[]> file = new ArrayList<>();
+    int certain = random.nextInt(1, pageCount + 1);
+    for (int number = 1; number <= pageCount; number++) {
+      Page before = number <= head.getPageCount() ? reader.read(number, head.getVersion()) : null;
+      byte[] bytes = before == null ? new byte[Page.BYTES] : before.bytes().clone();
+      if (before == null || number == certain || random.nextInt(4) == 0) {
+        bytes[random.nextInt(Page.BYTES)] ^= (byte) random.nextInt(1, 256);
+        part.addPages(Page.rewrite(number, before, next.getVersion(), bytes).change());
+      }
+      file.add(bytes);
+      if (abandon || random.nextInt(8) == 0) {
+        apply(model, part.setMore(true).build());
+        part.clearPages().setPart(part.getPart() + 1);
+      }
+    }
+    if (!abandon) {
+      apply(model, part.setMore(false).build());
+      model.filesByTime.put(now, file);
+    }
+  }
+
+  private void apply(Model model, Commit commit) {
+    assertThat(Volumes.continues(model.volume, commit)).isTrue();
+    model.volume = write(batch -> volumes.commit(model.volume, commit, batch));
+  }
+
+  private void expire(Model model, long time) {
+    Revision floor = volumes.revisionAt(model.layer, model.volume, time).orElseThrow();
+    model.volume = write(batch -> volumes.expire(++now, model.layer, model.volume, floor, batch));
+    model.filesByTime.headMap(floor.getTimeMillis()).clear();
+    assertThat(volumes.revisionAt(model.layer, model.volume, floor.getTimeMillis() - 1)).isEmpty();
+  }
+
+  private void delete(Model model) {
+    Batch batch = new Batch();
+    volumes.drop(++now, model.layer, model.volume, batch);
+    store.write(batch);
+    live.remove(model.layer);
+  }
+
+  private void collect() {
+    GarbageFinder.Result found;
+    do {
+      found =
+          new GarbageFinder(
+                  store, SHARD, layer -> Optional.ofNullable(live.get(layer)).map(it -> it.volume))
+              .find(position);
+      position = found.next();
+      Batch batch = new Batch();
+      volumes.remove(++now, found.garbage(), batch);
+      store.write(batch);
+    } while (!found.exhausted() || found.garbage().getRevisitCount() > 0);
+  }
+
+  private void verify(Model model) {
+    PageReader reader = volumes.reader(model.layer, model.volume);
+    model.filesByTime.forEach((time, file) -> {
+      Revision revision = volumes.revisionAt(model.layer, model.volume, time).orElseThrow();
+      assertThat(revision.getPageCount()).isEqualTo(file.size());
+      for (int number = 1; number <= file.size(); number++) {
+        assertThat(reader.read(number, revision.getVersion()).bytes())
+            .isEqualTo(file.get(number - 1));
+      }
+    });
+  }
+
+  private Volume write(Function<Batch, Volume> change) {
+    Batch batch = new Batch();
+    Volume volume = change.apply(batch);
+    store.write(batch);
+    return volume;
+  }
+
+  private int keyCount() {
+    int count = 0;
+    try (View.Scan scan = store.scanPrefix(STATE, new Key().int32(SHARD).bytes())) {
+      while (scan.next()) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
