@@ -1,0 +1,21 @@
+package dev.flotilla.auth;
+
+import dev.flotilla.wire.catalog.Route;
+
+/** What a token says of its bearer. */
+public sealed interface Claims {
+  long account();
+
+  String slug();
+
+  /** Manages an account. It cannot run SQL, but can mint the tokens that do. */
+  record Api(long account, String slug, int ledgerShard) implements Claims {}
+
+  /** Runs SQL in one database, and never in a later one of the same name. */
+  record ForDatabase(long account, String slug, String name, Route route, boolean readOnly)
+      implements Claims {}
+
+  /** Runs SQL in the databases of one group, and never in those of a later one of its name. */
+  record ForGroup(long account, String slug, String group, String groupId, boolean readOnly)
+      implements Claims {}
+}

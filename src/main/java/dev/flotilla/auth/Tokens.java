@@ -1,0 +1,141 @@
+package dev.flotilla.auth;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.JWTCreator;
+import com.auth0.jwt.algorithms.Algorithm;
+import com.auth0.jwt.exceptions.JWTVerificationException;
+import com.auth0.jwt.interfaces.DecodedJWT;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Mints and checks JWTs signed with HS256. Use it on the loop only.
+ *
+ * <p>Tokens outlive releases, so a claim keeps its name and meaning, and a new layout gets a new
+ * {@code kind}. A token holds no time of issue, so a repeated create can give its first answer.
+ */
+public final class Tokens {
+  private static final int CACHED_TOKENS = 100_000;
+
+  private record Verified(Claims claims, long expiresAtSeconds) {}
+
+  private final Map<String, Algorithm> keys = new LinkedHashMap<>();
+  private final String signingKeyId;
+  private final LongSupplier wallMillis;
+  private final Cache<String, Verified> verified =
+      Caffeine.newBuilder().maximumSize(CACHED_TOKENS).executor(Runnable::run).build();
+
+  /** The first secret signs. Tokens that the others signed are still accepted. */
+  public Tokens(List<String> secrets, LongSupplier wallMillis) {
+    checkArgument(!secrets.isEmpty(), "a secret is needed to sign tokens");
+    secrets.forEach(secret -> keys.put(keyId(secret), Algorithm.HMAC256(secret)));
+    this.signingKeyId = keyId(secrets.getFirst());
+    this.wallMillis = wallMillis;
+  }
+
+  public String mint(Claims claims, Optional<Duration> lifetime) {
+    JWTCreator.Builder jwt =
+        JWT.create()
+            .withKeyId(signingKeyId)
+            .withClaim("acc", claims.account())
+            .withClaim("org", claims.slug());
+    switch (claims) {
+      case Claims.Api api -> jwt.withClaim("kind", "api").withClaim("ledger", api.ledgerShard());
+      case Claims.ForDatabase database ->
+          jwt.withClaim("kind", "db")
+              .withClaim("name", database.name())
+              .withClaim("id", database.route().getId())
+              .withClaim("seq", database.route().getSequence())
+              .withClaim("shard", database.route().getShard())
+              .withClaim("ro", database.readOnly());
+      case Claims.ForGroup group ->
+          jwt.withClaim("kind", "group")
+              .withClaim("name", group.group())
+              .withClaim("id", group.groupId())
+              .withClaim("ro", group.readOnly());
+    }
+    // Rounded up, so that a token lasts at least as long as was asked.
+    lifetime.ifPresent(time ->
+        jwt.withClaim("exp", Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds()));
+    return jwt.sign(requireNonNull(keys.get(signingKeyId)));
+  }
+
+  /** Throws {@code UNAUTHORIZED} unless this fleet minted the token and it has not expired. */
+  public Claims verify(String token) {
+    Verified known = requireNonNull(verified.get(token, this::checkSignature));
+    if (wallMillis.getAsLong() / 1000 >= known.expiresAtSeconds()) {
+      throw Code.UNAUTHORIZED.because(
+          "the token expired at " + Instant.ofEpochSecond(known.expiresAtSeconds()));
+    }
+    return known.claims();
+  }
+
+  private Verified checkSignature(String token) {
+    if (token.isEmpty()) {
+      throw Code.UNAUTHORIZED.because("a token is needed: send Authorization: Bearer TOKEN");
+    }
+    DecodedJWT jwt;
+    try {
+      jwt = JWT.decode(token);
+      Algorithm key = keys.get(jwt.getKeyId());
+      if (key == null) {
+        throw Code.UNAUTHORIZED.because("the token was not signed with a key of this cluster");
+      }
+      // The key fixes the algorithm. What the token's header claims is never consulted.
+      key.verify(jwt);
+    } catch (JWTVerificationException | DateTimeException e) {
+      throw Code.UNAUTHORIZED.because("the token is malformed, or its signature is wrong");
+    }
+    Instant expiry = jwt.getExpiresAtAsInstant();
+    return new Verified(claims(jwt), expiry == null ? Long.MAX_VALUE : expiry.getEpochSecond());
+  }
+
+  private static Claims claims(DecodedJWT jwt) {
+    long account = jwt.getClaim("acc").asLong();
+    String slug = jwt.getClaim("org").asString();
+    return switch (jwt.getClaim("kind").asString()) {
+      case "api" -> new Claims.Api(account, slug, jwt.getClaim("ledger").asInt());
+      case "db" ->
+          new Claims.ForDatabase(
+              account,
+              slug,
+              jwt.getClaim("name").asString(),
+              Route.newBuilder()
+                  .setId(jwt.getClaim("id").asString())
+                  .setSequence(jwt.getClaim("seq").asLong())
+                  .setShard(jwt.getClaim("shard").asInt())
+                  .build(),
+              jwt.getClaim("ro").asBoolean());
+      case "group" ->
+          new Claims.ForGroup(
+              account,
+              slug,
+              jwt.getClaim("name").asString(),
+              jwt.getClaim("id").asString(),
+              jwt.getClaim("ro").asBoolean());
+      default -> throw Code.UNAUTHORIZED.because("the token is of a kind that this edge lacks");
+    };
+  }
+
+  private static String keyId(String secret) {
+    return Hashing.hmacSha256(secret.getBytes(UTF_8))
+        .hashString("key id", UTF_8)
+        .toString()
+        .substring(0, 8);
+  }
+}

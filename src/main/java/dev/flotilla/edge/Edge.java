@@ -1,0 +1,46 @@
+package dev.flotilla.edge;
+
+import dev.flotilla.auth.AdminToken;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.Locator;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.usage.Quotas;
+
+/** Everything that an edge serves, as typed calls. Use it on the loop only. */
+public final class Edge {
+  private final EdgeSettings settings;
+  private final Queries queries;
+  private final Management management;
+
+  public Edge(
+      NodeContext context,
+      EdgeSettings settings,
+      RoutingClient routing,
+      ShardClient shards,
+      Quotas quotas) {
+    Tokens tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
+    Reads reads = new Reads(routing, shards);
+    Locator locator = new Locator(context, reads);
+    this.settings = settings;
+    this.queries = new Queries(context, tokens, locator, shards);
+    this.management =
+        new Management(
+            context, new AdminToken(settings.adminToken()), tokens, reads, locator, quotas);
+  }
+
+  public EdgeSettings settings() {
+    return settings;
+  }
+
+  public Queries queries() {
+    return queries;
+  }
+
+  public Management management() {
+    return management;
+  }
+}

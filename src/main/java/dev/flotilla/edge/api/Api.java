@@ -1,0 +1,30 @@
+package dev.flotilla.edge.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Service;
+import dev.flotilla.fleet.NodeContext;
+
+/** Every URL that an edge serves. */
+public final class Api implements Service {
+  private final HranaEndpoints hrana;
+  private final Routes routes = new Routes();
+
+  public Api(NodeContext context, Edge edge) {
+    Urls urls = new Urls(edge.settings());
+    this.hrana = new HranaEndpoints(context, edge.queries(), urls);
+    routes.add("GET /health", _ -> _ -> completedFuture(Response.json(Json.object("ok", true))));
+    new OperatorApi(edge.management()).addTo(routes);
+    new AccountApi(edge.management()).addTo(routes);
+    new DatabaseApi(edge.management(), urls).addTo(routes);
+  }
+
+  @Override
+  public Handler accept(Request request) {
+    return hrana.accept(request).orElseGet(() -> routes.accept(request));
+  }
+}

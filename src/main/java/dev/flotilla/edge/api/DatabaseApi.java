@@ -1,0 +1,125 @@
+package dev.flotilla.edge.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Terms;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.edge.manage.Groups;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.wire.catalog.Database;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** An account's calls about its databases. */
+final class DatabaseApi {
+  private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+  /** What Turso's create takes, and this one does not. */
+  private static final List<String> UNSUPPORTED =
+      List.of("seed", "size_limit", "schema", "is_schema", "remote_encryption", "group_id");
+
+  private final Management management;
+  private final Databases databases;
+  private final Urls urls;
+
+  DatabaseApi(Management management, Urls urls) {
+    this.management = management;
+    this.databases = management.databases();
+    this.urls = urls;
+  }
+
+  void addTo(Routes routes) {
+    add(routes, "POST", "", this::create);
+    add(routes, "GET", "", (account, call, _) -> list(account, call.request()));
+    add(routes, "GET", "/{name}", (account, call, _) -> get(account, call));
+    add(routes, "DELETE", "/{name}", (account, call, _) -> delete(account, call));
+    add(routes, "POST", "/{name}/auth/tokens", (account, call, _) -> mint(account, call));
+    add(routes, "GET", "/{name}/usage", (account, call, _) -> usage(account, call));
+  }
+
+  private void add(Routes routes, String method, String path, Routes.AccountAction action) {
+    routes.addForAccount(management, method, "/databases" + path, action);
+  }
+
+  private CompletableFuture<?> create(Claims.Api account, Routes.Call call, Body body) {
+    UNSUPPORTED.forEach(body::refuse);
+    boolean wantsToken = body.flag("token");
+    return databases
+        .create(
+            account,
+            body.string("name"),
+            body.string("group", Groups.DEFAULT),
+            call.request().header(IDEMPOTENCY_KEY))
+        .thenApply(database -> {
+          ObjectNode answer = Json.object("database", view(account, call.request(), database));
+          return wantsToken
+              ? answer.put("jwt", databases.token(account, database, Terms.FULL))
+              : answer;
+        });
+  }
+
+  private CompletableFuture<Response> list(Claims.Api account, Request request) {
+    DatabaseList list =
+        new DatabaseList(
+            (after, limit) -> databases.list(account, after, limit),
+            request.parameter("group"),
+            database -> view(account, request, database));
+    Optional<String> limit = request.parameter("limit");
+    Optional<String> cursor = request.parameter("cursor");
+    if (limit.isEmpty() && cursor.isEmpty()) {
+      return list.whole();
+    }
+    int size =
+        limit
+            .map(text -> Objects.requireNonNullElse(Ints.tryParse(text), 0))
+            .orElse(Databases.MAX_PAGE);
+    return list.page(cursor.orElse(""), size);
+  }
+
+  private CompletableFuture<?> get(Claims.Api account, Routes.Call call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(
+            object -> Json.object("database", view(account, call.request(), object.getDatabase())));
+  }
+
+  private CompletableFuture<?> delete(Claims.Api account, Routes.Call call) {
+    return databases
+        .delete(account, call.get("name"), call.request().header(IDEMPOTENCY_KEY))
+        .thenApply(_ -> Json.object("database", call.get("name")));
+  }
+
+  private CompletableFuture<?> mint(Claims.Api account, Routes.Call call) {
+    Terms terms = call.terms();
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(
+            object -> Json.object("jwt", databases.token(account, object.getDatabase(), terms)));
+  }
+
+  /** Turso's client reads {@code usage}, and its OpenAPI file says {@code total}. */
+  private CompletableFuture<?> usage(Claims.Api account, Routes.Call call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(object -> {
+          ObjectNode usage = Views.usage(object.getUsage());
+          return Json.object(
+              "database",
+              Json.object()
+                  .put("uuid", object.getDatabase().getRoute().getId())
+                  .putPOJO("usage", usage)
+                  .putPOJO("total", usage)
+                  .putPOJO("instances", List.of()));
+        });
+  }
+
+  private ObjectNode view(Claims.Api account, Request request, Database database) {
+    return Views.database(database, urls.of(request, account.slug(), database.getName()));
+  }
+}

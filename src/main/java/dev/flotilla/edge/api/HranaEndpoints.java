@@ -1,0 +1,114 @@
+package dev.flotilla.edge.api;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.Address;
+import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Service;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.hrana.Cursors;
+import dev.flotilla.hrana.Encoding;
+import dev.flotilla.hrana.JsonEncoding;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Answer;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Hrana over HTTP. Below a database's URL, each version has a probe, a pipeline and a cursor. */
+final class HranaEndpoints {
+  private static final AsciiString DATABASE_ID = AsciiString.cached("Flotilla-Database-Id");
+
+  private static final Encoding JSON = new JsonEncoding();
+  private static final Map<String, Encoding> VERSIONS = Map.of("v2", JSON, "v3", JSON);
+
+  private final Queries queries;
+  private final Urls urls;
+  private final Coder coder;
+  private final int maxBodyBytes;
+
+  HranaEndpoints(NodeContext context, Queries queries, Urls urls) {
+    this.queries = queries;
+    this.urls = urls;
+    this.coder = new Coder(context);
+    this.maxBodyBytes = context.limits().requestBytes();
+  }
+
+  /** Empty if the request is for no endpoint of Hrana's. */
+  Optional<Service.Handler> accept(Request request) {
+    List<String> path = request.path();
+    boolean isProbe = !path.isEmpty() && VERSIONS.containsKey(path.getLast());
+    int version = path.size() - (isProbe ? 1 : 2);
+    Encoding encoding = version < 0 ? null : VERSIONS.get(path.get(version));
+    if (encoding == null) {
+      return Optional.empty();
+    }
+    return urls.parse(request, path.subList(0, version))
+        .flatMap(address ->
+            isProbe ? Optional.of(probe(request)) : endpoint(request, address, encoding));
+  }
+
+  /** Clients send it with no token. */
+  private static Service.Handler probe(Request request) {
+    return request.method().equals("GET")
+        ? Service.Handler.of(Response.empty(200))
+        : Routes.wrongMethod(request, "GET");
+  }
+
+  private Optional<Service.Handler> endpoint(Request request, Address address, Encoding encoding) {
+    boolean isCursor = request.path().getLast().equals("cursor");
+    if (!isCursor && !request.path().getLast().equals("pipeline")) {
+      return Optional.empty();
+    }
+    if (!request.method().equals("POST")) {
+      return Optional.of(Routes.wrongMethod(request, "POST"));
+    }
+    Queries.Access access = queries.authorize(request.bearerToken(), address);
+    return Optional.of(
+        new Service.Handler(
+            maxBodyBytes,
+            body -> isCursor ? cursor(access, encoding, body) : pipeline(access, encoding, body)));
+  }
+
+  private CompletableFuture<Response> pipeline(
+      Queries.Access access, Encoding encoding, ByteString body) {
+    return coder
+        .run(body.size(), () -> encoding.readPipeline(body))
+        .thenCompose(pipeline -> {
+          List<StreamRequest> requests = pipeline.getRequestsList();
+          return respond(
+              queries.run(access, pipeline.getBaton(), requests),
+              encoding,
+              answer ->
+                  encoding.writePipeline(answer.getBaton(), requests, answer.getResultsList()));
+        });
+  }
+
+  private CompletableFuture<Response> cursor(
+      Queries.Access access, Encoding encoding, ByteString body) {
+    return coder
+        .run(body.size(), () -> encoding.readCursor(body))
+        .thenCompose(cursor ->
+            respond(
+                queries.run(access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch()))),
+                encoding,
+                answer ->
+                    encoding.writeCursor(
+                        answer.getBaton(),
+                        Cursors.entries(cursor.getBatch(), answer.getResults(0)))));
+  }
+
+  private CompletableFuture<Response> respond(
+      CompletableFuture<Queries.Result> query, Encoding encoding, Function<Answer, byte[]> write) {
+    return query.thenCompose(result ->
+        coder.run(
+            result.answer().getSerializedSize(),
+            () ->
+                Response.ok(encoding.contentType(), write.apply(result.answer()))
+                    .with(DATABASE_ID, result.databaseId())));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.flotilla.edge.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.shard.Usage;
+import java.time.Instant;
+import java.util.List;
+
+/** The JSON of the catalog's records, with the field names of Turso's Platform API. */
+final class Views {
+  private Views() {}
+
+  static ObjectNode account(Account account) {
+    return Json.object()
+        .put("slug", account.getSlug())
+        .put("name", account.getSlug())
+        .put(
+            "storage_limit_bytes",
+            account.hasStorageLimitBytes() ? Long.valueOf(account.getStorageLimitBytes()) : null);
+  }
+
+  static ObjectNode group(Group group) {
+    String location = group.getLocation();
+    return Json.object()
+        .put("name", group.getName())
+        .put("uuid", group.getId())
+        .put("primary", location)
+        .putPOJO("locations", location.isEmpty() ? List.of() : List.of(location));
+  }
+
+  static ObjectNode database(Database database, String url) {
+    return Json.object()
+        .put("DbId", database.getRoute().getId())
+        .put("Name", database.getName())
+        .put("Hostname", Urls.withoutScheme(url))
+        .put("Url", url)
+        .put("group", database.getGroup())
+        .put("created_at", Instant.ofEpochMilli(database.getCreatedAtMillis()).toString());
+  }
+
+  static ObjectNode usage(Usage usage) {
+    return Json.object()
+        .put("writes", usage.getWrites())
+        .put("rows_written", usage.getRowsWritten())
+        .put("rows_read", usage.getRowsRead())
+        .put("storage_bytes", usage.getStorageBytes())
+        .put("databases", usage.getDatabases());
+  }
+}

@@ -1,0 +1,132 @@
+package dev.flotilla.edge.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's requests, taken strictly one after another. While one is being answered, later ones
+ * wait and the socket is not read, so pipelined requests keep their order and cost no memory.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** Longer than clients keep an idle connection, so they never write to one that is closing. */
+  private static final Duration IDLE = Duration.ofMinutes(15);
+
+  /** How long a client may take to send a request's body, or to take an answer or a piece of it. */
+  private static final Duration TRANSFER = Duration.ofMinutes(2);
+
+  private final HttpServer server;
+  private final Channel channel;
+  private final boolean admitted;
+  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private @Nullable Exchange current;
+  private boolean draining;
+  private boolean awaitingClient;
+  private long deadlineNanos;
+
+  Connection(HttpServer server, Channel channel, boolean admitted) {
+    this.server = server;
+    this.channel = channel;
+    this.admitted = admitted;
+    awaitClient(TRANSFER);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((HttpObject) message);
+    drain();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+    if (current != null) {
+      current.onDisconnect();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Closing a client's connection after an unexpected exception", cause);
+    }
+    channel.close();
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /** False if the server already had too many connections. */
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  void awaitTransfer() {
+    awaitClient(TRANSFER);
+  }
+
+  /** The service bounds its own time. */
+  void awaitService() {
+    awaitingClient = false;
+  }
+
+  /** The current request has been read and answered in full. */
+  void onFinished() {
+    current = null;
+    awaitClient(IDLE);
+    drain();
+  }
+
+  void closeIfOverdue(long nowNanos) {
+    if (awaitingClient && nowNanos - deadlineNanos > 0) {
+      channel.close();
+    }
+  }
+
+  private void awaitClient(Duration patience) {
+    awaitingClient = true;
+    deadlineNanos = server.loop().nanoTime() + patience.toNanos();
+  }
+
+  private void drain() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    while (!backlog.isEmpty() && (current == null || current.isReceiving())) {
+      HttpObject message = backlog.remove();
+      try {
+        take(message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    draining = false;
+    channel.config().setAutoRead(backlog.isEmpty());
+  }
+
+  private void take(HttpObject message) {
+    if (message instanceof HttpRequest head) {
+      current = new Exchange(server, this, head);
+      current.begin();
+    } else if (current != null) {
+      current.onContent((HttpContent) message);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.flotilla.edge.http;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Loop;
+import io.micrometer.core.instrument.Counter;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Accepts connections, and holds what they share. Use it on the loop only. */
+public final class HttpServer {
+  /** Past this, a connection's first request is refused. Past twice this, it is not even read. */
+  private static final int MAX_CONNECTIONS = 20_000;
+
+  /** The budget, in requests of the largest size. */
+  private static final int BUDGET_REQUESTS = 16;
+
+  private static final long MIN_BUDGET_BYTES = 64L << 20;
+  private static final Duration SWEEP = Duration.ofSeconds(5);
+
+  private final NodeContext context;
+  private final Service service;
+  private final Budget budget;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Map<Integer, Counter> responses = new HashMap<>();
+
+  public HttpServer(NodeContext context, Service service) {
+    this.context = context;
+    this.service = service;
+    this.budget =
+        new Budget(
+            Math.max(MIN_BUDGET_BYTES, (long) BUDGET_REQUESTS * context.limits().requestBytes()));
+    context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
+    context.metrics().gauge("flotilla.edge.held.bytes", budget, Budget::heldBytes);
+    context.loop().repeat(SWEEP, SWEEP, this::closeOverdue);
+  }
+
+  /** The group of {@code bootstrap} must be the node's loop. */
+  public ChannelFuture listen(ServerBootstrap bootstrap, InetSocketAddress address) {
+    return bootstrap
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childHandler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                serve(channel);
+              }
+            })
+        .bind(address);
+  }
+
+  /** Speaks HTTP on a channel that runs on the loop. */
+  public void serve(Channel channel) {
+    if (connections.size() >= 2 * MAX_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    Connection connection = new Connection(this, channel, connections.size() < MAX_CONNECTIONS);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(Budget.SMALL_BYTES)),
+            connection);
+  }
+
+  Loop loop() {
+    return context.loop();
+  }
+
+  Service service() {
+    return service;
+  }
+
+  Budget budget() {
+    return budget;
+  }
+
+  void countResponse(int status) {
+    responses
+        .computeIfAbsent(
+            status,
+            _ ->
+                context
+                    .metrics()
+                    .counter("flotilla.edge.responses", "status", Integer.toString(status)))
+        .increment();
+  }
+
+  private void closeOverdue() {
+    long now = context.loop().nanoTime();
+    List.copyOf(connections).forEach(connection -> connection.closeIfOverdue(now));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.flotilla.edge.http;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import dev.flotilla.runtime.Failure.Code;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Optional;
+
+/** The head of a request. Whatever is absent reads as empty. */
+public final class Request {
+  private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
+  private static final String BEARER = "Bearer ";
+
+  private final HttpRequest head;
+  private final QueryStringDecoder uri;
+  private final List<String> path;
+
+  Request(HttpRequest head) {
+    this.head = head;
+    this.uri = new QueryStringDecoder(head.uri());
+    this.path = SEGMENTS.splitToList(uri.rawPath());
+  }
+
+  public String method() {
+    return head.method().name();
+  }
+
+  /** The segments of the path. No name needs an escape, so none is decoded. */
+  public List<String> path() {
+    return path;
+  }
+
+  public String header(CharSequence name) {
+    return head.headers().get(name, "");
+  }
+
+  public String bearerToken() {
+    String value = header(HttpHeaderNames.AUTHORIZATION);
+    return value.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? value.substring(BEARER.length()).strip()
+        : "";
+  }
+
+  public Optional<String> parameter(String name) {
+    try {
+      return uri.parameters().getOrDefault(name, List.of()).stream().findFirst();
+    } catch (IllegalArgumentException e) {
+      throw Code.BAD_REQUEST.because("the query string is malformed: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return method() + " " + Ascii.truncate(uri.rawPath(), 200, "...");
+  }
+}

@@ -1,0 +1,85 @@
+package dev.flotilla.edge.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An answer. It may be built on any thread, and then belongs to its connection. */
+public final class Response {
+  /** The rest of a streamed body. Each piece is asked for once the client has taken the last. */
+  public interface Pieces {
+    boolean hasNext();
+
+    /** A failure breaks the connection, so that a part of a body never passes for the whole. */
+    CompletableFuture<byte[]> next();
+  }
+
+  private final HttpResponse head;
+  private final byte[] body;
+  private final @Nullable Pieces rest;
+
+  private Response(int status, byte[] body, @Nullable Pieces rest) {
+    this.head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
+    this.body = body;
+    this.rest = rest;
+  }
+
+  public static Response empty(int status) {
+    return new Response(status, new byte[0], null);
+  }
+
+  public static Response ok(String contentType, byte[] body) {
+    return new Response(200, body, null).with(HttpHeaderNames.CONTENT_TYPE, contentType);
+  }
+
+  public static Response json(Object value) {
+    return ok(Json.CONTENT_TYPE, Json.bytes(value));
+  }
+
+  public static Response streamed(String contentType, byte[] start, Pieces rest) {
+    return new Response(200, start, rest).with(HttpHeaderNames.CONTENT_TYPE, contentType);
+  }
+
+  public static Response of(Failure failure) {
+    // These two tell one node to try another. To a client they mean the same as the third.
+    boolean internal = failure.code() == Code.UNREACHABLE || failure.code() == Code.NOT_LEADER;
+    Code code = internal ? Code.UNAVAILABLE : failure.code();
+    Response response = error(code.httpStatus(), code.name(), failure.getMessage());
+    return switch (code) {
+      case OVERLOADED, UNAVAILABLE -> response.with(HttpHeaderNames.RETRY_AFTER, "1");
+      case UNAUTHORIZED -> response.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      default -> response;
+    };
+  }
+
+  /** Turso's platform clients read {@code error}, and Hrana's read {@code message}. */
+  public static Response error(int status, String code, String message) {
+    ObjectNode body = Json.object().put("error", message).put("message", message).put("code", code);
+    return new Response(status, Json.bytes(body), null)
+        .with(HttpHeaderNames.CONTENT_TYPE, Json.CONTENT_TYPE);
+  }
+
+  public Response with(CharSequence header, String value) {
+    head.headers().set(header, value);
+    return this;
+  }
+
+  HttpResponse head() {
+    return head;
+  }
+
+  byte[] body() {
+    return body;
+  }
+
+  @Nullable Pieces rest() {
+    return rest;
+  }
+}

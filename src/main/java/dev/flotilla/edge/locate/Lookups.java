@@ -1,0 +1,95 @@
+package dev.flotilla.edge.locate;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.routing.Candidates;
+import dev.flotilla.wire.routing.Lookup;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gathers look-ups of one kind into few calls to a routing replica.
+ *
+ * <p>A request shares only a call that has not been sent yet. So the round that answers it starts
+ * after it arrived, and has seen every create that was acknowledged by then.
+ */
+final class Lookups {
+  private static final int NAMES_PER_CALL = 256;
+  private static final int CALLS_IN_FLIGHT = 32;
+  private static final int WAITING_NAMES = 16_384;
+
+  /** The requests that wait for one name, and the routes that any of them has tried. */
+  private record Waiters(CompletableFuture<Candidates> answer, Set<Long> tried) {}
+
+  private final Loop loop;
+  private final Reads reads;
+  private final boolean afterRound;
+  private final Counter calls;
+  private final LinkedHashMap<DatabaseName, Waiters> waiting = new LinkedHashMap<>();
+  private int inFlight;
+
+  Lookups(NodeContext context, Reads reads, boolean afterRound) {
+    this.loop = context.loop();
+    this.reads = reads;
+    this.afterRound = afterRound;
+    this.calls =
+        context.metrics().counter("flotilla.edge.lookups", "kind", afterRound ? "round" : "map");
+  }
+
+  CompletableFuture<Candidates> find(DatabaseName name, Set<Long> tried) {
+    if (waiting.size() >= WAITING_NAMES && !waiting.containsKey(name)) {
+      return failedFuture(Code.OVERLOADED.because("too many names are being looked up"));
+    }
+    if (waiting.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    Waiters waiters =
+        waiting.computeIfAbsent(
+            name, _ -> new Waiters(new CompletableFuture<>(), new LinkedHashSet<>()));
+    waiters.tried().addAll(tried);
+    return waiters.answer();
+  }
+
+  private void flush() {
+    while (!waiting.isEmpty() && inFlight < CALLS_IN_FLIGHT) {
+      sendBatch();
+    }
+  }
+
+  private void sendBatch() {
+    Lookup.Builder lookup = Lookup.newBuilder().setAfterRound(afterRound);
+    List<CompletableFuture<Candidates>> answers = new ArrayList<>();
+    while (!waiting.isEmpty() && answers.size() < NAMES_PER_CALL) {
+      Map.Entry<DatabaseName, Waiters> next = waiting.pollFirstEntry();
+      lookup.addNamesBuilder().setAccount(next.getKey().account()).setName(next.getKey().name());
+      lookup.addAllKnown(next.getValue().tried());
+      answers.add(next.getValue().answer());
+    }
+    inFlight++;
+    calls.increment();
+    reads
+        .fromRouting(RoutingCalls.LOOKUP, lookup.build())
+        .thenAccept(located -> {
+          for (int i = 0; i < answers.size(); i++) {
+            answers.get(i).complete(located.getAnswers(i));
+          }
+        })
+        .whenComplete((_, thrown) -> {
+          if (thrown != null) {
+            answers.forEach(answer -> answer.completeExceptionally(thrown));
+          }
+          inFlight--;
+          loop.execute(this::flush);
+        });
+  }
+}

@@ -1,0 +1,67 @@
+package dev.flotilla.edge.locate;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Calls that change nothing. A lost answer is only a refusal, and never an unknown outcome. */
+public final class Reads {
+  /** Covers a catch-up round that has to wait out a silent site. */
+  private static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Covers an election. */
+  private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
+
+  private final RoutingClient routing;
+  private final ShardClient shards;
+
+  public Reads(RoutingClient routing, ShardClient shards) {
+    this.routing = routing;
+    this.shards = shards;
+  }
+
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromRouting(
+      Method<Q, A> method, Q request) {
+    return routing.call(method, request, ROUTING_TIMEOUT);
+  }
+
+  /** Asks a second time if the leader is lost meanwhile. */
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromShard(
+      int shard, Method<Q, A> method, Q request) {
+    return ifLost(
+        shards.call(shard, method, request, SHARD_TIMEOUT),
+        _ -> fromShardOnce(shard, method, request, SHARD_TIMEOUT));
+  }
+
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromShardOnce(
+      int shard, Method<Q, A> method, Q request, Duration timeout) {
+    return ifLost(
+        shards.call(shard, method, request, timeout),
+        lost -> failedFuture(Code.UNAVAILABLE.because(lost.getMessage())));
+  }
+
+  /** The shards that this node has heard of. */
+  public List<Placement> knownShards() {
+    return shards.directory().known();
+  }
+
+  private static <A> CompletableFuture<A> ifLost(
+      CompletableFuture<A> call, Function<Failure, CompletableFuture<A>> recover) {
+    return call.exceptionallyCompose(thrown -> {
+      Failure failure = Failure.of(thrown);
+      return failure.code() == Code.OUTCOME_UNKNOWN
+          ? recover.apply(failure)
+          : failedFuture(failure);
+    });
+  }
+}

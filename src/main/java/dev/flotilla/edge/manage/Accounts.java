@@ -1,0 +1,87 @@
+package dev.flotilla.edge.manage;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.Names;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.usage.LedgerCalls;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.control.CreateAccount;
+import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountView;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.UsageQuery;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Accounts, which the API calls organizations. */
+public final class Accounts {
+  private final SequencerClient sequencer;
+  private final Reads reads;
+  private final Tokens tokens;
+
+  Accounts(SequencerClient sequencer, Reads reads, Tokens tokens) {
+    this.sequencer = sequencer;
+    this.reads = reads;
+    this.tokens = tokens;
+  }
+
+  public CompletableFuture<Account> create(String slug, OptionalLong storageLimitBytes) {
+    CreateAccount.Builder request = CreateAccount.newBuilder().setSlug(Names.check("slug", slug));
+    if (slug.startsWith("-") || slug.contains("--")) {
+      throw Code.BAD_REQUEST.because(
+          "slug must not start with a dash or have two in a row, which host names use as a"
+              + " separator");
+    }
+    storageLimitBytes.ifPresent(request::setStorageLimitBytes);
+    return sequencer.call(ControlCalls.CREATE_ACCOUNT, request.build());
+  }
+
+  /** An empty limit lifts it. */
+  public CompletableFuture<Account> setLimit(long account, OptionalLong storageLimitBytes) {
+    UpdateAccount.Builder request = UpdateAccount.newBuilder().setAccount(account);
+    storageLimitBytes.ifPresent(request::setStorageLimitBytes);
+    return sequencer.call(ControlCalls.UPDATE_ACCOUNT, request.build());
+  }
+
+  /** The account with every acknowledged change. */
+  public CompletableFuture<Account> get(String slug) {
+    return find(slug, true);
+  }
+
+  /** The parts of an account that never change. It needs no round unless the account is new. */
+  public CompletableFuture<Claims.Api> identify(String slug) {
+    return find(slug, false).thenApply(Accounts::claims);
+  }
+
+  public String apiToken(Account account) {
+    return tokens.mint(claims(account), Optional.empty());
+  }
+
+  public CompletableFuture<Usage> usage(Claims.Api account) {
+    UsageQuery query =
+        UsageQuery.newBuilder()
+            .setLedgerShard(account.ledgerShard())
+            .setAccount(account.account())
+            .build();
+    return reads.fromShard(account.ledgerShard(), LedgerCalls.USAGE, query);
+  }
+
+  private CompletableFuture<Account> find(String slug, boolean afterRound) {
+    AccountQuery query =
+        AccountQuery.newBuilder()
+            .setSlug(Names.check("slug", slug))
+            .setAfterRound(afterRound)
+            .build();
+    return reads.fromRouting(RoutingCalls.ACCOUNT, query).thenApply(AccountView::getAccount);
+  }
+
+  private static Claims.Api claims(Account account) {
+    return new Claims.Api(account.getId(), account.getSlug(), account.getLedgerShard());
+  }
+}

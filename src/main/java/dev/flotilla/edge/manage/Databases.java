@@ -1,0 +1,132 @@
+package dev.flotilla.edge.manage;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.locate.Locator;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.routing.ListDatabases;
+import dev.flotilla.wire.shard.ObjectInfo;
+import java.util.concurrent.CompletableFuture;
+
+/** An account's databases. */
+public final class Databases {
+  /** The most databases in one page of a list. */
+  public static final int MAX_PAGE = 1_000;
+
+  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
+
+  private final String site;
+  private final SequencerClient sequencer;
+  private final Reads reads;
+  private final Locator locator;
+  private final Tokens tokens;
+  private final Quotas quotas;
+
+  Databases(
+      NodeContext context,
+      SequencerClient sequencer,
+      Reads reads,
+      Locator locator,
+      Tokens tokens,
+      Quotas quotas) {
+    this.site = context.self().site();
+    this.sequencer = sequencer;
+    this.reads = reads;
+    this.locator = locator;
+    this.tokens = tokens;
+    this.quotas = quotas;
+  }
+
+  /**
+   * A repeat with the same {@code idempotencyKey}, unless that is empty, gives the first answer.
+   */
+  public CompletableFuture<Database> create(
+      Claims.Api account, String name, String group, String idempotencyKey) {
+    DatabaseName key = new DatabaseName(account.account(), name);
+    CreateDatabase request =
+        CreateDatabase.newBuilder()
+            .setAccount(account.account())
+            .setName(name)
+            .setGroup(Groups.checkName(group))
+            .setIdempotencyKey(checkKey(idempotencyKey))
+            .setNearSite(site)
+            .setOverLimit(quotas.isOverLimit(account.account()))
+            .build();
+    return sequencer
+        .call(ControlCalls.CREATE_DATABASE, request)
+        .thenApply(database -> {
+          locator.remember(key, database.getRoute());
+          return database;
+        });
+  }
+
+  public CompletableFuture<Database> delete(
+      Claims.Api account, String name, String idempotencyKey) {
+    DatabaseName key = new DatabaseName(account.account(), name);
+    DeleteDatabase request =
+        DeleteDatabase.newBuilder()
+            .setAccount(account.account())
+            .setName(name)
+            .setIdempotencyKey(checkKey(idempotencyKey))
+            .build();
+    return sequencer
+        .call(ControlCalls.DELETE_DATABASE, request)
+        .thenApply(database -> {
+          locator.forget(key, database.getRoute());
+          return database;
+        });
+  }
+
+  /** The database that bears the name now, as its own object knows it. */
+  public CompletableFuture<ObjectInfo> describe(Claims.Api account, String name) {
+    return locator.call(
+        new DatabaseName(account.account(), name),
+        route -> reads.fromShard(route.getShard(), ShardCalls.DESCRIBE, route));
+  }
+
+  /** Up to {@code limit} databases whose names come after {@code afterName}, in order. */
+  public CompletableFuture<DatabasePage> list(Claims.Api account, String afterName, int limit) {
+    if (limit < 1 || limit > MAX_PAGE) {
+      throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_PAGE);
+    }
+    return reads.fromRouting(
+        RoutingCalls.LIST,
+        ListDatabases.newBuilder()
+            .setAccount(account.account())
+            .setAfterName(afterName)
+            .setLimit(limit)
+            .build());
+  }
+
+  /** Mints a token for a database that {@link #create} or {@link #describe} has given. */
+  public String token(Claims.Api account, Database database, Terms terms) {
+    return tokens.mint(
+        new Claims.ForDatabase(
+            account.account(),
+            account.slug(),
+            database.getName(),
+            database.getRoute(),
+            terms.readOnly()),
+        terms.lifetime());
+  }
+
+  private static String checkKey(String key) {
+    if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
+      throw Code.BAD_REQUEST.because(
+          "Idempotency-Key must be at most " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
+    }
+    return key;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.flotilla.edge.manage;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes' own reports, put together. The names of the components are the API's field names.
+ *
+ * @param ready there is an active sequencer, shards of both kinds, and a leader for every shard
+ * @param feedLag how many feed entries the furthest routing replica in reach is behind
+ * @param stuck one sentence for each thing that is stuck, with the reason
+ */
+public record FleetStatus(
+    boolean ready,
+    @Nullable String sequencer,
+    long feedSequence,
+    long feedLag,
+    List<String> stuck,
+    List<NodeState> nodes,
+    List<ShardState> shards) {
+
+  /** One node. Only routing replicas and the sequencer have a place in the feed. */
+  public record NodeState(
+      String name,
+      String site,
+      String region,
+      List<String> roles,
+      boolean reachable,
+      @Nullable Long feedSequence,
+      @Nullable Long feedLag) {}
+
+  /** One shard, and those of its replicas that answered. */
+  public record ShardState(
+      int shard,
+      String kind,
+      String homeSite,
+      List<String> members,
+      @Nullable String leader,
+      long databases,
+      List<ReplicaState> replicas) {}
+
+  /** One node's replica of a shard. */
+  public record ReplicaState(
+      String node,
+      String role,
+      long term,
+      long appliedIndex,
+      long logEntries,
+      long feedCursor,
+      long databases) {}
+
+  static FleetStatus of(
+      Topology topology, List<Placement> placements, Map<String, NodeStatus> reports) {
+    long head = reports.values().stream().mapToLong(NodeStatus::getFeedSequence).max().orElse(0);
+    List<NodeState> nodes = new ArrayList<>();
+    List<String> stuck = new ArrayList<>();
+    Map<Integer, List<ReplicaState>> replicas = new HashMap<>();
+    String sequencer = null;
+    long epoch = -1;
+    for (Topology.Node node : topology.nodes()) {
+      NodeStatus report = reports.get(node.name());
+      nodes.add(nodeState(node, report, head));
+      if (report == null) {
+        stuck.add(node.name() + ": does not answer");
+        continue;
+      }
+      report.getStuckList().forEach(reason -> stuck.add(node.name() + ": " + reason));
+      for (ReplicaStatus replica : report.getReplicasList()) {
+        replicas
+            .computeIfAbsent(replica.getShard(), _ -> new ArrayList<>())
+            .add(replicaState(node.name(), replica));
+      }
+      if (report.hasSequencerEpoch() && report.getSequencerEpoch() > epoch) {
+        sequencer = node.name();
+        epoch = report.getSequencerEpoch();
+      }
+    }
+    List<ShardState> shards =
+        placements.stream()
+            .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), List.of())))
+            .toList();
+    List<String> obstacles = obstacles(sequencer != null, shards);
+    stuck.addAll(obstacles);
+    long lag =
+        nodes.stream()
+            .mapToLong(node -> Objects.requireNonNullElse(node.feedLag(), 0L))
+            .max()
+            .orElse(0);
+    return new FleetStatus(obstacles.isEmpty(), sequencer, head, lag, stuck, nodes, shards);
+  }
+
+  /** What keeps the fleet from being ready. */
+  private static List<String> obstacles(boolean hasSequencer, List<ShardState> shards) {
+    List<String> obstacles = new ArrayList<>();
+    if (!hasSequencer) {
+      obstacles.add("no sequencer is active, so creates and deletes are refused");
+    }
+    for (String kind : List.of("ledger", "data")) {
+      if (shards.stream().noneMatch(shard -> shard.kind().equals(kind))) {
+        obstacles.add("no " + kind + " shard has been placed yet");
+      }
+    }
+    shards.stream()
+        .filter(shard -> shard.leader() == null)
+        .forEach(shard -> obstacles.add("shard " + shard.shard() + " has no leader within reach"));
+    return obstacles;
+  }
+
+  private static NodeState nodeState(Topology.Node node, @Nullable NodeStatus report, long head) {
+    Long sequence = report != null && report.hasFeedSequence() ? report.getFeedSequence() : null;
+    return new NodeState(
+        node.name(),
+        node.site(),
+        node.region(),
+        node.roles().stream().sorted().map(role -> Ascii.toLowerCase(role.name())).toList(),
+        report != null,
+        sequence,
+        sequence == null ? null : head - sequence);
+  }
+
+  /** A deposed leader may not know it yet, so the one of the highest term counts. */
+  private static ShardState shardState(Placement placement, List<ReplicaState> replicas) {
+    Optional<ReplicaState> leader =
+        replicas.stream()
+            .filter(replica -> replica.role().equals("leader"))
+            .max(Comparator.comparingLong(ReplicaState::term));
+    return new ShardState(
+        placement.getShard(),
+        Shards.isLedger(placement.getShard()) ? "ledger" : "data",
+        placement.getHomeSite(),
+        placement.getMembersList(),
+        leader.map(ReplicaState::node).orElse(null),
+        leader.map(ReplicaState::databases).orElse(0L),
+        replicas);
+  }
+
+  private static ReplicaState replicaState(String node, ReplicaStatus replica) {
+    return new ReplicaState(
+        node,
+        replica.getRole(),
+        replica.getTerm(),
+        replica.getAppliedIndex(),
+        replica.getLogEntries(),
+        replica.getFeedCursor(),
+        replica.getDatabases());
+  }
+}

@@ -1,0 +1,89 @@
+package dev.flotilla.edge.manage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.Names;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountView;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** An account's groups. A group scopes tokens, and can pin its databases to a site. */
+public final class Groups {
+  /** Every account has this group, from birth and for good. */
+  public static final String DEFAULT = "default";
+
+  private final SequencerClient sequencer;
+  private final Reads reads;
+  private final Tokens tokens;
+  private final Fleet fleet;
+
+  Groups(SequencerClient sequencer, Reads reads, Tokens tokens, Fleet fleet) {
+    this.sequencer = sequencer;
+    this.reads = reads;
+    this.tokens = tokens;
+    this.fleet = fleet;
+  }
+
+  /** With an empty location, each database goes near the edge that took its create. */
+  public CompletableFuture<Group> create(Claims.Api account, String name, String location) {
+    if (!location.isEmpty() && !fleet.locations().containsKey(location)) {
+      throw Code.BAD_REQUEST.because(
+          "location must be one of " + String.join(", ", fleet.locations().keySet()));
+    }
+    return sequencer.call(
+        ControlCalls.CREATE_GROUP,
+        Group.newBuilder()
+            .setAccount(account.account())
+            .setName(checkName(name))
+            .setLocation(location)
+            .build());
+  }
+
+  public CompletableFuture<Group> delete(Claims.Api account, String name) {
+    return sequencer.call(
+        ControlCalls.DELETE_GROUP,
+        DeleteGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build());
+  }
+
+  public CompletableFuture<List<Group>> list(Claims.Api account) {
+    AccountQuery query =
+        AccountQuery.newBuilder().setId(account.account()).setAfterRound(true).build();
+    return reads.fromRouting(RoutingCalls.ACCOUNT, query).thenApply(AccountView::getGroupsList);
+  }
+
+  public CompletableFuture<Group> get(Claims.Api account, String name) {
+    if (checkName(name).equals(DEFAULT)) {
+      return completedFuture(
+          Group.newBuilder().setAccount(account.account()).setName(name).build());
+    }
+    return list(account)
+        .thenApply(groups ->
+            groups.stream()
+                .filter(group -> group.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> Code.NOT_FOUND.because("there is no group named " + name)));
+  }
+
+  public CompletableFuture<String> token(Claims.Api account, String name, Terms terms) {
+    return get(account, name)
+        .thenApply(group ->
+            tokens.mint(
+                new Claims.ForGroup(
+                    account.account(), account.slug(), name, group.getId(), terms.readOnly()),
+                terms.lifetime()));
+  }
+
+  static String checkName(String name) {
+    return Names.check("a group's name", name);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.flotilla.edge.manage;
+
+import dev.flotilla.auth.AdminToken;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.Locator;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.usage.Quotas;
+
+/**
+ * The management API. Use it on the loop only. A call throws a failure for bad arguments, and
+ * otherwise reports through its future.
+ */
+public final class Management {
+  private final AdminToken adminToken;
+  private final Tokens tokens;
+  private final Accounts accounts;
+  private final Groups groups;
+  private final Databases databases;
+  private final Fleet fleet;
+
+  public Management(
+      NodeContext context,
+      AdminToken adminToken,
+      Tokens tokens,
+      Reads reads,
+      Locator locator,
+      Quotas quotas) {
+    SequencerClient sequencer = new SequencerClient(context);
+    this.adminToken = adminToken;
+    this.tokens = tokens;
+    this.fleet = new Fleet(context, reads);
+    this.accounts = new Accounts(sequencer, reads, tokens);
+    this.groups = new Groups(sequencer, reads, tokens, fleet);
+    this.databases = new Databases(context, sequencer, reads, locator, tokens, quotas);
+  }
+
+  /** Throws a failure unless {@code token} is the operator's. */
+  public void authorizeOperator(String token) {
+    adminToken.check(token);
+  }
+
+  /** Throws a failure unless {@code token} is some account's API token. */
+  public Claims.Api authorize(String token) {
+    if (tokens.verify(token) instanceof Claims.Api account) {
+      return account;
+    }
+    throw Code.FORBIDDEN.because(
+        "this call needs the organization's API token, not a database or group token");
+  }
+
+  /** Throws a failure unless {@code token} is the API token of the account {@code slug}. */
+  public Claims.Api authorize(String token, String slug) {
+    Claims.Api account = authorize(token);
+    if (!account.slug().equals(slug)) {
+      throw Code.FORBIDDEN.because("the token belongs to another organization");
+    }
+    return account;
+  }
+
+  public Accounts accounts() {
+    return accounts;
+  }
+
+  public Groups groups() {
+    return groups;
+  }
+
+  public Databases databases() {
+    return databases;
+  }
+
+  public Fleet fleet() {
+    return fleet;
+  }
+}
