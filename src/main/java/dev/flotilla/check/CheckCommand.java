@@ -1,0 +1,69 @@
+package dev.flotilla.check;
+
+import dev.flotilla.check.history.Fault;
+import dev.flotilla.check.history.JsonLines;
+import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.judge.Report;
+import dev.flotilla.check.workload.Workload;
+import dev.flotilla.client.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** {@code flotilla check}. */
+@Command(
+    name = "check",
+    description = "Drives a cluster, records every request and reply, and judges the record.",
+    footer = "%nExits with 1 if a promise was broken, or too little succeeded to tell.",
+    showDefaultValues = true,
+    sortOptions = false)
+public final class CheckCommand implements Callable<Integer> {
+  @Option(names = "--dir", description = "The cluster's folder, or its cluster.json.")
+  private Path dir = Path.of(ClusterFile.DEFAULT_DIR);
+
+  @Option(names = "--history", description = "The file that holds the record.")
+  private Path history = Path.of("history.jsonl");
+
+  @Option(names = "--faults", description = "A file of fault windows, read after the run.")
+  private @Nullable Path faults;
+
+  @Option(
+      names = "--judge-only",
+      description = "Judges an existing record, and contacts no cluster.",
+      showDefaultValue = Visibility.NEVER)
+  private boolean judgeOnly;
+
+  @Option(names = "--seconds", description = "How long the load runs.")
+  private int seconds = 30;
+
+  @Option(names = "--rate", description = "Transactions a second.")
+  private int rate = 200;
+
+  @Option(names = "--databases", description = "Databases that last for the whole run.")
+  private int databases = 24;
+
+  @Option(names = "--names", description = "Names that are being created and deleted at a time.")
+  private int names = 4;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!judgeOnly) {
+      Workload.Load load = new Workload.Load(rate, databases, names);
+      try (Workload workload = new Workload(ClusterFile.read(dir), load, history)) {
+        System.out.printf("Running for %d s, and recording to %s%n", seconds, history);
+        workload.run(Duration.ofSeconds(seconds));
+        workload.audit();
+      }
+    }
+    List<Fault> windows = faults == null ? List.of() : JsonLines.read(faults, Fault.class);
+    Report report = Report.of(JsonLines.read(history, Operation.class), windows);
+    System.out.println(report);
+    return report.passed() ? 0 : 1;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.flotilla.check.history;
+
+import java.util.List;
+
+/**
+ * A time in which something was broken on purpose. Faults excuse lateness, never a wrong answer.
+ *
+ * @param end when it was undone, and the processes that it stopped were listening again
+ * @param stoppedEdges the host and port of each edge that was dead or paused
+ */
+public record Fault(
+    String description, Scope scope, long start, long end, List<String> stoppedEdges) {
+
+  /** What a fault touches, which decides what it excuses. */
+  public enum Scope {
+    /** Wall clocks. It excuses nothing. */
+    CLOCK,
+    /** Control nodes, the central store or the links to them. It excuses management calls. */
+    CENTRE,
+    /** Edges, routing replicas, hosts or the links between them. */
+    SITES
+  }
+}

@@ -1,0 +1,29 @@
+package dev.flotilla.check.history;
+
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+
+/** The record's clock: Unix time that never jumps, because it is read from the wall only once. */
+public final class Micros {
+  public static final long SECOND = 1_000_000;
+
+  /** The time of something that has not happened. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final long ORIGIN =
+      ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1_000;
+
+  private Micros() {}
+
+  public static long now() {
+    return ORIGIN + System.nanoTime() / 1_000;
+  }
+
+  /** In UTC, for finding the moment in the nodes' logs. */
+  public static String timeOfDay(long micros) {
+    return LocalTime.ofInstant(Instant.EPOCH.plus(micros, ChronoUnit.MICROS), ZoneOffset.UTC)
+        .toString();
+  }
+}

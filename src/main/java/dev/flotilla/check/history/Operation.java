@@ -1,0 +1,143 @@
+package dev.flotilla.check.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** One thing that a client did. A repeat is an operation of its own. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Operation {
+  /** In the order in which they were sent. */
+  List<Exchange> exchanges();
+
+  /** An operation of one request. */
+  sealed interface Call extends Operation {
+    Exchange exchange();
+
+    @Override
+    default List<Exchange> exchanges() {
+      return List.of(exchange());
+    }
+  }
+
+  /** A database's name, which can belong to one object after another. */
+  record Name(String account, String database) {
+    @Override
+    public String toString() {
+      return account + "/" + database;
+    }
+  }
+
+  /**
+   * An attempt to create a database.
+   *
+   * @param generation counts the uses of the name. Its client sends a generation's deletes only
+   *     after a create has succeeded, and starts the next only after a delete has.
+   * @param id empty unless it succeeded
+   */
+  record Create(Exchange exchange, Name name, int generation, String key, String id)
+      implements Call {}
+
+  /** An attempt to delete one generation of a name. */
+  record Delete(Exchange exchange, Name name, int generation, String key) implements Call {}
+
+  /**
+   * A call that finds a database by its name alone.
+   *
+   * @param id empty if the answer has none
+   */
+  record Lookup(Exchange exchange, Name name, Way way, String id) implements Call {
+    /** The call that was used. */
+    public enum Way {
+      QUERY,
+      GET,
+      MINT
+    }
+  }
+
+  /** An account's databases, as ids by name. */
+  record Listing(Exchange exchange, String account, Map<String, String> ids) implements Call {}
+
+  /**
+   * A transaction on a database's log, a table that only grows.
+   *
+   * @param id the object that it was meant for
+   * @param appends the values that it tried to append, which no other transaction uses
+   * @param rows how many rows it changes if it commits
+   * @param steps what its statements returned, as far as they ran
+   */
+  record Transaction(
+      List<Exchange> exchanges,
+      Name name,
+      String id,
+      List<Long> appends,
+      int rows,
+      List<Step> steps,
+      Outcome outcome)
+      implements Operation {
+
+    /** A value and its position in the log, counted from 1. A read gives the log's last. */
+    public record Step(boolean appended, long position, long value) {}
+
+    /** What the client was told. */
+    public enum Outcome {
+      COMMITTED,
+      /** A statement failed, or the commit was never sent. */
+      ABORTED,
+      /** The request that held the commit was answered with 429 or 503. */
+      TURNED_AWAY,
+      UNKNOWN
+    }
+
+    public long start() {
+      return exchanges.getFirst().start();
+    }
+
+    public long end() {
+      return exchanges.getLast().end();
+    }
+  }
+
+  /**
+   * A whole database, read after the last write was sent.
+   *
+   * @param damage what SQLite's integrity check and the workload's own found
+   */
+  record Audit(
+      Exchange exchange, Name name, String id, List<Long> log, List<String> damage, long bytes)
+      implements Call {}
+
+  /**
+   * An account's counters, or those of one of its databases.
+   *
+   * @param id empty for the account's
+   */
+  record UsageReading(
+      Exchange exchange,
+      String account,
+      String id,
+      long writes,
+      long rowsWritten,
+      long storageBytes,
+      long databases)
+      implements Call {}
+
+  /** A query in an account that has a storage limit. */
+  record LimitProbe(Exchange exchange, Name name, Action action) implements Call {
+    /** What the query does. */
+    public enum Action {
+      /** Takes the account over its limit. */
+      FILL,
+      /** Takes it back under, with a DELETE. */
+      FREE,
+      /** Adds a small row. */
+      GROW,
+      /** Deletes the small rows. */
+      SHRINK,
+      READ
+    }
+  }
+
+  /** A call that only prepares or tidies up. */
+  record Chore(Exchange exchange, String purpose) implements Call {}
+}

@@ -1,0 +1,129 @@
+package dev.flotilla.check.judge;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Micros;
+import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.Delete;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation.Transaction.Outcome;
+import dev.flotilla.check.history.Operation.UsageReading;
+import dev.flotilla.client.Reply;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Errors mean what the API says that they mean. */
+final class ErrorRules {
+  /** What contention and faults can do to the workload's valid SQL. */
+  private static final Set<String> SQL_ERRORS =
+      Set.of("SQLITE_BUSY", "SQLITE_BUSY_SNAPSHOT", "STREAM_EXPIRED", "TRANSACTION_TIMEOUT");
+
+  private ErrorRules() {}
+
+  static void notFound(Evidence evidence, Verdict verdict) {
+    Lives lives = evidence.lives();
+    for (Operation operation : evidence.all(Operation.class)) {
+      List<Life> meant =
+          switch (operation) {
+            case Transaction transaction -> withId(lives, transaction.id());
+            case UsageReading reading -> withId(lives, reading.id());
+            case Audit audit -> withId(lives, audit.id());
+            case Lookup lookup -> lives.named(lookup.name());
+            case LimitProbe probe -> lives.named(probe.name());
+            default -> List.of();
+          };
+      for (Exchange exchange : operation.exchanges()) {
+        for (Life life : meant) {
+          if (life.surelyAliveThroughout(exchange)) {
+            verdict.expect(!exchange.notFound(), "404, though %s existed: %s", life, operation);
+          }
+        }
+      }
+    }
+    for (Life life : lives.all()) {
+      for (Delete delete : life.deletes()) {
+        if (delete.exchange().notFound()) {
+          long rival =
+              Life.firstEffect(
+                  life.deletes().stream()
+                      .filter(other -> !other.key().equals(delete.key()))
+                      .map(Delete::exchange));
+          verdict.expect(
+              rival <= delete.exchange().end(),
+              "404, though no other key can have deleted %s: %s",
+              life,
+              delete);
+        }
+      }
+    }
+  }
+
+  private static List<Life> withId(Lives lives, String id) {
+    Life life = lives.withId(id);
+    return life == null ? List.of() : List.of(life);
+  }
+
+  /** A refused delete that took effect shows as a false 404. */
+  static void refusals(Evidence evidence, Verdict verdict) {
+    for (Exchange exchange : evidence.exchanges()) {
+      if (exchange.turnedAway()) {
+        verdict.expect(exchange.retryAfter(), "no Retry-After: %s", exchange);
+      }
+    }
+    for (Log log : evidence.logs()) {
+      for (Transaction transaction : log.transactions()) {
+        if (transaction.outcome() == Outcome.TURNED_AWAY) {
+          verdict.expect(log.traceOf(transaction) == null, "refused, yet applied: %s", transaction);
+        }
+      }
+    }
+    Set<Name> found =
+        evidence.all(Lookup.class).stream()
+            .filter(lookup -> lookup.exchange().ok())
+            .map(Lookup::name)
+            .collect(Collectors.toSet());
+    for (Create create : evidence.all(Create.class)) {
+      if (create.exchange().turnedAway()
+          && evidence.lives().named(create.name()).stream()
+              .allMatch(life -> life.earliestBirth() == Micros.NEVER)) {
+        verdict.expect(!found.contains(create.name()), "refused, yet applied: %s", create);
+      }
+    }
+  }
+
+  /** Valid requests get no 500, no 401 and no error of SQLite's but for contention. */
+  static void knownErrors(Evidence evidence, Verdict verdict) {
+    Set<String> limited = evidence.limitedAccounts();
+    for (Operation operation : evidence.all(Operation.class)) {
+      boolean mayBlock =
+          operation instanceof LimitProbe
+              || (operation instanceof Create create && limited.contains(create.name().account()));
+      for (Exchange exchange : operation.exchanges()) {
+        boolean known =
+            switch (exchange.status()) {
+              case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
+              case 404 -> concernsOneDatabase(operation);
+              case 409 -> operation instanceof Create;
+              default ->
+                  exchange.ok()
+                      || SQL_ERRORS.contains(exchange.code())
+                      || (mayBlock && exchange.blocked());
+            };
+        verdict.expect(known, "%s", operation);
+      }
+    }
+  }
+
+  private static boolean concernsOneDatabase(Operation operation) {
+    return switch (operation) {
+      case Create _, Operation.Listing _ -> false;
+      case UsageReading reading -> !reading.id().isEmpty();
+      default -> true;
+    };
+  }
+}

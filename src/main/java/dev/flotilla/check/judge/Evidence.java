@@ -1,0 +1,68 @@
+package dev.flotilla.check.judge;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Fault;
+import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.Delete;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.Transaction;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A record in order of start, with the indexes that several judges share. */
+final class Evidence {
+  private final List<Operation> operations;
+  private final Timeline timeline;
+  private final Lives lives;
+  private final Map<String, Log> logs = new LinkedHashMap<>();
+
+  Evidence(List<Operation> history, List<Fault> faults) {
+    operations =
+        history.stream()
+            .sorted(Comparator.comparingLong(each -> each.exchanges().getFirst().start()))
+            .toList();
+    timeline = new Timeline(faults);
+    lives = new Lives(all(Create.class), all(Delete.class));
+    // Audits go first, so that a disagreement is blamed on the transaction.
+    for (Audit audit : all(Audit.class)) {
+      if (audit.exchange().ok()) {
+        logs.computeIfAbsent(audit.id(), _ -> new Log(audit.name())).add(audit);
+      }
+    }
+    for (Transaction transaction : all(Transaction.class)) {
+      logs.computeIfAbsent(transaction.id(), _ -> new Log(transaction.name())).add(transaction);
+    }
+  }
+
+  <T extends Operation> List<T> all(Class<T> type) {
+    return operations.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  List<Exchange> exchanges() {
+    return operations.stream().flatMap(each -> each.exchanges().stream()).toList();
+  }
+
+  Set<String> limitedAccounts() {
+    return all(LimitProbe.class).stream().map(probe -> probe.name().account()).collect(toSet());
+  }
+
+  Timeline timeline() {
+    return timeline;
+  }
+
+  Lives lives() {
+    return lives;
+  }
+
+  Collection<Log> logs() {
+    return logs.values();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.flotilla.check.judge;
+
+import java.util.Locale;
+import java.util.function.BiConsumer;
+
+/** The promises, each with the rule that holds a record to it. */
+public enum Judge {
+  LINEARIZABLE(TransactionRules::linearizable),
+  SERIALIZABLE(TransactionRules::serializable),
+  INTACT(TransactionRules::intact),
+  ONE_OBJECT(CatalogRules::oneObject),
+  DELETED_STAYS_DELETED(CatalogRules::deletedStaysDeleted),
+  LISTS(CatalogRules::lists),
+  IDEMPOTENCY(CatalogRules::idempotency),
+  NOT_FOUND(ErrorRules::notFound),
+  REFUSALS(ErrorRules::refusals),
+  KNOWN_ERRORS(ErrorRules::knownErrors),
+  USAGE_EXACT(UsageRules::exact),
+  USAGE_ON_TIME(UsageRules::onTime),
+  STORAGE_LIMITS(LimitRules::storageLimits),
+  AVAILABLE(LivenessRules::available),
+  AVAILABLE_WITHOUT_CENTRE(LivenessRules::availableWithoutCentre),
+  MANAGEMENT_DEADLINE(LivenessRules::managementDeadline),
+  NO_HUNG_CALL(LivenessRules::noHungCall),
+  PROGRESS(LivenessRules::progress);
+
+  @SuppressWarnings("ImmutableEnumChecker") // References to static methods have no state.
+  private final BiConsumer<Evidence, Verdict> rule;
+
+  Judge(BiConsumer<Evidence, Verdict> rule) {
+    this.rule = rule;
+  }
+
+  Verdict hear(Evidence evidence) {
+    Verdict verdict = new Verdict();
+    rule.accept(evidence, verdict);
+    return verdict;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,71 @@
+package dev.flotilla.check.judge;
+
+import static dev.flotilla.check.history.Micros.NEVER;
+import static dev.flotilla.check.judge.UsageRules.LAG;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.LimitProbe.Action;
+import java.util.List;
+
+/** Growth is refused from 5 s after an account goes over its limit until it frees the space. */
+final class LimitRules {
+  private LimitRules() {}
+
+  static void storageLimits(Evidence evidence, Verdict verdict) {
+    for (String account : evidence.limitedAccounts()) {
+      List<LimitProbe> probes =
+          evidence.all(LimitProbe.class).stream()
+              .filter(probe -> probe.name().account().equals(account))
+              .toList();
+      RangeMap<Long, Boolean> over = whenOver(probes);
+      for (LimitProbe probe : probes) {
+        if (probe.action() == Action.GROW) {
+          judgeGrowth(probe.exchange(), over, evidence.timeline(), verdict);
+        } else if (probe.action() != Action.FILL) {
+          verdict.expect(!probe.exchange().blocked(), "refused, though it adds nothing: %s", probe);
+        }
+      }
+      for (Create create : evidence.all(Create.class)) {
+        if (create.name().account().equals(account)) {
+          judgeGrowth(create.exchange(), over, evidence.timeline(), verdict);
+        }
+      }
+    }
+  }
+
+  /** Whether the account must be treated as over its limit, at the times when that is certain. */
+  private static RangeMap<Long, Boolean> whenOver(List<LimitProbe> probes) {
+    RangeMap<Long, Boolean> over = TreeRangeMap.create();
+    over.put(Range.closedOpen(0L, NEVER), false);
+    for (LimitProbe probe : probes) {
+      if (probe.action() == Action.FILL || probe.action() == Action.FREE) {
+        Exchange exchange = probe.exchange();
+        over.remove(Range.closedOpen(exchange.start(), NEVER));
+        if (exchange.ok()) {
+          over.put(Range.closedOpen(exchange.end() + LAG, NEVER), probe.action() == Action.FILL);
+        }
+      }
+    }
+    return over;
+  }
+
+  private static void judgeGrowth(
+      Exchange growth, RangeMap<Long, Boolean> over, Timeline timeline, Verdict verdict) {
+    var period = over.getEntry(growth.start());
+    if (period == null
+        || !period.getKey().contains(growth.end())
+        || !timeline.sitesWell(growth, LAG)) {
+      return;
+    }
+    if (period.getValue()) {
+      verdict.expect(!growth.ok(), "grew more than 5 s after going over the limit: %s", growth);
+    } else {
+      verdict.expect(!growth.blocked(), "refused, though 5 s under the limit: %s", growth);
+    }
+  }
+}

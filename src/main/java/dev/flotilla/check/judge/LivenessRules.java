@@ -1,0 +1,138 @@
+package dev.flotilla.check.judge;
+
+import static dev.flotilla.check.history.Micros.NEVER;
+import static dev.flotilla.check.history.Micros.SECOND;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Chore;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.Delete;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.Listing;
+import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation.Transaction.Outcome;
+import dev.flotilla.check.history.Operation.UsageReading;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The fleet answers, and in time, unless a fault excuses it. */
+final class LivenessRules {
+  private static final long MANAGEMENT_DEADLINE = 3 * SECOND;
+
+  /** A request's limit of 30 s running time, and the search for a leader. */
+  private static final long HUNG = 35 * SECOND;
+
+  /** A query this slow has waited for something. A write may wait for another's lock. */
+  private static final long SLOW_READ = 3 * SECOND;
+
+  /** Of each kind of operation, one in this many must succeed. */
+  private static final int LEAST_SHARE = 10;
+
+  private static final int LEAST_SUCCESSES = 5;
+
+  private LivenessRules() {}
+
+  static void available(Evidence evidence, Verdict verdict) {
+    Timeline timeline = evidence.timeline();
+    for (Operation operation : evidence.all(Operation.class)) {
+      for (Exchange exchange : operation.exchanges()) {
+        if (timeline.sitesWell(exchange) && timeline.centreWell(exchange)) {
+          verdict.expect(!exchange.inconclusive(), "with nothing broken: %s", operation);
+        }
+      }
+    }
+  }
+
+  /** Everything but a create or a delete works, and no read waits. */
+  static void availableWithoutCentre(Evidence evidence, Verdict verdict) {
+    Timeline timeline = evidence.timeline();
+    for (Operation operation : evidence.all(Operation.class)) {
+      if (isManagement(operation) || operation instanceof Chore) {
+        continue;
+      }
+      boolean reads =
+          operation instanceof Lookup
+              || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
+      for (Exchange exchange : operation.exchanges()) {
+        if (timeline.sitesWell(exchange) && !timeline.centreWell(exchange)) {
+          verdict.expect(
+              !exchange.inconclusive() && !(reads && exchange.micros() > SLOW_READ),
+              "with only the centre broken: %s",
+              operation);
+        }
+      }
+    }
+  }
+
+  static void managementDeadline(Evidence evidence, Verdict verdict) {
+    for (Operation.Call call : evidence.all(Operation.Call.class)) {
+      if (isManagement(call) && evidence.timeline().edgeRan(call.exchange())) {
+        verdict.expect(call.exchange().micros() <= MANAGEMENT_DEADLINE, "over 3 s: %s", call);
+      }
+    }
+  }
+
+  private static boolean isManagement(Operation operation) {
+    return operation instanceof Create || operation instanceof Delete;
+  }
+
+  static void noHungCall(Evidence evidence, Verdict verdict) {
+    for (Operation operation : evidence.all(Operation.class)) {
+      for (Exchange exchange : operation.exchanges()) {
+        if (evidence.timeline().edgeRan(exchange)) {
+          verdict.expect(exchange.micros() <= HUNG, "hung: %s", operation);
+        }
+      }
+    }
+  }
+
+  /** A fleet that refuses everything breaks no other promise, and must not pass. */
+  static void progress(Evidence evidence, Verdict verdict) {
+    for (boolean writes : List.of(true, false)) {
+      enoughSucceeded(
+          writes ? "writes" : "reads",
+          evidence.all(Transaction.class).stream()
+              .filter(transaction -> transaction.appends().isEmpty() != writes)
+              .map(transaction -> transaction.outcome() == Outcome.COMMITTED)
+              .toList(),
+          verdict);
+    }
+    for (Class<? extends Operation.Call> kind :
+        List.of(
+            Create.class,
+            Delete.class,
+            Lookup.class,
+            Listing.class,
+            UsageReading.class,
+            LimitProbe.class)) {
+      enoughSucceeded(
+          kind.getSimpleName() + " calls",
+          evidence.all(kind).stream().map(call -> call.exchange().ok()).toList(),
+          verdict);
+    }
+    Set<String> audited =
+        evidence.all(Audit.class).stream()
+            .filter(audit -> audit.exchange().ok())
+            .map(Audit::id)
+            .collect(Collectors.toSet());
+    for (Life life : evidence.lives().all()) {
+      if (life.earliestDeath() == NEVER) {
+        verdict.expect(audited.containsAll(life.ids()), "%s could not be read at the end", life);
+      }
+    }
+  }
+
+  private static void enoughSucceeded(String what, List<Boolean> outcomes, Verdict verdict) {
+    long successes = outcomes.stream().filter(success -> success).count();
+    verdict.expect(
+        successes >= Math.max(LEAST_SUCCESSES, outcomes.size() / LEAST_SHARE),
+        "only %d of %d %s succeeded",
+        successes,
+        outcomes.size(),
+        what);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.flotilla.check.judge;
+
+import dev.flotilla.check.history.Fault;
+import dev.flotilla.check.history.Operation;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Every judge's verdict on one record. */
+public record Report(int operations, int faults, Map<Judge, Verdict> verdicts) {
+  public static Report of(List<Operation> history, List<Fault> faults) {
+    Evidence evidence = new Evidence(history, faults);
+    Map<Judge, Verdict> verdicts = new EnumMap<>(Judge.class);
+    for (Judge judge : Judge.values()) {
+      verdicts.put(judge, judge.hear(evidence));
+    }
+    return new Report(history.size(), faults.size(), verdicts);
+  }
+
+  public boolean passed() {
+    return verdicts.values().stream().allMatch(verdict -> verdict.violations() == 0);
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    verdicts.forEach((judge, verdict) -> {
+      text.append("%-25s %,11d checks  %s%n".formatted(judge, verdict.checks(), word(verdict)));
+      verdict.examples().forEach(example -> text.append("    %s%n".formatted(example)));
+    });
+    String result = passed() ? "Passed" : "FAILED";
+    return text + "%s: %,d operations, %,d faults".formatted(result, operations, faults);
+  }
+
+  private static String word(Verdict verdict) {
+    if (verdict.violations() > 0) {
+      return "%,d VIOLATED".formatted(verdict.violations());
+    }
+    return verdict.checks() == 0 ? "not exercised" : "ok";
+  }
+}

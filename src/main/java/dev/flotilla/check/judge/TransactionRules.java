@@ -1,0 +1,164 @@
+package dev.flotilla.check.judge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation.Transaction.Outcome;
+import dev.flotilla.check.history.Operation.Transaction.Step;
+import dev.flotilla.check.judge.Log.Claim;
+import java.util.List;
+
+/**
+ * Within one database. The log's positions are the only serial order that could explain a record,
+ * so it is enough to check that everybody agrees on them, that they agree with real time, and that
+ * each transaction is whole.
+ */
+final class TransactionRules {
+  private TransactionRules() {}
+
+  static void linearizable(Evidence evidence, Verdict verdict) {
+    for (Log log : evidence.logs()) {
+      oneOrder(log, verdict);
+      realTimeOrder(log, verdict);
+    }
+  }
+
+  private static void oneOrder(Log log, Verdict verdict) {
+    for (Claim claim : log.claims()) {
+      Claim there = requireNonNull(log.at(claim.position()));
+      verdict.expect(
+          there.value() == claim.value(),
+          "%s: two values at one position, so a write was lost: %s and %s",
+          log.name(),
+          claim,
+          there);
+      Claim same = requireNonNull(log.find(claim.value()));
+      verdict.expect(
+          same.position() == claim.position(),
+          "%s: one value at two positions: %s and %s",
+          log.name(),
+          claim,
+          same);
+      verdict.expect(
+          log.writerOf(claim.value()) != null,
+          "%s: a value that nobody wrote to this object: %s",
+          log.name(),
+          claim);
+    }
+  }
+
+  /** Nothing starts from a shorter log than some client had already been shown. */
+  private static void realTimeOrder(Log log, Verdict verdict) {
+    Tally shown = Tally.maximum();
+    log.claims().forEach(claim -> shown.add(claim.end(), claim.position()));
+    for (Transaction transaction : log.transactions()) {
+      long known = shown.before(transaction.start());
+      if (!transaction.steps().isEmpty()) {
+        Step first = transaction.steps().getFirst();
+        verdict.expect(
+            first.position() - (first.appended() ? 1 : 0) >= known,
+            "%s: position %d had been seen before %s",
+            log.name(),
+            known,
+            transaction);
+      }
+      Claim trace = log.traceOf(transaction);
+      if (trace != null) {
+        verdict.expect(
+            trace.position() > known,
+            "%s: position %d had been seen before the write of %s began",
+            log.name(),
+            known,
+            trace);
+      }
+    }
+    for (Audit audit : log.audits()) {
+      long known = shown.before(audit.exchange().start());
+      verdict.expect(
+          audit.log().size() >= known,
+          "%s: position %d had been seen, but the log ends at %d: %s",
+          log.name(),
+          known,
+          audit.log().size(),
+          audit.exchange());
+    }
+  }
+
+  static void serializable(Evidence evidence, Verdict verdict) {
+    for (Log log : evidence.logs()) {
+      for (Transaction transaction : log.transactions()) {
+        ranAlone(log, transaction, verdict);
+        allOrNothing(log, transaction, verdict);
+      }
+    }
+  }
+
+  /** It saw only whole transactions, and none that came between its own statements. */
+  private static void ranAlone(Log log, Transaction transaction, Verdict verdict) {
+    Step previous = null;
+    for (Step step : transaction.steps()) {
+      if (previous != null) {
+        verdict.expect(
+            step.appended()
+                ? step.position() == previous.position() + 1
+                : step.position() == previous.position() && step.value() == previous.value(),
+            "%s: the log changed between the statements of %s",
+            log.name(),
+            transaction);
+      }
+      previous = step;
+      Transaction writer = log.writerOf(step.value());
+      if (writer != null && !transaction.appends().contains(step.value())) {
+        verdict.expect(
+            writer.appends().getLast() == step.value(),
+            "%s: %s saw half of %s",
+            log.name(),
+            transaction,
+            writer);
+      }
+    }
+  }
+
+  private static void allOrNothing(Log log, Transaction transaction, Verdict verdict) {
+    Claim trace = log.traceOf(transaction);
+    if (trace == null) {
+      return;
+    }
+    verdict.expect(
+        transaction.outcome() != Outcome.ABORTED,
+        "%s: %s shows a write of the aborted %s",
+        log.name(),
+        trace,
+        transaction);
+    List<Long> appends = transaction.appends();
+    long first = trace.position() - appends.indexOf(trace.value());
+    for (int i = 0; i < appends.size(); i++) {
+      Claim there = log.at(first + i);
+      // Only an audit shows every position.
+      verdict.expect(
+          there == null ? log.audits().isEmpty() : there.value() == appends.get(i),
+          "%s: the log has only a part of %s",
+          log.name(),
+          transaction);
+    }
+    for (Step step : transaction.steps()) {
+      if (step.appended()) {
+        verdict.expect(
+            step.position() == first + appends.indexOf(step.value()),
+            "%s: %s is not where it was written by %s",
+            log.name(),
+            trace,
+            transaction);
+      }
+    }
+  }
+
+  static void intact(Evidence evidence, Verdict verdict) {
+    for (Log log : evidence.logs()) {
+      for (Audit audit : log.audits()) {
+        verdict.expect(audit.damage().isEmpty(), "%s is damaged: %s", log.name(), audit.damage());
+      }
+    }
+  }
+}

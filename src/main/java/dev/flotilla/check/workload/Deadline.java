@@ -1,0 +1,39 @@
+package dev.flotilla.check.workload;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The end of one phase of a run. */
+record Deadline(long nanos) {
+  private static final int RETRY_MILLIS = 500;
+
+  static Deadline after(Duration duration) {
+    return new Deadline(System.nanoTime() + duration.toNanos());
+  }
+
+  /** Sleeps for a random time, up to {@code millis}. */
+  static void dawdle(int millis) {
+    sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(millis + 1)));
+  }
+
+  static void sleep(Duration duration) {
+    Uninterruptibles.sleepUninterruptibly(duration);
+  }
+
+  boolean passed() {
+    return System.nanoTime() - nanos >= 0;
+  }
+
+  /** Tries at least once, and gives the first result that is {@code done}, or else the last. */
+  <T> T retry(Supplier<T> attempt, Predicate<T> done) {
+    T result = attempt.get();
+    while (!done.test(result) && !passed()) {
+      dawdle(RETRY_MILLIS);
+      result = attempt.get();
+    }
+    return result;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.flotilla.check.workload;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.LimitProbe.Action;
+import dev.flotilla.client.Sql;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Takes an account over its storage limit and back, again and again, in one database, and watches
+ * from another. Each cycle fills a row of its own and then deletes it, so a request that is applied
+ * late changes nothing.
+ */
+final class LimitCycle {
+  static final long LIMIT_BYTES = 512 << 10;
+
+  private static final int CYCLES = 5_000;
+
+  /** The 5 s that enforcement may take, and time to see that it holds. */
+  private static final Duration PHASE = Duration.ofSeconds(7);
+
+  private static final int PROBE_MILLIS = 300;
+
+  private final Edges edges;
+  private final Tenant tenant;
+  private final Database ballast;
+  private final Database probes;
+
+  LimitCycle(Edges edges, Tenant tenant, Deadline setUp) {
+    this.edges = edges;
+    this.tenant = tenant;
+    this.ballast = tenant.mustCreate("ballast", setUp);
+    this.probes = tenant.mustCreate("probes", setUp);
+    prepare(
+        ballast,
+        setUp,
+        Sql.of("CREATE TABLE IF NOT EXISTS ballast (cycle INTEGER PRIMARY KEY, pad BLOB)"),
+        Sql.of(
+            """
+            WITH RECURSIVE cycles (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM cycles LIMIT ?)
+            INSERT OR IGNORE INTO ballast (cycle) SELECT n FROM cycles\
+            """,
+            CYCLES));
+    prepare(probes, setUp, Sql.of("CREATE TABLE IF NOT EXISTS probe (n INTEGER PRIMARY KEY)"));
+  }
+
+  private void prepare(Database database, Deadline deadline, Sql... statements) {
+    Exchange exchange =
+        deadline.retry(
+            () ->
+                edges
+                    .chore(
+                        "make tables", edge -> database.at(edge).transaction(List.of(statements)))
+                    .exchange(),
+            Exchange::ok);
+    checkState(exchange.ok(), "cannot make the tables of %s: %s", database.name(), exchange);
+  }
+
+  void run(Deadline end) {
+    for (int cycle = 1; cycle <= CYCLES && !end.passed(); cycle++) {
+      Sql fill = Sql.of("UPDATE ballast SET pad = zeroblob(?) WHERE cycle = ?", LIMIT_BYTES, cycle);
+      end.retry(() -> send(ballast, Action.FILL, fill), Exchange::ok);
+      watch(end);
+      tenant.create(tenant.name("extra-" + cycle), 0, Tenant.newKey());
+      send(probes, Action.SHRINK, Sql.of("DELETE FROM probe"));
+      Sql free = Sql.of("DELETE FROM ballast WHERE cycle <= ?", cycle);
+      end.retry(() -> send(ballast, Action.FREE, free), Exchange::ok);
+      watch(end);
+    }
+  }
+
+  private void watch(Deadline end) {
+    Deadline phase = Deadline.after(PHASE);
+    while (!phase.passed() && !end.passed()) {
+      send(probes, Action.GROW, Sql.of("INSERT INTO probe DEFAULT VALUES"));
+      send(probes, Action.READ, Sql.of("SELECT count(*) FROM probe"));
+      Deadline.dawdle(PROBE_MILLIS);
+    }
+  }
+
+  private Exchange send(Database database, Action action, Sql sql) {
+    Exchange exchange = Edges.send(edges.any(), edge -> database.at(edge).execute(sql)).exchange();
+    edges.record(new LimitProbe(exchange, database.name(), action));
+    return exchange;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.flotilla.check.workload;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.Delete;
+import dev.flotilla.check.history.Operation.Listing;
+import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.UsageReading;
+import dev.flotilla.check.workload.Edges.Timed;
+import dev.flotilla.client.AccountClient;
+import dev.flotilla.client.AccountClient.Created;
+import dev.flotilla.client.AccountClient.Grant;
+import dev.flotilla.client.AccountClient.Usage;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Sql;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** An account of the run's own. Each method makes one call, and records it. */
+final class Tenant {
+  private static final String GROUP = "default";
+  private static final Usage NO_USAGE = new Usage(0, 0, 0, 0, 0);
+
+  /** The reply to a create, with the database if it succeeded. */
+  record Creation(Exchange exchange, @Nullable Database database) {}
+
+  private final Edges edges;
+  private final String slug;
+  private final String apiToken;
+  private final String groupToken;
+
+  /** Makes the account. A null limit means none. */
+  Tenant(Edges edges, String adminToken, String purpose, @Nullable Long limitBytes) {
+    this.edges = edges;
+    this.slug = "check-" + purpose + "-" + newKey().substring(0, 8);
+    this.apiToken =
+        required(
+            edges.chore(
+                "make " + slug,
+                edge -> edge.admin(adminToken).createOrganization(slug, limitBytes)));
+    this.groupToken =
+        required(
+            edges.chore(
+                "mint a group token",
+                edge -> edge.account(slug, apiToken).mintGroupToken(GROUP, Grant.FULL)));
+  }
+
+  private static String required(Timed<String> reply) {
+    checkState(reply.exchange().ok(), "cannot set up an account: %s", reply.exchange());
+    return requireNonNull(reply.body());
+  }
+
+  static String newKey() {
+    return UUID.randomUUID().toString();
+  }
+
+  Name name(String database) {
+    return new Name(slug, database);
+  }
+
+  /** The database as the group's token reaches it: by its name. */
+  Database byName(Name name, String id) {
+    return new Database(name, id, groupToken);
+  }
+
+  Creation create(Name name, int generation, String key) {
+    Timed<Created> reply =
+        Edges.send(edges.any(), edge -> at(edge).createDatabase(name.database(), GROUP, key));
+    String id = reply.map(created -> created.database().id(), "");
+    edges.record(new Create(reply.exchange(), name, generation, key, id));
+    Created created = reply.body();
+    return new Creation(
+        reply.exchange(), created == null ? null : new Database(name, id, created.token()));
+  }
+
+  /** Creates a database that the run cannot do without. */
+  Database mustCreate(String database, Deadline deadline) {
+    String key = newKey();
+    Creation creation =
+        deadline.retry(
+            () -> create(name(database), 0, key), done -> !done.exchange().inconclusive());
+    checkState(creation.database() != null, "cannot create a database: %s", creation.exchange());
+    return creation.database();
+  }
+
+  Exchange delete(Name name, int generation, String key) {
+    Exchange exchange =
+        Edges.send(edges.any(), edge -> at(edge).deleteDatabase(name.database(), key)).exchange();
+    edges.record(new Delete(exchange, name, generation, key));
+    return exchange;
+  }
+
+  void lookUp(EdgeClient via, Name name, Lookup.Way way) {
+    String database = name.database();
+    edges.record(
+        switch (way) {
+          case QUERY -> {
+            var reply =
+                Edges.send(via, edge -> byName(name, "").at(edge).execute(Sql.of("SELECT 1")));
+            Exchange exchange = reply.exchange();
+            yield new Lookup(exchange, name, way, exchange.ok() ? exchange.answeredBy() : "");
+          }
+          case GET -> {
+            var reply = Edges.send(via, edge -> at(edge).getDatabase(database));
+            yield new Lookup(
+                reply.exchange(), name, way, reply.map(AccountClient.Database::id, ""));
+          }
+          case MINT -> {
+            var reply = Edges.send(via, edge -> at(edge).mintDatabaseToken(database, Grant.FULL));
+            yield new Lookup(reply.exchange(), name, way, "");
+          }
+        });
+  }
+
+  Listing list(EdgeClient via) {
+    var reply = Edges.send(via, edge -> at(edge).listDatabases());
+    Map<String, String> ids =
+        reply.map(
+            all ->
+                all.stream()
+                    .collect(toMap(AccountClient.Database::name, AccountClient.Database::id)),
+            Map.of());
+    return edges.record(new Listing(reply.exchange(), slug, ids));
+  }
+
+  UsageReading readUsage(EdgeClient via) {
+    return record("", Edges.send(via, edge -> at(edge).usage()));
+  }
+
+  void readUsage(EdgeClient via, Database database) {
+    String name = database.name().database();
+    record(database.id(), Edges.send(via, edge -> at(edge).databaseUsage(name)));
+  }
+
+  private UsageReading record(String id, Timed<Usage> reply) {
+    Usage usage = reply.map(read -> read, NO_USAGE);
+    return edges.record(
+        new UsageReading(
+            reply.exchange(),
+            slug,
+            id,
+            usage.writes(),
+            usage.rowsWritten(),
+            usage.storageBytes(),
+            usage.databases()));
+  }
+
+  private AccountClient at(EdgeClient edge) {
+    return edge.account(slug, apiToken);
+  }
+}

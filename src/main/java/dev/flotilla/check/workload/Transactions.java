@@ -1,0 +1,190 @@
+package dev.flotilla.check.workload;
+
+import static dev.flotilla.check.workload.LogSchema.READ;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Chore;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation.Transaction.Outcome;
+import dev.flotilla.check.history.Operation.Transaction.Step;
+import dev.flotilla.check.workload.Edges.Timed;
+import dev.flotilla.client.Answer;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Result;
+import dev.flotilla.client.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Runs and records transactions on a log, in each of the shapes that the protocol has. */
+final class Transactions {
+  /** An odd factor gives each count its own value, and scatters the values over the index. */
+  private static final long SCATTER = 0x9E37_79B9_7FL;
+
+  private static final long VALUE_MASK = (1L << 40) - 1;
+  private static final int THINK_MILLIS = 10;
+
+  private static final Sql BEGIN = Sql.of("BEGIN");
+  private static final Sql BEGIN_IMMEDIATE = Sql.of("BEGIN IMMEDIATE");
+  private static final Sql COMMIT = Sql.of("COMMIT");
+
+  private final Edges edges;
+  private final AtomicLong count = new AtomicLong();
+
+  Transactions(Edges edges) {
+    this.edges = edges;
+  }
+
+  /** Makes the tables if they are not there yet, and appends. */
+  boolean migrate(Database database) {
+    Draft draft = new Draft(database, edges.any());
+    List<Sql> statements = new ArrayList<>(LogSchema.TABLES);
+    statements.add(draft.append());
+    return draft.batch(statements).outcome() == Outcome.COMMITTED;
+  }
+
+  void any(Database database) {
+    Draft draft = new Draft(database, edges.any());
+    int draw = ThreadLocalRandom.current().nextInt(100);
+    if (draw < 45) {
+      draft.autocommit(READ);
+    } else if (draw < 65) {
+      draft.autocommit(draft.append());
+    } else if (draw < 80) {
+      draft.batch(ImmutableList.<Sql>builder().add(READ).addAll(draft.writes()).build());
+    } else if (draw < 88) {
+      draft.interactive(BEGIN, Transactions::think, List.of(READ), Transactions::think);
+    } else {
+      Sql begin = draw < 94 ? BEGIN : BEGIN_IMMEDIATE;
+      draft.interactive(begin, Transactions::think, draft.writes(), Transactions::think);
+    }
+  }
+
+  void read(Database database, EdgeClient edge) {
+    new Draft(database, edge).autocommit(READ);
+  }
+
+  /** Keeps a transaction open during {@code event}, which runs even if the transaction cannot. */
+  void straddle(Database database, boolean holdsLock, Runnable event) {
+    Draft draft = new Draft(database, edges.any());
+    Runnable once =
+        Suppliers.memoize(() -> {
+          event.run();
+          return true;
+        })
+            ::get;
+    if (holdsLock) {
+      draft.interactive(BEGIN_IMMEDIATE, () -> {}, draft.writes(), once);
+    } else {
+      draft.interactive(BEGIN, once, draft.writes(), () -> {});
+    }
+    once.run();
+  }
+
+  private static void think() {
+    Deadline.dawdle(THINK_MILLIS);
+  }
+
+  /** A transaction that is under way. */
+  private final class Draft {
+    private final Database database;
+    private final EdgeClient edge;
+    private final List<Exchange> exchanges = new ArrayList<>();
+    private final List<Long> appends = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
+    private int rows;
+    private @Nullable String baton;
+
+    Draft(Database database, EdgeClient edge) {
+      this.database = database;
+      this.edge = edge;
+    }
+
+    Sql append() {
+      appends.add((count.incrementAndGet() * SCATTER) & VALUE_MASK);
+      rows++;
+      return LogSchema.append(appends.getLast());
+    }
+
+    List<Sql> writes() {
+      Sql first = append();
+      rows++;
+      return List.of(first, LogSchema.scribble(appends.getLast()), append(), READ);
+    }
+
+    void autocommit(Sql statement) {
+      stream(List.of(statement), /* close= */ true);
+      finish(outcomeOfCommit());
+    }
+
+    Transaction batch(List<Sql> statements) {
+      take(statements, Edges.send(edge, via -> database.at(via).transaction(statements)));
+      return finish(outcomeOfCommit());
+    }
+
+    void interactive(Sql begin, Runnable beforeBody, List<Sql> body, Runnable beforeCommit) {
+      if (stream(List.of(begin, READ), /* close= */ false)) {
+        beforeBody.run();
+        if (stream(body, /* close= */ false)) {
+          beforeCommit.run();
+          stream(List.of(COMMIT), /* close= */ true);
+          finish(outcomeOfCommit());
+          return;
+        }
+      }
+      finish(Outcome.ABORTED);
+      if (baton != null) {
+        var closed = Edges.send(edge, via -> database.at(via).stream(baton, List.of(), true));
+        edges.record(new Chore(closed.exchange(), "close a stream of " + database.name()));
+      }
+    }
+
+    private boolean stream(List<Sql> statements, boolean close) {
+      take(statements, Edges.send(edge, via -> database.at(via).stream(baton, statements, close)));
+      return exchanges.getLast().ok();
+    }
+
+    private void take(List<Sql> statements, Timed<Answer> reply) {
+      exchanges.add(reply.exchange());
+      Answer answer = reply.body();
+      baton = answer == null ? null : answer.baton();
+      for (int i = 0; answer != null && i < statements.size(); i++) {
+        if (!(answer.results().get(i) instanceof Result.Rows result)) {
+          return;
+        }
+        boolean appended = !statements.get(i).equals(READ);
+        if (!appended && result.rows().isEmpty()) {
+          steps.add(new Step(false, 0, 0));
+        }
+        for (List<@Nullable Object> row : result.rows()) {
+          steps.add(
+              new Step(
+                  appended, (Long) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1))));
+        }
+      }
+    }
+
+    private Outcome outcomeOfCommit() {
+      Exchange commit = exchanges.getLast();
+      if (commit.ok()) {
+        return Outcome.COMMITTED;
+      }
+      if (commit.turnedAway()) {
+        return Outcome.TURNED_AWAY;
+      }
+      // A 404 says that the database is gone, not that the commit came too late.
+      return commit.unknown() || commit.notFound() ? Outcome.UNKNOWN : Outcome.ABORTED;
+    }
+
+    private Transaction finish(Outcome outcome) {
+      return edges.record(
+          new Transaction(
+              exchanges, database.name(), database.id(), appends, rows, steps, outcome));
+    }
+  }
+}

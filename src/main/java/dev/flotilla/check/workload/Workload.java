@@ -1,0 +1,158 @@
+package dev.flotilla.check.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.flotilla.check.history.JsonLines;
+import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.Http;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * One run against a cluster, in three accounts of its own: one whose databases last, one that
+ * reuses names, and one that keeps crossing its storage limit.
+ */
+public final class Workload implements AutoCloseable {
+  /** How long set-up and the audit wait for a cluster that does not answer. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final int MAX_IN_FLIGHT = 2_000;
+  private static final double USAGE_READINGS_PER_SECOND = 4;
+
+  /** Past the limit on an idle transaction. */
+  private static final int LONGEST_IDLE_MILLIS = 12_000;
+
+  /**
+   * How hard a run works.
+   *
+   * @param rate transactions a second on the lasting databases, however slowly they are answered
+   * @param names how many names are being created and deleted at a time
+   */
+  public record Load(int rate, int databases, int names) {
+    public Load {
+      checkArgument(
+          rate > 0 && databases > 0 && names > 0, "rate, databases and names must be positive");
+    }
+  }
+
+  private final Http http = new Http(MAX_IN_FLIGHT);
+  private final List<Database> databases = new ArrayList<>();
+  private final Load load;
+  private final JsonLines<Operation> history;
+  private final Edges edges;
+  private final Transactions transactions;
+  private final Tenant lasting;
+  private final Tenant reusing;
+  private final Tenant limited;
+  private final LimitCycle limitCycle;
+
+  /** Makes the accounts and the lasting databases, for which the cluster must be well. */
+  public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
+    this.load = load;
+    history = new JsonLines<>(historyFile);
+    edges = new Edges(cluster, http, history);
+    transactions = new Transactions(edges);
+    lasting = new Tenant(edges, cluster.adminToken(), "lasting", null);
+    reusing = new Tenant(edges, cluster.adminToken(), "reusing", null);
+    limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
+    Deadline setUp = Deadline.after(PATIENCE);
+    limitCycle = new LimitCycle(edges, limited, setUp);
+    for (int i = 0; i < load.databases(); i++) {
+      Database database = lasting.mustCreate("db-" + i, setUp);
+      checkState(
+          setUp.retry(() -> transactions.migrate(database), done -> done),
+          "cannot make the tables of %s",
+          database.name());
+      databases.add(database);
+    }
+  }
+
+  /** Returns when the time is up and every request has ended. */
+  public void run(Duration duration) {
+    Deadline end = Deadline.after(duration);
+    try (Clients onlookers = new Clients();
+        Clients clients = new Clients()) {
+      clients.start(() -> atRate(load.rate(), end, () -> transactions.any(anyDatabase())));
+      clients.start(() -> atRate(USAGE_READINGS_PER_SECOND, end, this::readUsage));
+      clients.start(() -> limitCycle.run(end));
+      clients.start(() -> idleInTransactions(end));
+      for (int i = 0; i < load.names(); i++) {
+        String prefix = "name-" + i + "-";
+        clients.start(() -> reuseNames(prefix, end, onlookers));
+      }
+    }
+  }
+
+  /** Call it after {@link #run}, once the faults are over. */
+  public void audit() {
+    Auditor auditor = new Auditor(edges, Deadline.after(PATIENCE));
+    try (Clients clients = new Clients()) {
+      for (Tenant tenant : List.of(lasting, reusing, limited)) {
+        clients.start(() -> auditor.audit(tenant));
+      }
+    }
+  }
+
+  private static void atRate(double perSecond, Deadline end, Runnable operation) {
+    RateLimiter pace = RateLimiter.create(perSecond);
+    Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+    try (Clients clients = new Clients()) {
+      while (!end.passed()) {
+        pace.acquire();
+        if (room.tryAcquire()) {
+          clients.start(() -> {
+            operation.run();
+            room.release();
+          });
+        }
+      }
+    }
+  }
+
+  /** The first few are hot enough for transactions to collide, and the last are often idle. */
+  private Database anyDatabase() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    Database database = databases.get((int) (Math.pow(random.nextDouble(), 3) * databases.size()));
+    return random.nextBoolean() ? database : lasting.byName(database.name(), database.id());
+  }
+
+  private void readUsage() {
+    switch (ThreadLocalRandom.current().nextInt(4)) {
+      case 0 -> lasting.readUsage(edges.any(), anyDatabase());
+      case 1 -> reusing.readUsage(edges.any());
+      default -> lasting.readUsage(edges.any());
+    }
+  }
+
+  private void idleInTransactions(Deadline end) {
+    while (!end.passed()) {
+      Deadline idle =
+          Deadline.after(
+              Duration.ofMillis(ThreadLocalRandom.current().nextInt(LONGEST_IDLE_MILLIS)));
+      transactions.straddle(
+          databases.getLast(), /* holdsLock= */ false, () -> idle.retry(end::passed, over -> over));
+    }
+  }
+
+  private void reuseNames(String prefix, Deadline end, Clients onlookers) {
+    for (int i = 0; !end.passed(); i++) {
+      Name name = reusing.name(prefix + i);
+      new NameReuse(edges, reusing, transactions, name, end, onlookers).run();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    http.close();
+    history.close();
+  }
+}
