@@ -92,6 +92,16 @@ final class LivenessRules {
 
   /** A fleet that refuses everything breaks no other promise, and must not pass. */
   static void progress(Evidence evidence, Verdict verdict) {
+    Set<String> audited =
+        evidence.all(Audit.class).stream()
+            .filter(audit -> audit.exchange().ok())
+            .map(Audit::id)
+            .collect(Collectors.toSet());
+    for (Life life : evidence.lives().all()) {
+      if (life.earliestDeath() == NEVER) {
+        verdict.expect(audited.containsAll(life.ids()), "%s could not be read at the end", life);
+      }
+    }
     for (boolean writes : List.of(true, false)) {
       enoughSucceeded(
           writes ? "writes" : "reads",
@@ -113,16 +123,6 @@ final class LivenessRules {
           kind.getSimpleName() + " calls",
           evidence.all(kind).stream().map(call -> call.exchange().ok()).toList(),
           verdict);
-    }
-    Set<String> audited =
-        evidence.all(Audit.class).stream()
-            .filter(audit -> audit.exchange().ok())
-            .map(Audit::id)
-            .collect(Collectors.toSet());
-    for (Life life : evidence.lives().all()) {
-      if (life.earliestDeath() == NEVER) {
-        verdict.expect(audited.containsAll(life.ids()), "%s could not be read at the end", life);
-      }
     }
   }
 

@@ -1,0 +1,97 @@
+package dev.flotilla.check.judge;
+
+import static dev.flotilla.check.history.Fault.Scope.SITES;
+import static dev.flotilla.check.history.Operation.Transaction.Outcome.ABORTED;
+import static dev.flotilla.check.history.Operation.Transaction.Outcome.TURNED_AWAY;
+import static dev.flotilla.check.history.Operation.Transaction.Outcome.UNKNOWN;
+import static dev.flotilla.check.judge.Story.ACCOUNT;
+import static dev.flotilla.check.judge.Story.EDGE;
+import static dev.flotilla.check.judge.Story.exchange;
+import static dev.flotilla.check.judge.Story.ok;
+import static dev.flotilla.check.judge.Story.status;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Name;
+import org.junit.jupiter.api.Test;
+
+class ErrorRulesTest {
+  private final Story story = new Story().fault(SITES, 0, 10);
+
+  @Test
+  void a404MayFollowADeleteWithAnUnknownOutcome() {
+    story.delete(status(1, 504), 0, "key").lookUp(status(2, 404), "").isSound();
+  }
+
+  @Test
+  void faultsDoNotExcuseA404() {
+    story.attempt(status(1, 404), UNKNOWN).breaks(Judge.NOT_FOUND, "existed");
+  }
+
+  @Test
+  void a409IsAnAcknowledgement() {
+    story
+        .delete(ok(1), 0, "delete-0")
+        .create(exchange(2, 4, 200, ""), 1, "slow", "second")
+        .create(status(2, 409), 1, "rival", "")
+        .lookUp(status(3, 404), "")
+        .breaks(Judge.NOT_FOUND, "existed");
+  }
+
+  @Test
+  void deleteDoesNotFindItsDatabase() {
+    story.delete(status(1, 404), 0, "key").breaks(Judge.NOT_FOUND, "no other key");
+  }
+
+  @Test
+  void refusedDeleteIsApplied() {
+    story
+        .delete(status(1, 503), 0, "key")
+        .lookUp(status(2, 404), "")
+        .breaks(Judge.NOT_FOUND, "existed");
+  }
+
+  @Test
+  void refusedWriteIsApplied() {
+    story
+        .attempt(status(1, 503), TURNED_AWAY, 10L)
+        .audit(30, 10L)
+        .breaks(Judge.REFUSALS, "yet applied");
+  }
+
+  @Test
+  void refusedCreateIsApplied() {
+    Name other = new Name(ACCOUNT, "other");
+    story
+        .add(new Create(status(1, 429), other, 0, "key", ""))
+        .add(new Lookup(ok(2), other, Lookup.Way.QUERY, "second"))
+        .breaks(Judge.REFUSALS, "yet applied");
+  }
+
+  @Test
+  void refusalWithoutRetryAfter() {
+    story
+        .lookUp(new Exchange(EDGE, 1, 2, 503, "UNAVAILABLE", "", "", false), "")
+        .breaks(Judge.REFUSALS, "no Retry-After");
+  }
+
+  @Test
+  void internalError() {
+    story.lookUp(status(1, 500), "").breaks(Judge.KNOWN_ERRORS, "500");
+  }
+
+  @Test
+  void corruptionReachesTheClient() {
+    story
+        .attempt(exchange(1, 2, 200, "SQLITE_CORRUPT"), ABORTED)
+        .breaks(Judge.KNOWN_ERRORS, "SQLITE_CORRUPT");
+  }
+
+  @Test
+  void accountWithoutALimitIsBlocked() {
+    story
+        .attempt(exchange(1, 2, 200, "BLOCKED"), ABORTED, 10L)
+        .breaks(Judge.KNOWN_ERRORS, "BLOCKED");
+  }
+}

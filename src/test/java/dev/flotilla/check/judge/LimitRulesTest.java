@@ -1,0 +1,73 @@
+package dev.flotilla.check.judge;
+
+import static dev.flotilla.check.history.Fault.Scope.CENTRE;
+import static dev.flotilla.check.history.Fault.Scope.SITES;
+import static dev.flotilla.check.judge.Story.ACCOUNT;
+import static dev.flotilla.check.judge.Story.NAME;
+import static dev.flotilla.check.judge.Story.exchange;
+import static dev.flotilla.check.judge.Story.ok;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.LimitProbe.Action;
+import dev.flotilla.check.history.Operation.Name;
+import org.junit.jupiter.api.Test;
+
+class LimitRulesTest {
+  private final Story story = new Story().add(probe(ok(10), Action.FILL));
+
+  private static LimitProbe probe(Exchange exchange, Action action) {
+    return new LimitProbe(exchange, NAME, action);
+  }
+
+  private static Exchange blocked(double start) {
+    return exchange(start, start + 0.5, 200, "BLOCKED");
+  }
+
+  @Test
+  void enforcementAndReliefMayLagByFiveSeconds() {
+    story
+        .add(probe(ok(15), Action.GROW))
+        .add(probe(blocked(16), Action.GROW))
+        .add(probe(ok(20), Action.FREE))
+        .add(probe(blocked(25), Action.GROW))
+        .add(probe(ok(26), Action.GROW))
+        .isSound();
+  }
+
+  @Test
+  void aFaultInTheSitesMayDelayEnforcement() {
+    story.fault(SITES, 10, 20).add(probe(ok(25), Action.GROW)).isSound();
+  }
+
+  @Test
+  void lateEnforcementWithTheCentreDown() {
+    story.fault(CENTRE, 0, 30).add(probe(ok(16), Action.GROW)).breaks(Judge.STORAGE_LIMITS, "grew");
+  }
+
+  @Test
+  void createOverTheLimit() {
+    story
+        .add(new Create(ok(16), new Name(ACCOUNT, "extra"), 0, "key", "second"))
+        .breaks(Judge.STORAGE_LIMITS, "grew");
+  }
+
+  @Test
+  void lateRelief() {
+    story
+        .add(probe(ok(20), Action.FREE))
+        .add(probe(blocked(26), Action.GROW))
+        .breaks(Judge.STORAGE_LIMITS, "under the limit");
+  }
+
+  @Test
+  void blockedRead() {
+    story.add(probe(blocked(16), Action.READ)).breaks(Judge.STORAGE_LIMITS, "adds nothing");
+  }
+
+  @Test
+  void blockedDelete() {
+    story.add(probe(blocked(16), Action.FREE)).breaks(Judge.STORAGE_LIMITS, "adds nothing");
+  }
+}
