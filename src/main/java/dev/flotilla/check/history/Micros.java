@@ -12,6 +12,7 @@ public final class Micros {
   /** The time of something that has not happened. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  @SuppressWarnings("TimeInStaticInitializer") // Any one moment will do.
   private static final long ORIGIN =
       ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1_000;
 
