@@ -3,7 +3,6 @@ package dev.flotilla.check.workload;
 import static dev.flotilla.check.workload.LogSchema.READ;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Chore;
@@ -18,6 +17,7 @@ import dev.flotilla.client.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -72,12 +72,13 @@ final class Transactions {
   /** Keeps a transaction open during {@code event}, which runs even if the transaction cannot. */
   void straddle(Database database, boolean holdsLock, Runnable event) {
     Draft draft = new Draft(database, edges.any());
+    AtomicBoolean happened = new AtomicBoolean();
     Runnable once =
-        Suppliers.memoize(() -> {
-          event.run();
-          return true;
-        })
-            ::get;
+        () -> {
+          if (!happened.getAndSet(true)) {
+            event.run();
+          }
+        };
     if (holdsLock) {
       draft.interactive(BEGIN_IMMEDIATE, () -> {}, draft.writes(), once);
     } else {
