@@ -1,0 +1,181 @@
+package dev.flotilla.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.wire.raft.Append;
+import dev.flotilla.wire.raft.AppendReply;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Heartbeat;
+import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Probe;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.SnapshotChunk;
+import java.util.Optional;
+
+/** Copies the leader's log. A learner is a follower that the membership gives no vote. */
+final class Follower implements Role {
+  private final Raft raft;
+  private final Log log;
+  private String leader;
+  private int electionTicks;
+  private int silentTicks;
+
+  /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
+  private long earlierCommit;
+
+  Follower(Raft raft, String leader) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.leader = leader;
+    this.electionTicks = raft.drawElectionTicks();
+  }
+
+  @Override
+  public String leader() {
+    return leader;
+  }
+
+  @Override
+  public void tick() {
+    boolean isAlone = log.membership().getVotersCount() == 1 && raft.isEligible();
+    if ((++silentTicks < electionTicks && !isAlone) || raft.isHoldingVotes()) {
+      return;
+    }
+    if (raft.isEligible()) {
+      Candidate.canvass(raft);
+      return;
+    }
+    // The silence may mean that this replica has been removed, which the answers would show.
+    leader = "";
+    silentTicks = 0;
+    for (String voter : log.membership().getVotersList()) {
+      if (!voter.equals(raft.node.name())) {
+        raft.send(voter, raft.message().setProbe(Probe.getDefaultInstance()));
+      }
+    }
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    if (message.hasAppend()) {
+      follow(from);
+      onAppend(message.getAppend());
+    } else if (message.hasHeartbeat()) {
+      follow(from);
+      onHeartbeat(message.getHeartbeat());
+    } else if (message.hasTakeOver() && raft.isEligible()) {
+      Candidate.stand(raft, /* handedOver= */ true);
+    }
+  }
+
+  @Override
+  public Optional<String> stuck() {
+    if (!raft.isLongLeaderless()) {
+      return Optional.empty();
+    }
+    if (raft.isBelowFloor()) {
+      Position floor = raft.promises.floor();
+      return Optional.of(
+          "waits for a leader that has entry %d of term %d, which this node may have acknowledged"
+              .formatted(floor.getIndex(), floor.getTerm()));
+    }
+    return Optional.of(
+        raft.condition() == Condition.SOUND
+            ? "has no leader"
+            : "has no leader, and this node has no sound copy of it");
+  }
+
+  /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */
+  boolean acceptSnapshot(SnapshotChunk.Header header) {
+    if (header.getTerm() != raft.term()) {
+      return false;
+    }
+    discardIfOverridden(header.getPosition().getTerm(), header.getPosition().getIndex());
+    if (header.getPosition().getIndex() < log.base().getIndex()
+        || (raft.condition() == Condition.SOUND && log.has(header.getLogBase()))) {
+      return false;
+    }
+    raft.setCondition(Condition.ABSENT);
+    return true;
+  }
+
+  private void follow(String from) {
+    raft.onLeaderHeard();
+    if (!from.equals(leader)) {
+      leader = from;
+      electionTicks = raft.drawElectionTicks();
+    }
+    silentTicks = 0;
+  }
+
+  private void onAppend(Append append) {
+    AppendReply.Builder reply = AppendReply.newBuilder().setStream(append.getStream());
+    if (tryAppend(append)) {
+      long matched = append.getPrevious().getIndex() + append.getEntriesCount();
+      log.commitTo(Math.min(append.getCommit(), matched));
+      raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched(matched)));
+    } else {
+      reply.setRetryFrom(log.lastPossibleMatch(append.getPrevious()));
+      raft.send(leader, raft.message().setAppendReply(reply));
+    }
+  }
+
+  private boolean tryAppend(Append append) {
+    long index = append.getPrevious().getIndex();
+    if (!log.has(append.getPrevious())) {
+      discardIfOverridden(append.getPrevious().getTerm(), index);
+      return false;
+    }
+    for (LogEntry entry : append.getEntriesList()) {
+      if (log.has(entry.getTerm(), ++index)) {
+        continue;
+      }
+      if (discardIfOverridden(entry.getTerm(), index)) {
+        return false;
+      }
+      if (index <= log.lastIndex()) {
+        log.deleteFrom(index);
+      }
+      log.append(entry);
+    }
+    return true;
+  }
+
+  /**
+   * A leader contradicts a committed entry only if an operator gave that entry up while this
+   * replica was away. Its copy then belongs to a history that has ended.
+   */
+  private boolean discardIfOverridden(long term, long index) {
+    if (index > log.commit() || log.has(term, index)) {
+      return false;
+    }
+    checkState(
+        Promises.era(raft.term()) > Promises.era(log.positionAt(log.commit()).getTerm()),
+        "the leader of shard %s contradicts the committed entry %s",
+        raft.shard,
+        index);
+    raft.discardAll(log.committedMembership());
+    return true;
+  }
+
+  /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */
+  private void onHeartbeat(Heartbeat heartbeat) {
+    if (log.has(heartbeat.getCommit())) {
+      log.commitTo(heartbeat.getCommit().getIndex());
+    }
+    boolean isSound = raft.condition() == Condition.SOUND;
+    if (isSound) {
+      log.truncate(heartbeat.getKeepAfter());
+    }
+    HeartbeatReply.Builder reply =
+        HeartbeatReply.newBuilder()
+            .setSentNanos(heartbeat.getSentNanos())
+            .setLastIndex(log.lastIndex())
+            .setWantsSnapshot(!isSound)
+            .setFit(isSound && !raft.isLeaving() && log.applied() >= earlierCommit);
+    earlierCommit = log.commit();
+    raft.send(leader, raft.message().setHeartbeatReply(reply));
+  }
+}

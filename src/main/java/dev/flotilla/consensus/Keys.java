@@ -1,0 +1,42 @@
+package dev.flotilla.consensus;
+
+import dev.flotilla.storage.Key;
+import java.nio.ByteBuffer;
+
+/**
+ * Where replicas keep things.
+ *
+ * <pre>
+ * LOG    'r' shard        ReplicaRecord, whose format covers all three kinds
+ * LOG    'a' shard        the applied index, in eight bytes
+ * LOG    'e' shard index  LogEntry
+ * STATE  shard ...        the state machine's own
+ * </pre>
+ */
+final class Keys {
+  private Keys() {}
+
+  static byte[] records() {
+    return new Key().tag('r').bytes();
+  }
+
+  static byte[] record(int shard) {
+    return new Key().tag('r').int32(shard).bytes();
+  }
+
+  static int shardOfRecord(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1);
+  }
+
+  static byte[] applied(int shard) {
+    return new Key().tag('a').int32(shard).bytes();
+  }
+
+  static byte[] entry(int shard, long index) {
+    return new Key().tag('e').int32(shard).int64(index).bytes();
+  }
+
+  static byte[] state(int shard) {
+    return new Key().int32(shard).bytes();
+  }
+}

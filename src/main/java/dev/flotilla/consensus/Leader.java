@@ -1,0 +1,245 @@
+package dev.flotilla.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.wire.raft.Heartbeat;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.RaftMessage;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** Leads one term: it replicates and commits entries, holds the lease, and changes the members. */
+final class Leader implements Role {
+  private final Raft raft;
+  private final Log log;
+  private final Map<String, Progress> followers = new LinkedHashMap<>();
+  private final Handover handover;
+
+  /** The entry that opens the term. Earlier ones are committed only along with it. */
+  private final long firstIndex;
+
+  private long syncedIndex;
+  private long leaseEnd;
+
+  private Leader(Raft raft) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.handover = new Handover(raft, followers.values());
+    this.firstIndex = log.lastIndex() + 1;
+  }
+
+  static void takeOffice(Raft raft) {
+    Leader leader = new Leader(raft);
+    raft.become(leader);
+    raft.onElected();
+    leader.trackMembers();
+    leader.append(LogEntry.newBuilder());
+    leader.sendHeartbeats();
+  }
+
+  @Override
+  public String leader() {
+    return raft.node.name();
+  }
+
+  /** Whether every entry of earlier terms has been applied. */
+  boolean isEstablished() {
+    return log.applied() >= firstIndex;
+  }
+
+  /**
+   * No other member can be elected before this time. So it vouches for any read that ran before it,
+   * also for one that had to wait for the heartbeat that moved it there.
+   */
+  long leaseEnd() {
+    return leaseEnd;
+  }
+
+  /** While this is true the log must not grow, so that the successor can reach its end. */
+  boolean isHandingOver() {
+    return handover.isUnderWay();
+  }
+
+  Collection<Progress> followers() {
+    return followers.values();
+  }
+
+  /** Returns the entry's index. */
+  long append(LogEntry.Builder entry) {
+    log.append(entry.setTerm(raft.term()).build());
+    return log.lastIndex();
+  }
+
+  /** Sets the voters to move to, unless an earlier change is still uncommitted. */
+  void retarget(List<String> target, String preferredLeader) {
+    Membership wanted =
+        log.membership().toBuilder()
+            .clearTarget()
+            .addAllTarget(target)
+            .setPreferredLeader(preferredLeader)
+            .build();
+    if (mayChangeMembers() && !wanted.equals(log.membership())) {
+      changeMembers(wanted);
+    }
+  }
+
+  /** The member may have come back with less than it acknowledged, or with a snapshot. */
+  void forget(String member) {
+    Progress progress = followers.get(member);
+    if (progress != null) {
+      progress.forget();
+    }
+  }
+
+  /** The index up to which no follower that keeps up needs entries from memory. */
+  long replicatedIndex() {
+    long index = Long.MAX_VALUE;
+    for (Progress progress : followers.values()) {
+      if (!progress.isSilent() && !progress.needsSnapshot()) {
+        index = Math.min(index, progress.match());
+      }
+    }
+    return index;
+  }
+
+  /** Sends what the turn's proposals and replies have made possible. */
+  void flush() {
+    followers.values().forEach(Progress::replicate);
+    handover.completeIfReady();
+  }
+
+  boolean canSendMore() {
+    for (Progress progress : followers.values()) {
+      if (progress.canSendMore()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void tick() {
+    followers.values().forEach(Progress::tick);
+    if (reachedByQuorum(1, progress -> progress.isSilent() ? 0 : 1) == 0) {
+      raft.become(new Follower(raft, ""));
+      return;
+    }
+    sendHeartbeats();
+    if (mayChangeMembers() && !Memberships.isSettled(log.membership())) {
+      Memberships.nextStep(
+              log.membership(),
+              leader(),
+              node -> progressOf(node).fitTicks() > 0,
+              node -> !node.equals(leader()) && progressOf(node).isSilent())
+          .ifPresent(this::changeMembers);
+    }
+    handover.tick();
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    Progress progress = followers.get(from);
+    if (progress == null) {
+      return;
+    }
+    if (message.hasAppendReply()) {
+      progress.onAppendReply(message.getAppendReply());
+      advanceCommit();
+    } else if (message.hasHeartbeatReply() && message.getHeartbeatReply().hasSentNanos()) {
+      progress.onHeartbeatReply(message.getHeartbeatReply());
+      renewLease();
+    }
+  }
+
+  @Override
+  public void onSynced(long index) {
+    syncedIndex = index;
+    advanceCommit();
+  }
+
+  @Override
+  public Optional<String> stuck() {
+    List<String> absent =
+        followers.values().stream()
+            .filter(progress -> progress.silentTicks() > Timing.STUCK_TICKS)
+            .map(Progress::follower)
+            .toList();
+    return absent.isEmpty()
+        ? Optional.empty()
+        : Optional.of("is short of a copy, with no answer from " + String.join(" or ", absent));
+  }
+
+  private void sendHeartbeats() {
+    long keepAfter = log.applied();
+    for (Progress progress : followers.values()) {
+      keepAfter = Math.min(keepAfter, progress.keepAfter());
+    }
+    log.truncate(keepAfter);
+    Heartbeat heartbeat =
+        Heartbeat.newBuilder()
+            .setSentNanos(raft.now())
+            .setCommit(log.positionAt(log.commit()))
+            .setKeepAfter(keepAfter)
+            .build();
+    for (String follower : followers.keySet()) {
+      raft.send(follower, raft.message().setHeartbeat(heartbeat));
+    }
+  }
+
+  private void advanceCommit() {
+    long index = reachedByQuorum(syncedIndex, Progress::match);
+    if (index >= firstIndex) {
+      log.commitTo(index);
+    }
+  }
+
+  private void renewLease() {
+    leaseEnd = reachedByQuorum(Long.MAX_VALUE, Progress::leaseEnd);
+  }
+
+  /** One change at a time, and none before the term has a commit: either could split the group. */
+  private boolean mayChangeMembers() {
+    return log.commit() >= Math.max(firstIndex, log.membership().getPosition().getIndex())
+        && !isHandingOver();
+  }
+
+  private void changeMembers(Membership next) {
+    Position position = Positions.of(raft.term(), log.lastIndex() + 1);
+    append(LogEntry.newBuilder().setMembership(next.toBuilder().setPosition(position)));
+    trackMembers();
+  }
+
+  private void trackMembers() {
+    List<String> members = Memberships.everyone(log.membership());
+    followers.keySet().retainAll(members);
+    for (String member : members) {
+      if (!member.equals(leader())) {
+        followers.computeIfAbsent(member, _ -> new Progress(raft, member));
+      }
+    }
+    renewLease();
+  }
+
+  private Progress progressOf(String follower) {
+    return requireNonNull(followers.get(follower));
+  }
+
+  /** The highest value that a quorum of the voters has reached. */
+  private long reachedByQuorum(long own, ToLongFunction<Progress> ofFollower) {
+    Membership membership = log.membership();
+    long[] values = new long[membership.getVotersCount()];
+    for (int i = 0; i < values.length; i++) {
+      String voter = membership.getVoters(i);
+      values[i] = voter.equals(leader()) ? own : ofFollower.applyAsLong(progressOf(voter));
+    }
+    Arrays.sort(values);
+    return values[values.length - Memberships.quorum(membership)];
+  }
+}

@@ -1,0 +1,204 @@
+package dev.flotilla.consensus;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins one Raft core to its state machine: it opens, feeds, promotes and deposes it. */
+final class Member implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
+  final Raft raft;
+  private final NodeContext context;
+  private final StateMachine.Factory factory;
+  private final Turns turns;
+  private final StateHashes hashes;
+  private @Nullable StateMachine machine;
+
+  /** Present while the state machine has been told that it leads. */
+  private @Nullable Tenure tenure;
+
+  Member(
+      Raft raft,
+      NodeContext context,
+      StateMachine.Factory factory,
+      Turns turns,
+      StateHashes hashes) {
+    this.raft = raft;
+    this.context = context;
+    this.factory = factory;
+    this.turns = turns;
+    this.hashes = hashes;
+  }
+
+  @Override
+  public int shard() {
+    return raft.shard;
+  }
+
+  @Override
+  public boolean isLeading() {
+    return tenure != null;
+  }
+
+  @Override
+  public List<String> members() {
+    return raft.log.membership().getVotersList();
+  }
+
+  @Override
+  public Failure notLeader() {
+    String leader = raft.role().leader();
+    return new Failure(
+        Code.NOT_LEADER,
+        context.name() + " does not lead shard " + shard(),
+        leader.equals(context.name()) ? "" : leader);
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(ByteString command) {
+    Tenure current = currentTenure();
+    if (current == null) {
+      return failedFuture(notLeader());
+    }
+    turns.wake(this);
+    return current.propose(command);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    Tenure current = currentTenure();
+    return current == null ? failedFuture(notLeader()) : current.confirm(turns.now());
+  }
+
+  /** The core's role, while the state machine leads under it. */
+  @Nullable Leader leader() {
+    Tenure current = currentTenure();
+    return current == null ? null : current.leader();
+  }
+
+  /** Call it after each input to the core. It brings the state machine in line with the core. */
+  void settle() {
+    turns.wake(this);
+    align();
+  }
+
+  /** Applies committed entries of about {@code maxBytes}. The log must have been written. */
+  void apply(int maxBytes) {
+    align();
+    Log log = raft.log;
+    if (hasBacklog()) {
+      for (LogEntry entry : log.read(log.applied() + 1, log.commit(), maxBytes)) {
+        if (machine == null || !isStateUsable()) {
+          break;
+        }
+        apply(machine, log.applied() + 1, entry);
+      }
+    }
+    log.release(raft.role() instanceof Leader leader ? leader.replicatedIndex() : Long.MAX_VALUE);
+    if (tenure == null
+        && machine != null
+        && raft.role() instanceof Leader leader
+        && leader.isEstablished()) {
+      LOG.info("Leading shard {} in term {}", shard(), raft.term());
+      context.metrics().counter("flotilla.raft.elections.won").increment();
+      tenure = new Tenure(leader);
+      machine.onLeading();
+    }
+  }
+
+  boolean hasBacklog() {
+    return machine != null && raft.log.applied() < raft.log.commit();
+  }
+
+  void describe(NodeStatus.Builder status) {
+    if (raft.role() instanceof Outsider) {
+      return;
+    }
+    status.addReplicas(
+        ReplicaStatus.newBuilder()
+            .setShard(shard())
+            .setRole(roleName())
+            .setTerm(raft.term())
+            .setLeader(raft.role().leader())
+            .addAllMembers(members())
+            .setAppliedIndex(raft.log.applied())
+            .setLogEntries(raft.log.lastIndex() - raft.log.base().getIndex()));
+    raft.role().stuck().ifPresent(reason -> status.addStuck("shard " + shard() + " " + reason));
+    if (raft.condition() == Condition.DAMAGED) {
+      status.addStuck("shard " + shard() + " is damaged on this node, and waits for a sound copy");
+    }
+  }
+
+  private String roleName() {
+    return switch (raft.role()) {
+      case Leader _ -> "leader";
+      case Candidate _ -> "candidate";
+      case Recovering _, Outsider _ -> "recovering";
+      case Follower _ when !members().contains(context.name()) -> "learner";
+      case Follower _ when raft.isBelowFloor() || !isStateUsable() -> "recovering";
+      case Follower _ -> "follower";
+    };
+  }
+
+  private @Nullable Tenure currentTenure() {
+    return tenure != null && tenure.leader() == raft.role() ? tenure : null;
+  }
+
+  /** A damaged leader goes on until it has a successor, since most of its state is still good. */
+  private boolean isStateUsable() {
+    return raft.condition() == Condition.SOUND || raft.role() instanceof Leader;
+  }
+
+  private void align() {
+    if (machine != null && tenure != null && currentTenure() == null) {
+      LOG.info("No longer leading shard {}", shard());
+      Tenure ended = tenure;
+      tenure = null;
+      machine.onDeposed();
+      ended.end(notLeader());
+    }
+    if (machine != null && !isStateUsable()) {
+      machine.close();
+      machine = null;
+      hashes.forget(shard());
+    } else if (machine == null && isStateUsable()) {
+      machine = factory.open(this);
+    }
+    if (tenure != null) {
+      tenure.resume();
+    }
+  }
+
+  private void apply(StateMachine machine, long index, LogEntry entry) {
+    Batch batch = new Batch();
+    if (entry.hasCommand()) {
+      machine.apply(index, entry.getCommand(), batch);
+    }
+    raft.log.markApplied(batch);
+    if (raft.condition() == Condition.DAMAGED) {
+      // The state machine may have found the damage just now, and left this entry half done.
+      raft.writeRecordTo(batch);
+    }
+    context.store().write(batch);
+    if (entry.hasScrub()) {
+      hashes.start(shard(), index);
+    }
+    if (tenure != null) {
+      tenure.onApplied(index);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.flotilla.consensus;
+
+import dev.flotilla.wire.raft.Membership;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Questions about a membership, and the single steps that take it to its target. */
+final class Memberships {
+  private Memberships() {}
+
+  static int quorum(Membership membership) {
+    return membership.getVotersCount() / 2 + 1;
+  }
+
+  static boolean isVoter(Membership membership, String node) {
+    return membership.getVotersList().contains(node);
+  }
+
+  static boolean includes(Membership membership, String node) {
+    return isVoter(membership, node) || membership.getTargetList().contains(node);
+  }
+
+  /** The voters, and then the learners. */
+  static List<String> everyone(Membership membership) {
+    return Stream.concat(membership.getVotersList().stream(), learners(membership)).toList();
+  }
+
+  static boolean isSettled(Membership membership) {
+    return learners(membership).findAny().isEmpty() && leavers(membership).findAny().isEmpty();
+  }
+
+  static boolean hasLearners(Membership membership) {
+    return learners(membership).findAny().isPresent();
+  }
+
+  static boolean isNewer(Membership a, Membership b) {
+    return Positions.isBefore(b.getPosition(), a.getPosition());
+  }
+
+  /**
+   * The next membership on the way to the target, if the group is ready for one. It differs by one
+   * voter, so any two quorums of the old and the new one meet. A leader never removes itself.
+   *
+   * <p>A voter leaves only when its replacement has caught up. A live one leaves after the
+   * promotion. A silent one leaves before it, because a group of four with one member dead would
+   * stop if the newcomer failed too.
+   */
+  static Optional<Membership> nextStep(
+      Membership now, String leader, Predicate<String> isFit, Predicate<String> isSilent) {
+    List<String> leavers = leavers(now).filter(node -> !node.equals(leader)).toList();
+    Optional<String> silentLeaver = leavers.stream().filter(isSilent).findFirst();
+    Optional<Membership> next;
+    if (!hasLearners(now)) {
+      next = silentLeaver.or(() -> leavers.stream().findFirst()).map(node -> without(now, node));
+    } else {
+      next =
+          learners(now)
+              .filter(isFit)
+              .findFirst()
+              .map(learner ->
+                  silentLeaver.isPresent() && now.getVotersCount() > 2
+                      ? without(now, silentLeaver.get())
+                      : now.toBuilder().addVoters(learner).build());
+    }
+    return next.filter(
+        step -> step.getVotersList().stream().filter(isSilent.negate()).count() >= quorum(step));
+  }
+
+  private static Stream<String> learners(Membership membership) {
+    return membership.getTargetList().stream().filter(node -> !isVoter(membership, node));
+  }
+
+  private static Stream<String> leavers(Membership membership) {
+    return membership.getVotersList().stream()
+        .filter(node -> !membership.getTargetList().contains(node));
+  }
+
+  private static Membership without(Membership membership, String leaver) {
+    List<String> rest =
+        membership.getVotersList().stream().filter(node -> !node.equals(leaver)).toList();
+    return membership.toBuilder().clearVoters().addAllVoters(rest).build();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.flotilla.consensus;
+
+import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.RaftMessage;
+import java.util.List;
+
+/**
+ * A node that knows of no place of its own in the group: it never had one, its disk was emptied, or
+ * it was removed. A removed member keeps only the membership that succeeded it.
+ */
+final class Outsider implements Role {
+  private final Raft raft;
+
+  Outsider(Raft raft) {
+    this.raft = raft;
+  }
+
+  static void retire(Raft raft, Membership successors) {
+    raft.discardAll(successors);
+    raft.promises.makeBlank();
+    raft.become(new Outsider(raft));
+  }
+
+  @Override
+  public void tick() {}
+
+  /** The sender takes this node for a member, and only the group can say whether it is. */
+  @Override
+  public void receive(String from, RaftMessage message) {
+    if (message.hasHeartbeat() || message.hasProbe() || message.hasVoteRequest()) {
+      if (raft.log.membership().hasPosition()) {
+        raft.pointToMembers(from);
+      }
+      raft.become(new Recovering(raft, List.of(from)));
+    }
+  }
+
+  @Override
+  public String leader() {
+    Membership successors = raft.log.membership();
+    if (Memberships.isVoter(successors, successors.getPreferredLeader())) {
+      return successors.getPreferredLeader();
+    }
+    return successors.getVotersList().stream().findFirst().orElse("");
+  }
+}

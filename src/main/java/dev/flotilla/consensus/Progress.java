@@ -1,0 +1,187 @@
+package dev.flotilla.consensus;
+
+import dev.flotilla.wire.raft.Append;
+import dev.flotilla.wire.raft.AppendReply;
+import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.LogEntry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * A leader's dealings with one follower. Entries are sent without waiting, up to a window. A
+ * rejection starts a new stream from where the logs may meet, and replies to older streams are
+ * dropped, so a late acknowledgement never revives what the follower has since lost.
+ */
+final class Progress {
+  /** After this long without a reply to an append, the leader asks where the follower stands. */
+  private static final int QUIET_TICKS = 2;
+
+  private record Flight(long lastIndex, int bytes) {}
+
+  private final Raft raft;
+  private final Log log;
+  private final String follower;
+  private final Deque<Flight> flights = new ArrayDeque<>();
+  private long flightBytes;
+  private long stream;
+
+  /** The follower has the leader's entries up to here, on disk. */
+  private long match;
+
+  private long next;
+  private long leaseEnd;
+  private boolean wantsSnapshot;
+  private int silentTicks;
+  private int quietTicks;
+
+  /** For how many heartbeats in a row the follower has kept up. */
+  private int fitTicks;
+
+  private long earlierCommit;
+
+  Progress(Raft raft, String follower) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.follower = follower;
+    // A node can be removed and added again within one term.
+    this.stream = raft.node.random().nextInt(Integer.MAX_VALUE);
+    this.next = log.lastIndex() + 1;
+    this.earlierCommit = log.commit();
+  }
+
+  String follower() {
+    return follower;
+  }
+
+  long match() {
+    return match;
+  }
+
+  /** The follower supports no candidate before this time. */
+  long leaseEnd() {
+    return leaseEnd;
+  }
+
+  int silentTicks() {
+    return silentTicks;
+  }
+
+  boolean isSilent() {
+    return silentTicks > Timing.SILENCE_TICKS;
+  }
+
+  int fitTicks() {
+    return fitTicks;
+  }
+
+  boolean needsSnapshot() {
+    return !isSilent() && (wantsSnapshot || isBehindLog());
+  }
+
+  /** The index after which the log should be kept for this follower, if it is worth keeping. */
+  long keepAfter() {
+    long needed = Math.max(match, log.base().getIndex());
+    Tuning tuning = raft.node.tuning();
+    int allowed = isSilent() ? tuning.absentSegments() : tuning.catchUpSegments();
+    return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
+  }
+
+  void tick() {
+    quietTicks++;
+    if (++silentTicks > Timing.HANDOVER_TICKS) {
+      fitTicks = 0;
+    }
+  }
+
+  /** Sends one message of entries, if there are any and the window has room. */
+  void replicate() {
+    if (!canSendMore()) {
+      return;
+    }
+    List<LogEntry> entries = log.read(next, log.lastIndex(), raft.node.tuning().appendBytes());
+    send(entries);
+    int bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += Entries.weight(entry);
+    }
+    if (flights.isEmpty()) {
+      quietTicks = 0;
+    }
+    next += entries.size();
+    flights.add(new Flight(next - 1, bytes));
+    flightBytes += bytes;
+  }
+
+  boolean canSendMore() {
+    return next <= log.lastIndex()
+        && !isBehindLog()
+        && flightBytes < raft.node.tuning().windowBytes();
+  }
+
+  void onAppendReply(AppendReply reply) {
+    silentTicks = 0;
+    if (reply.getStream() != stream) {
+      return;
+    }
+    quietTicks = 0;
+    if (reply.hasRetryFrom()) {
+      restartAfter(log.lastPossibleMatch(reply.getRetryFrom()).getIndex());
+      return;
+    }
+    match = Math.max(match, reply.getMatched());
+    while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
+      flightBytes -= flights.removeFirst().bytes;
+    }
+  }
+
+  void onHeartbeatReply(HeartbeatReply reply) {
+    silentTicks = 0;
+    leaseEnd = Math.max(leaseEnd, reply.getSentNanos() + Timing.LEASE_NANOS);
+    wantsSnapshot = reply.getWantsSnapshot();
+    fitTicks = reply.getFit() && match > 0 && match >= earlierCommit ? fitTicks + 1 : 0;
+    earlierCommit = log.commit();
+    if (quietTicks >= QUIET_TICKS && Math.min(match, reply.getLastIndex()) < log.lastIndex()) {
+      ask();
+    }
+  }
+
+  /** Forgets what the follower has acknowledged, and finds out anew. */
+  void forget() {
+    match = 0;
+    fitTicks = 0;
+    wantsSnapshot = false;
+    restartAfter(log.lastIndex());
+    ask();
+  }
+
+  /** The reply to an empty append makes up for any that were lost, in either direction. */
+  private void ask() {
+    quietTicks = 0;
+    if (!isBehindLog()) {
+      send(List.of());
+    }
+  }
+
+  private boolean isBehindLog() {
+    return next <= log.base().getIndex();
+  }
+
+  private void restartAfter(long index) {
+    stream++;
+    match = Math.min(match, index);
+    next = index + 1;
+    flights.clear();
+    flightBytes = 0;
+  }
+
+  private void send(List<LogEntry> entries) {
+    Append.Builder append =
+        Append.newBuilder()
+            .setStream(stream)
+            .setPrevious(log.positionAt(next - 1))
+            .addAllEntries(entries)
+            .setCommit(log.commit());
+    raft.send(follower, raft.message().setAppend(append));
+  }
+}

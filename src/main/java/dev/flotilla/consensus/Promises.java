@@ -1,0 +1,88 @@
+package dev.flotilla.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.ReplicaRecord;
+
+/** What binds a replica's future votes. See {@link ReplicaRecord} for the fields. */
+final class Promises {
+  /** An operator's override moves the term into a new era, far above any that was reached. */
+  private static final int ERA_SHIFT = 32;
+
+  private long incarnation;
+  private long term;
+  private String vote;
+  private Position floor;
+  private boolean unsaved;
+
+  Promises(ReplicaRecord record) {
+    this.incarnation = record.getIncarnation();
+    this.term = record.getTerm();
+    this.vote = record.getVote();
+    this.floor = record.getFloor();
+  }
+
+  static long era(long term) {
+    return term >>> ERA_SHIFT;
+  }
+
+  static long firstTermOfNextEra(long term) {
+    return (era(term) + 1) << ERA_SHIFT;
+  }
+
+  /** The node knows nothing of what it may have promised. */
+  boolean isBlank() {
+    return incarnation == 0;
+  }
+
+  long term() {
+    return term;
+  }
+
+  Position floor() {
+    return floor;
+  }
+
+  void enterTerm(long next) {
+    checkState(next > term, "the term would go back");
+    term = next;
+    vote = "";
+    unsaved = true;
+  }
+
+  boolean tryVote(String candidate) {
+    if (vote.isEmpty()) {
+      vote = candidate;
+      unsaved = true;
+    }
+    return vote.equals(candidate);
+  }
+
+  /** Replaces the promises by ones that cover all that the replica can have made. */
+  void restore(long incarnation, long term, String vote, Position floor) {
+    this.incarnation = incarnation;
+    this.term = term;
+    this.vote = vote;
+    this.floor = floor;
+    unsaved = true;
+  }
+
+  void makeBlank() {
+    restore(0, term, vote, Positions.NONE);
+  }
+
+  boolean isUnsaved() {
+    return unsaved;
+  }
+
+  /** The caller stores the record. */
+  ReplicaRecord.Builder save() {
+    unsaved = false;
+    return ReplicaRecord.newBuilder()
+        .setIncarnation(incarnation)
+        .setTerm(term)
+        .setVote(vote)
+        .setFloor(floor);
+  }
+}

@@ -1,0 +1,335 @@
+package dev.flotilla.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.raft.Standing;
+import dev.flotilla.wire.raft.VoteReply;
+import dev.flotilla.wire.raft.VoteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One member of one Raft group, as a pure state machine. Messages and time come in through {@link
+ * #step} and {@link #tick}, and writes and sends leave through {@link #drain}. This class holds
+ * what outlives a {@link Role}, and the rules about terms and votes that all roles share.
+ */
+final class Raft {
+  /** What all the cores of a node have in common. */
+  record Node(String name, long incarnation, Tuning tuning, RandomGenerator random) {}
+
+  private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
+
+  private static final int FORMAT = 1;
+
+  final int shard;
+  final Node node;
+  final Log log;
+  final Promises promises;
+
+  private final List<Outgoing> outgoing = new ArrayList<>();
+  private Role role;
+  private Condition condition;
+  private boolean conditionChanged;
+  private boolean stateDiscarded;
+  private boolean leaving;
+
+  /** Nanoseconds since the node started, at the input that is being handled. */
+  private long now;
+
+  private long votesHeldUntil;
+  private int leaderlessTicks;
+  private int leaderlessTerms;
+
+  Raft(int shard, Node node, ReplicaRecord record, Log log, long now) {
+    checkState(record.getFormat() <= FORMAT, "shard %s was stored by a later release", shard);
+    this.shard = shard;
+    this.node = node;
+    this.log = log;
+    this.promises = new Promises(record);
+    this.condition = record.getCondition();
+    this.now = now;
+    // Before it started, this node may have helped a leader to a lease.
+    this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
+    if (promises.isBlank()) {
+      role = new Outsider(this);
+    } else if (record.getIncarnation() == node.incarnation()) {
+      role = new Follower(this, "");
+    } else {
+      role = new Recovering(this, List.of());
+    }
+  }
+
+  // Inputs.
+
+  void tick(long now) {
+    this.now = now;
+    leaderlessTicks = role instanceof Leader ? 0 : leaderlessTicks + 1;
+    role.tick();
+  }
+
+  void step(String from, RaftMessage message, long now) {
+    this.now = now;
+    if (!takesPart()) {
+      role.receive(from, message);
+    } else if (message.hasProbe()) {
+      answerProbe(from, message.getProbe().getNonce());
+    } else if (message.hasStanding()) {
+      leaveIfRemoved(message.getStanding().getCommitted());
+    } else if (message.hasVoteRequest()) {
+      onVoteRequest(from, message.getTerm(), message.getVoteRequest());
+    } else if (message.getTerm() >= term()) {
+      observe(message.getTerm());
+      role.receive(from, message);
+    } else if (message.hasHeartbeat()) {
+      // The reply's term deposes the stale leader.
+      send(from, message().setHeartbeatReply(HeartbeatReply.getDefaultInstance()));
+    }
+  }
+
+  /** What {@link #drain} gave out in {@code term}, with the log up to {@code index}, is on disk. */
+  void onSynced(long term, long index, long now) {
+    this.now = now;
+    if (term == term()) {
+      role.onSynced(index);
+    }
+  }
+
+  /**
+   * Makes this node a founder, unless it knows the shard already. The caller has checked that the
+   * disk is the one on which the shard was placed, so a node with no record has promised nothing.
+   */
+  void found(Membership founders, long now) {
+    this.now = now;
+    if (log.membership().hasPosition()) {
+      return;
+    }
+    Position origin = Positions.of(1, 1);
+    log.reset(origin, founders.toBuilder().setPosition(origin).build());
+    promises.restore(node.incarnation(), origin.getTerm(), node.name(), origin);
+    setCondition(Condition.SOUND);
+    votesHeldUntil = now;
+    role = new Follower(this, "");
+    if (founders.getPreferredLeader().equals(node.name())) {
+      Candidate.canvass(this);
+    }
+  }
+
+  /** The node is about to stop, so this replica should not lead. */
+  void leave() {
+    leaving = true;
+  }
+
+  // Outputs.
+
+  /**
+   * Gives out what has gathered. The driver writes the batch before the next input. It may send the
+   * {@code early} messages at once, and the {@code late} ones once the batch is on disk.
+   */
+  void drain(
+      Batch batch, BiConsumer<String, RaftMessage> early, BiConsumer<String, RaftMessage> late) {
+    if (role instanceof Leader leader) {
+      leader.flush();
+    }
+    writeTo(batch);
+    for (Outgoing each : outgoing) {
+      (each.afterSync ? late : early).accept(each.to, each.message);
+    }
+    outgoing.clear();
+  }
+
+  void writeTo(Batch batch) {
+    if (stateDiscarded) {
+      batch.deleteRange(Space.STATE, Keys.state(shard), Key.after(Keys.state(shard)));
+      stateDiscarded = false;
+    }
+    boolean baseMoved = log.writeTo(batch);
+    if (baseMoved || conditionChanged || promises.isUnsaved()) {
+      writeRecordTo(batch);
+    }
+  }
+
+  /** The log's base must not have moved since {@link #writeTo}. */
+  void writeRecordTo(Batch batch) {
+    conditionChanged = false;
+    ReplicaRecord.Builder record =
+        promises
+            .save()
+            .setFormat(FORMAT)
+            .setBase(log.base())
+            .setMembership(log.membershipAt(log.base().getIndex()))
+            .setCondition(condition);
+    batch.put(Space.LOG, Keys.record(shard), record.build().toByteArray());
+  }
+
+  // What the roles share.
+
+  Role role() {
+    return role;
+  }
+
+  void become(Role next) {
+    role = next;
+  }
+
+  long now() {
+    return now;
+  }
+
+  long term() {
+    return promises.term();
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  boolean isLongLeaderless() {
+    return leaderlessTicks > Timing.STUCK_TICKS;
+  }
+
+  Condition condition() {
+    return condition;
+  }
+
+  /** {@code ABSENT} also deletes the state. */
+  void setCondition(Condition next) {
+    condition = next;
+    conditionChanged = true;
+    stateDiscarded |= next == Condition.ABSENT;
+  }
+
+  /** Deletes the log and the state. */
+  void discardAll(Membership committed) {
+    log.reset(Positions.NONE, committed);
+    setCondition(Condition.ABSENT);
+  }
+
+  /** Whether the log may lack entries that this replica once acknowledged. */
+  boolean isBelowFloor() {
+    return Positions.isBefore(log.last(), promises.floor());
+  }
+
+  boolean isEligible() {
+    return condition == Condition.SOUND
+        && !leaving
+        && !isBelowFloor()
+        && Memberships.isVoter(log.membership(), node.name());
+  }
+
+  boolean isHoldingVotes() {
+    return now < votesHeldUntil || role instanceof Leader;
+  }
+
+  void onLeaderHeard() {
+    votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
+    onElected();
+  }
+
+  /** The group has a leader, this replica or another. */
+  void onElected() {
+    leaderlessTicks = 0;
+    leaderlessTerms = 0;
+  }
+
+  /** It grows while elections fail, so that one succeeds even if each fsync takes seconds. */
+  int drawElectionTicks() {
+    int ticks = node.random().nextInt(Timing.MIN_ELECTION_TICKS, Timing.MAX_ELECTION_TICKS + 1);
+    return ticks * Math.clamp(leaderlessTerms, 1, 8);
+  }
+
+  void enterTerm(long term) {
+    promises.enterTerm(term);
+    leaderlessTerms++;
+  }
+
+  RaftMessage.Builder message() {
+    return RaftMessage.newBuilder().setShard(shard).setTerm(term());
+  }
+
+  void send(String to, RaftMessage.Builder message) {
+    outgoing.add(new Outgoing(to, message.build(), false));
+  }
+
+  void sendAfterSync(String to, RaftMessage.Builder message) {
+    outgoing.add(new Outgoing(to, message.build(), true));
+  }
+
+  /** The answer waits for the disk, so that nobody sets a floor at an entry that a crash loses. */
+  void answerProbe(String from, long nonce) {
+    Standing.Builder standing =
+        Standing.newBuilder()
+            .setNonce(nonce)
+            .setLast(log.last())
+            .setFloor(promises.floor())
+            .setCommitted(log.committedMembership())
+            .setLatest(log.membership())
+            .setCondition(condition);
+    if (role instanceof Leader leader) {
+      standing.setLeased(leader.isEstablished() && now < leader.leaseEnd());
+      leader.forget(from);
+    }
+    sendAfterSync(from, message().setStanding(standing));
+  }
+
+  /** Tells a node that may have been removed who the members are. */
+  void pointToMembers(String to) {
+    send(to, message().setStanding(Standing.newBuilder().setCommitted(log.committedMembership())));
+  }
+
+  private boolean takesPart() {
+    return !(role instanceof Outsider || role instanceof Recovering);
+  }
+
+  private void observe(long term) {
+    if (term > term()) {
+      enterTerm(term);
+      role = new Follower(this, "");
+    }
+  }
+
+  /** The last entry that this replica has, or may have had. */
+  private Position reach() {
+    return Positions.later(log.last(), promises.floor());
+  }
+
+  private void leaveIfRemoved(Membership committed) {
+    if (!Memberships.includes(committed, node.name())
+        && Positions.isBefore(reach(), committed.getPosition())) {
+      Outsider.retire(this, committed);
+    }
+  }
+
+  private void onVoteRequest(String from, long term, VoteRequest request) {
+    if (!Memberships.includes(log.committedMembership(), from)) {
+      pointToMembers(from);
+    }
+    if (isHoldingVotes() && !request.getHandedOver()) {
+      return;
+    }
+    boolean deserves = term >= term() && !Positions.isBefore(request.getLast(), reach());
+    VoteReply.Builder reply = VoteReply.newBuilder().setPreVote(request.getPreVote());
+    if (request.getPreVote()) {
+      boolean outranked = role instanceof Candidate own && own.outranks(from, request.getLast());
+      reply.setGranted(deserves && !outranked);
+      send(from, message().setTerm(Math.max(term, term())).setVoteReply(reply));
+      return;
+    }
+    observe(term);
+    if (deserves && promises.tryVote(from)) {
+      reply.setGranted(true);
+      role = new Follower(this, "");
+    }
+    sendAfterSync(from, message().setVoteReply(reply));
+  }
+}

@@ -1,0 +1,194 @@
+package dev.flotilla.consensus;
+
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Probe;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.Standing;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A replica whose disk may have lost votes and acknowledgements. It gives no new ones until every
+ * other voter has answered a probe of this boot.
+ *
+ * <p>Whatever it promised, it promised to one of them. So their highest term covers its votes, and
+ * their best log covers its acknowledgements. It takes that term as already voted in, and that log
+ * position as its floor: it will support no candidate below it. Nothing is stored before then, so a
+ * second restart starts over.
+ */
+final class Recovering implements Role {
+  private static final int PROBE_TICKS = 2;
+
+  /** How long an override listens for the members that are within reach. */
+  private static final int OVERRIDE_TICKS = 10;
+
+  private final Raft raft;
+  private final long nonce;
+
+  /** Nodes to ask while no membership is known. */
+  private final Set<String> informants;
+
+  private final Map<String, Standing> answers = new LinkedHashMap<>();
+  private Membership committed;
+  private long highestTerm;
+  private int ticks;
+  private int overrideAtTick = Integer.MAX_VALUE;
+
+  Recovering(Raft raft, Collection<String> informants) {
+    this.raft = raft;
+    this.nonce = raft.node.random().nextLong() | 1;
+    this.informants = new LinkedHashSet<>(informants);
+    this.committed = raft.log.committedMembership();
+    this.highestTerm = raft.term();
+  }
+
+  /** The operator accepts the loss of whatever only the unreachable members hold. */
+  static void override(Raft raft) {
+    if (raft.role().leader().isEmpty()) {
+      Recovering fresh =
+          new Recovering(raft, raft.role() instanceof Recovering old ? old.informants : List.of());
+      fresh.overrideAtTick = OVERRIDE_TICKS;
+      raft.become(fresh);
+    }
+  }
+
+  @Override
+  public void tick() {
+    if (ticks++ % PROBE_TICKS == 0) {
+      Set<String> asked = otherVoters();
+      asked.addAll(informants);
+      asked.forEach(this::probe);
+    }
+    if (ticks >= overrideAtTick) {
+      finishByOverride();
+    } else {
+      finishIfAllAnswered();
+    }
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    if (message.hasStanding()) {
+      onStanding(from, message.getTerm(), message.getStanding());
+      return;
+    }
+    informants.add(from);
+    // "I have nothing" is no answer: this node may have held the only other copy of an entry.
+    if (message.hasProbe() && !raft.promises.isBlank()) {
+      raft.answerProbe(from, message.getProbe().getNonce());
+    }
+  }
+
+  @Override
+  public Optional<String> stuck() {
+    if (ticks <= Timing.STUCK_TICKS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "waits to hear from %s, because this node's disk %s"
+            .formatted(
+                String.join(" and ", committed.hasPosition() ? awaited() : informants),
+                raft.promises.isBlank() ? "holds nothing of it" : "may have lost writes"));
+  }
+
+  private void probe(String node) {
+    raft.send(node, raft.message().setProbe(Probe.newBuilder().setNonce(nonce)));
+  }
+
+  private void onStanding(String from, long term, Standing standing) {
+    if (Memberships.isNewer(standing.getCommitted(), committed)) {
+      committed = standing.getCommitted();
+    }
+    if (standing.getNonce() != nonce) {
+      return;
+    }
+    answers.put(from, standing);
+    highestTerm = Math.max(highestTerm, term);
+    if (standing.getLeased() && memberships().noneMatch(this::hasVote)) {
+      // The true leader says that no quorum counts on this node, so a learner can join a group
+      // that has lost a member.
+      finish(highestTerm, bestReach());
+    } else {
+      finishIfAllAnswered();
+    }
+  }
+
+  private void finishIfAllAnswered() {
+    if (overrideAtTick == Integer.MAX_VALUE && committed.hasPosition() && awaited().isEmpty()) {
+      finish(highestTerm, bestReach());
+    }
+  }
+
+  /** Settles for the best log that comes with a usable state. */
+  private void finishByOverride() {
+    Optional<Position> bestSound =
+        answers.values().stream()
+            .filter(answer -> answer.getCondition() == Condition.SOUND)
+            .map(Standing::getLast)
+            .reduce(Positions::later);
+    if (bestSound.isEmpty() && raft.condition() == Condition.DAMAGED) {
+      raft.setCondition(Condition.SOUND);
+    } else if (bestSound.isPresent() && raft.condition() != Condition.SOUND) {
+      // Its log would only make it refuse the one candidate that there is.
+      raft.discardAll(committed);
+    }
+    if (committed.hasPosition()) {
+      finish(Promises.firstTermOfNextEra(highestTerm), bestSound.orElse(Positions.NONE));
+    } else {
+      overrideAtTick = Integer.MAX_VALUE;
+    }
+  }
+
+  private void finish(long term, Position floor) {
+    String self = raft.node.name();
+    if (memberships().noneMatch(membership -> Memberships.includes(membership, self))) {
+      Outsider.retire(raft, committed);
+      return;
+    }
+    if (raft.promises.isBlank()) {
+      raft.log.reset(Positions.NONE, committed);
+    }
+    raft.promises.restore(raft.node.incarnation(), term, self, floor);
+    raft.become(new Follower(raft, ""));
+  }
+
+  private Position bestReach() {
+    return answers.values().stream()
+        .flatMap(answer -> Stream.of(answer.getLast(), answer.getFloor()))
+        .reduce(raft.promises.floor(), Positions::later);
+  }
+
+  /** The newest membership that is known to be committed, and all that may have followed it. */
+  private Stream<Membership> memberships() {
+    Stream<Membership> latest =
+        Stream.concat(
+            Stream.of(raft.log.membership()), answers.values().stream().map(Standing::getLatest));
+    return Stream.concat(
+        Stream.of(committed), latest.filter(each -> Memberships.isNewer(each, committed)));
+  }
+
+  private boolean hasVote(Membership membership) {
+    return Memberships.isVoter(membership, raft.node.name());
+  }
+
+  private Set<String> otherVoters() {
+    Set<String> voters = new LinkedHashSet<>();
+    memberships().forEach(membership -> voters.addAll(membership.getVotersList()));
+    voters.remove(raft.node.name());
+    return voters;
+  }
+
+  private Set<String> awaited() {
+    Set<String> awaited = otherVoters();
+    awaited.removeAll(answers.keySet());
+    return awaited;
+  }
+}

@@ -1,0 +1,229 @@
+package dev.flotilla.consensus;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.Members;
+import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.shard.Found;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All the Raft replicas of one node. Use it on the loop only. */
+public final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+  private static final int HANDOVER_WAIT_TICKS = 15;
+
+  private final NodeContext context;
+  private final StateMachine.Factory factory;
+  private final Raft.Node node;
+  private final Entries.Budget cache;
+  private final Turns turns;
+  private final SnapshotSender sender;
+  private final SnapshotReceiver receiver;
+  private final StateHashes hashes;
+  private final Map<Integer, Member> members = new TreeMap<>();
+
+  public Replicas(NodeContext context, StateMachine.Factory factory) {
+    this(context, factory, Tuning.DEFAULT);
+  }
+
+  public Replicas(NodeContext context, StateMachine.Factory factory, Tuning tuning) {
+    this.context = context;
+    this.factory = factory;
+    this.node =
+        new Raft.Node(context.name(), context.store().incarnation(), tuning, context.random());
+    this.cache = new Entries.Budget(tuning.cacheBytes());
+    this.turns = new Turns(context, tuning);
+    this.sender = new SnapshotSender(context, turns, tuning);
+    this.receiver = new SnapshotReceiver(context);
+    this.hashes = new StateHashes(context, turns, tuning);
+  }
+
+  /** Opens the state machines of the replicas that the store holds, and joins their groups. */
+  public void start() {
+    try (View.Scan scan = context.store().scanPrefix(Space.LOG, Keys.records())) {
+      while (scan.next()) {
+        int shard = Keys.shardOfRecord(scan.key());
+        members.put(shard, load(shard, Records.parse(ReplicaRecord.parser(), scan.value())));
+      }
+    }
+    members.values().forEach(Member::settle);
+    Network network = context.network();
+    network.listen(PeerCalls.URGENT, this::receive);
+    network.listen(PeerCalls.REPLICATE, this::receive);
+    network.serve(
+        PeerCalls.SNAPSHOT, (_, chunk) -> receiver.receive(member(chunk.getShard()), chunk));
+    network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
+    network.serve(ReplicaCalls.OVERRIDE, (_, request) -> override(request.getShard()));
+    context.metrics().gauge("flotilla.raft.cache.bytes", cache, Entries.Budget::usedBytes);
+    Duration phase = Duration.ofNanos(context.random().nextLong(Timing.TICK.toNanos()));
+    context.loop().repeat(phase, Timing.TICK, this::tick);
+  }
+
+  /**
+   * Makes this node a founder of a shard, and completes once that is on disk. It can be repeated.
+   * It fails with {@code CONFLICT} unless this node's disk is the one that the request names.
+   */
+  public CompletableFuture<Void> found(Found request) {
+    Founder self =
+        Founder.newBuilder().setNode(node.name()).setIncarnation(node.incarnation()).build();
+    if (!request.getFoundersList().contains(self)) {
+      return failedFuture(
+          Code.CONFLICT.because(
+              "the disk of %s has changed since shard %d was placed"
+                  .formatted(node.name(), request.getShard())));
+    }
+    List<String> voters = request.getFoundersList().stream().map(Founder::getNode).toList();
+    Member member = member(request.getShard());
+    member.raft.found(
+        Membership.newBuilder()
+            .addAllVoters(voters)
+            .addAllTarget(voters)
+            .setPreferredLeader(request.getPreferredLeader())
+            .build(),
+        turns.now());
+    member.settle();
+    return turns.nextSync();
+  }
+
+  /** The failure for a call to a shard that has no state machine open here. */
+  public Failure notLeader(int shard) {
+    Member member = members.get(shard);
+    return member != null
+        ? member.notLeader()
+        : Code.NOT_LEADER.because(node.name() + " holds no replica of shard " + shard);
+  }
+
+  /**
+   * Replaces this node's copy of a shard's state by a peer's. A leader first hands over, and goes
+   * on leading until it can. The old copy is deleted only when the new one starts to arrive. A
+   * state machine may call this from anywhere, since it is closed only later.
+   */
+  public void rebuild(int shard) {
+    Member member = members.get(shard);
+    if (member == null || member.raft.condition() != Condition.SOUND) {
+      return;
+    }
+    if (member.members().equals(List.of(node.name()))) {
+      LOG.error("Shard {} is damaged, and has no other copy", shard);
+      return;
+    }
+    LOG.warn("Shard {} is damaged on this node, and will be copied from a peer", shard);
+    context.metrics().counter("flotilla.raft.rebuilds").increment();
+    member.raft.setCondition(Condition.DAMAGED);
+    turns.wake(member);
+  }
+
+  /**
+   * Prepares for a clean stop. It completes once other nodes lead this one's shards, or after a
+   * second and a half if some cannot.
+   */
+  public CompletableFuture<Void> handOver() {
+    members.values().forEach(member -> member.raft.leave());
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    awaitSuccessors(done, HANDOVER_WAIT_TICKS);
+    return done;
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    members.values().forEach(member -> member.describe(status));
+  }
+
+  private Member member(int shard) {
+    return members.computeIfAbsent(shard, _ -> load(shard, ReplicaRecord.getDefaultInstance()));
+  }
+
+  private Member load(int shard, ReplicaRecord record) {
+    Log log = new Log(shard, record, context.store(), cache, node.tuning().segmentBytes());
+    Raft raft = new Raft(shard, node, record, log, turns.now());
+    return new Member(raft, context, factory, turns, hashes);
+  }
+
+  /** All shards tick together, so their heartbeats to one peer share one envelope. */
+  private void tick() {
+    long now = turns.now();
+    for (Member member : members.values()) {
+      member.raft.tick(now);
+      member.settle();
+      sender.serve(member);
+    }
+  }
+
+  private void receive(String from, Envelope envelope) {
+    long now = turns.now();
+    for (RaftMessage message : envelope.getMessagesList()) {
+      Member member = member(message.getShard());
+      member.raft.step(from, message, now);
+      member.settle();
+    }
+  }
+
+  private CompletableFuture<Members> changeMembers(ChangeMembers request) {
+    Member member = members.get(request.getShard());
+    Leader leader = member == null ? null : member.leader();
+    if (member == null || leader == null) {
+      return failedFuture(notLeader(request.getShard()));
+    }
+    Set<String> wanted = Set.copyOf(request.getMembersList());
+    if (wanted.isEmpty() || wanted.size() < request.getMembersCount()) {
+      return failedFuture(Code.BAD_REQUEST.because("a shard needs members, each named once"));
+    }
+    leader.retarget(request.getMembersList(), request.getPreferredLeader());
+    turns.wake(member);
+    Membership committed = member.raft.log.committedMembership();
+    Members answer =
+        Members.newBuilder()
+            .addAllVoters(committed.getVotersList())
+            .setSettled(
+                committed.equals(member.raft.log.membership())
+                    && Memberships.isSettled(committed)
+                    && wanted.equals(Set.copyOf(committed.getVotersList())))
+            .build();
+    return member.confirmLeadership().thenApply(_ -> answer);
+  }
+
+  private CompletableFuture<Empty> override(int shard) {
+    Member member = members.get(shard);
+    if (member != null) {
+      LOG.warn("An operator has accepted that shard {} may lose writes", shard);
+      Recovering.override(member.raft);
+      member.settle();
+    }
+    return completedFuture(Empty.getDefaultInstance());
+  }
+
+  private void awaitSuccessors(CompletableFuture<Void> done, int ticksLeft) {
+    boolean leads =
+        members.values().stream()
+            .anyMatch(each -> each.raft.role() instanceof Leader && each.members().size() > 1);
+    if (leads && ticksLeft > 0) {
+      context.loop().schedule(Timing.TICK, () -> awaitSuccessors(done, ticksLeft - 1));
+    } else {
+      // The successors may still need this node's votes.
+      context.loop().schedule(Timing.TICK, () -> done.complete(null));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.flotilla.consensus;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.raft.SnapshotChunk;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Streams the state of the shards that this node leads to followers that the log cannot help. One
+ * chunk of a transfer is under way at a time, and a transfer that fails starts again from nothing.
+ */
+final class SnapshotSender {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
+  private static final int MAX_TRANSFERS = 4;
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Destination(int shard, String node) {}
+
+  private final NodeContext context;
+  private final Turns turns;
+  private final int chunkBytes;
+  private final Set<Destination> busy = new HashSet<>();
+
+  SnapshotSender(NodeContext context, Turns turns, Tuning tuning) {
+    this.context = context;
+    this.turns = turns;
+    this.chunkBytes = tuning.chunkBytes();
+  }
+
+  /** Starts the transfers that the member's followers need, as far as there is room. */
+  void serve(Member member) {
+    // A leader that is not established serves too: its quorum may depend on the follower.
+    if (member.raft.role() instanceof Leader leader) {
+      for (Progress progress : leader.followers()) {
+        if (progress.needsSnapshot()
+            && busy.size() < MAX_TRANSFERS
+            && !leader.isHandingOver()
+            && busy.add(new Destination(member.shard(), progress.follower()))) {
+          new Transfer(member, leader, progress.follower()).start();
+        }
+      }
+    }
+  }
+
+  private final class Transfer {
+    private final Member member;
+    private final Leader leader;
+    private final String follower;
+    private final StateReader reader;
+    private final long id = context.random().nextLong();
+
+    Transfer(Member member, Leader leader, String follower) {
+      this.member = member;
+      this.leader = leader;
+      this.follower = follower;
+      this.reader = new StateReader(context, member.shard());
+    }
+
+    void start() {
+      Log log = member.raft.log;
+      send(
+          chunk()
+              .setHeader(
+                  SnapshotChunk.Header.newBuilder()
+                      .setTerm(member.raft.term())
+                      .setPosition(log.positionAt(log.applied()))
+                      .setMembership(log.membershipAt(log.applied()))
+                      .setLogBase(log.base())));
+    }
+
+    private SnapshotChunk.Builder chunk() {
+      return SnapshotChunk.newBuilder().setShard(member.shard()).setTransfer(id);
+    }
+
+    private void send(SnapshotChunk.Builder chunk) {
+      turns.after(
+          context.network().call(follower, PeerCalls.SNAPSHOT, chunk.build(), CHUNK_TIMEOUT),
+          (reply, thrown) -> {
+            if (thrown != null) {
+              LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
+            }
+            if (reply != null && reply.getWantsMore() && member.raft.role() == leader) {
+              readNext();
+            } else {
+              end();
+            }
+          });
+    }
+
+    private void readNext() {
+      SnapshotChunk.Builder chunk = chunk();
+      turns.after(
+          reader.step(
+              chunkBytes,
+              (key, value) -> chunk.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value))),
+          (last, thrown) -> {
+            if (last == null) {
+              throw new IllegalStateException("a snapshot could not be read", thrown);
+            }
+            send(chunk.setLast(last));
+          });
+    }
+
+    private void end() {
+      reader.close();
+      busy.remove(new Destination(member.shard(), follower));
+      if (member.raft.role() == leader) {
+        leader.forget(follower);
+        member.settle();
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.flotilla.consensus;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Hashes this node's copies of shards at their scrub entries, slowly and one at a time. */
+final class StateHashes {
+  /** The pause between two chunks. With chunks of 512 KiB, a node reads at most 10 MiB a second. */
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  private final class Job {
+    final int shard;
+    final long index;
+    final StateReader reader;
+    final Hasher hasher = Hashing.murmur3_128().newHasher();
+    ByteString hash = ByteString.EMPTY;
+
+    Job(int shard, long index) {
+      this.shard = shard;
+      this.index = index;
+      this.reader = new StateReader(context, shard);
+    }
+
+    void add(byte[] key, byte[] value) {
+      hasher.putInt(key.length).putBytes(key).putInt(value.length).putBytes(value);
+    }
+  }
+
+  private final NodeContext context;
+  private final Turns turns;
+  private final int chunkBytes;
+  private final Map<Integer, Job> latest = new HashMap<>();
+  private final Deque<Job> queue = new ArrayDeque<>();
+
+  StateHashes(NodeContext context, Turns turns, Tuning tuning) {
+    this.context = context;
+    this.turns = turns;
+    this.chunkBytes = tuning.chunkBytes();
+  }
+
+  /** The store must hold the shard's state as it is at {@code index}. */
+  void start(int shard, long index) {
+    Job job = new Job(shard, index);
+    latest.put(shard, job);
+    queue.add(job);
+    if (queue.size() == 1) {
+      step();
+    }
+  }
+
+  void forget(int shard) {
+    latest.remove(shard);
+  }
+
+  /** The hash, which has no bytes until it is done; or nothing, if none was started there. */
+  Optional<ByteString> at(int shard, long index) {
+    return Optional.ofNullable(latest.get(shard))
+        .filter(job -> job.index == index)
+        .map(job -> job.hash);
+  }
+
+  private void step() {
+    Job job = queue.getFirst();
+    turns.after(
+        job.reader.step(chunkBytes, job::add),
+        (last, thrown) -> {
+          if (last == null) {
+            throw new IllegalStateException("a scrub could not read the store", thrown);
+          }
+          if (last) {
+            job.hash = ByteString.copyFrom(job.hasher.hash().asBytes());
+          }
+          if (last || latest.get(job.shard) != job) {
+            queue.removeFirst().reader.close();
+          }
+          if (!queue.isEmpty()) {
+            context.loop().schedule(PAUSE, this::step);
+          }
+        });
+  }
+}

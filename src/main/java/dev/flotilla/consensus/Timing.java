@@ -1,0 +1,38 @@
+package dev.flotilla.consensus;
+
+import java.time.Duration;
+
+/**
+ * The protocol's clocks. What safety rests on is in nanoseconds. Time-outs are in ticks, which a
+ * stalled node does not count, so it never blames its own pause on its peers.
+ */
+final class Timing {
+  /** A leader sends a heartbeat on every tick. */
+  static final Duration TICK = Duration.ofMillis(100);
+
+  /** A lease lasts this long from the sending of a heartbeat that a quorum answered. */
+  static final long LEASE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /**
+   * A member supports no candidate for this long after it hears from a leader, or starts. The
+   * margin over the lease lets one clock run a fifth faster than another.
+   */
+  static final long VOTE_HOLD_NANOS = Duration.ofMillis(600).toNanos();
+
+  static final int MIN_ELECTION_TICKS = 8;
+  static final int MAX_ELECTION_TICKS = 12;
+
+  /** A leader gives up on a follower, or on its quorum, after this much silence. */
+  static final int SILENCE_TICKS = 15;
+
+  /** The preferred leader takes over once it has been fit for this long. */
+  static final int STABLE_TICKS = 100;
+
+  /** A hand-over holds back new proposals for at most this long. */
+  static final int HANDOVER_TICKS = 5;
+
+  /** A wait is reported to the operator once it has lasted this long. */
+  static final int STUCK_TICKS = 30;
+
+  private Timing() {}
+}
