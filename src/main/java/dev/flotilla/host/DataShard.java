@@ -19,13 +19,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   final ShardState state;
 
   private final Services services;
-  private final Runnable onClosed;
   private @Nullable Leadership leadership;
 
-  DataShard(Services services, Replica replica, Runnable onClosed) {
+  DataShard(Services services, Replica replica) {
     super(services.context(), replica);
     this.services = services;
-    this.onClosed = onClosed;
     this.state = new ShardState(context.store(), replica.shard(), this);
   }
 
@@ -76,9 +74,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public void close() {
-    onClosed.run();
-  }
+  public void close() {}
 
   @Override
   public void onTotal(Total total) {

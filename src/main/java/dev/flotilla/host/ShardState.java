@@ -103,18 +103,17 @@ final class ShardState {
     }
   }
 
-  /** Empty if the source no longer has that moment. */
+  /** Empty if the source has been deleted, or has given up that revision. */
   private Optional<Volume> branch(Database database, Batch batch) {
     Seed seed = database.getSeed();
+    Revision start = seed.getRevision();
     long layer = database.getRoute().getSequence();
-    Optional<Volume> source =
-        records.get(seed.getSource()).filter(ObjectRecord::hasVolume).map(ObjectRecord::getVolume);
-    Optional<Revision> start =
-        seed.hasAtMillis()
-            ? source.flatMap(of -> volumes.revisionAt(seed.getSource(), of, seed.getAtMillis()))
-            : source.map(Volume::getHead);
     long now = database.getCreatedAtMillis();
-    return start.map(at -> volumes.branch(layer, seed.getSource(), source.get(), at, now, batch));
+    return records
+        .get(seed.getLayer())
+        .map(ObjectRecord::getVolume)
+        .filter(source -> Volumes.keeps(source, start))
+        .map(source -> volumes.branch(layer, seed.getLayer(), source, start, now, batch));
   }
 
   private void commit(long index, Commit commit, Batch batch) {

@@ -23,7 +23,7 @@ record PageKeys(int shard) {
   private static final int PREFIX_BYTES = Integer.BYTES + 1 + Long.BYTES;
 
   byte[] record(long family, int page, long layer, long version) {
-    return key('p', family).int32(page).int64(~layer).int64(~version).bytes();
+    return layerKey(family, page, layer).int64(~version).bytes();
   }
 
   byte[] records(long family, int page) {
@@ -31,11 +31,12 @@ record PageKeys(int shard) {
   }
 
   byte[] records(long family, int page, long layer) {
-    return key('p', family).int32(page).int64(~layer).bytes();
+    return layerKey(family, page, layer).bytes();
   }
 
   static long layerOfRecord(byte[] key) {
-    return ~ByteBuffer.wrap(key).getLong(PREFIX_BYTES + Integer.BYTES);
+    long layer = ~ByteBuffer.wrap(key).getLong(PREFIX_BYTES + Integer.BYTES);
+    return layer == 0 ? ByteBuffer.wrap(key).getLong(PREFIX_BYTES - Long.BYTES) : layer;
   }
 
   static long versionOfRecord(byte[] key) {
@@ -93,6 +94,11 @@ record PageKeys(int shard) {
 
   static long layerOfVisit(byte[] key) {
     return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
+  }
+
+  /** A family's root is written as 0, so that it sorts as the oldest even if its id is negative. */
+  private Key layerKey(long family, int page, long layer) {
+    return key('p', family).int32(page).int64(layer == family ? ~0L : ~layer);
   }
 
   private Key key(char tag, long id) {

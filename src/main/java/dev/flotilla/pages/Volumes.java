@@ -51,6 +51,12 @@ public final class Volumes {
     }
   }
 
+  /** Whether a revision of the volume can still be read and branched. */
+  public static boolean keeps(Volume volume, Revision revision) {
+    return volume.getFloor().getVersion() <= revision.getVersion()
+        && revision.getVersion() <= volume.getHead().getVersion();
+  }
+
   /** Starts {@code layer} from a revision of its source. */
   public Volume branch(
       long layer, long source, Volume of, Revision at, long nowMillis, Batch batch) {

@@ -1,0 +1,47 @@
+package dev.flotilla.protocol;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.CopyTemplate;
+import dev.flotilla.wire.copy.Pages;
+import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.copy.UploadPart;
+
+/** What a data shard's leader serves for branches, exports and imports. */
+public final class CopyCalls {
+  /** The most pages in one read or one part of an upload. */
+  public static final int MAX_PAGES = 128;
+
+  /**
+   * It holds every acknowledged write. {@code BAD_REQUEST} for a time whose history is not kept.
+   */
+  public static final Method<TakeSnapshot, Snapshot> SNAPSHOT =
+      new Method<>(350, "copy.snapshot", Lane.REQUEST, TakeSnapshot.parser(), Snapshot.parser());
+
+  /**
+   * It can be resent freely, to a later leader too. {@code CONFLICT} if the snapshot has expired.
+   */
+  public static final Method<ReadPages, Pages> READ =
+      new Method<>(351, "copy.read", Lane.BULK, ReadPages.parser(), Pages.parser());
+
+  /**
+   * Fills an empty database, whose queries are refused meanwhile. Nothing shows until the last
+   * part. {@code CONFLICT} if the database is not empty; {@code UNAVAILABLE} if the attempt has
+   * been lost, and must start again.
+   */
+  public static final Method<UploadPart, Empty> UPLOAD =
+      new Method<>(352, "copy.upload", Lane.BULK, UploadPart.parser(), Empty.parser());
+
+  /**
+   * Answers once the shard has its own copy of a snapshot, which it fetches if need be. The seed
+   * can be used for a minute.
+   */
+  public static final Method<CopyTemplate, Seed> TEMPLATE =
+      new Method<>(353, "copy.template", Lane.REQUEST, CopyTemplate.parser(), Seed.parser());
+
+  private CopyCalls() {}
+}
