@@ -1,0 +1,139 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.consensus.Replica;
+import dev.flotilla.consensus.Replicas;
+import dev.flotilla.consensus.StateMachine;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.object.Residents;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.session.Session;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.transport.Network;
+import dev.flotilla.usage.Ledger;
+import dev.flotilla.usage.LedgerShard;
+import dev.flotilla.usage.Meter;
+import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.shard.Cursor;
+import dev.flotilla.wire.shard.Incarnation;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** The host role: it opens this node's shards, and hands each call to the one that it names. */
+public final class Host {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  private final NodeContext context;
+  private final Map<Integer, Shard> shards = new TreeMap<>();
+  private final Services services;
+  private final Replicas replicas;
+  private final Heartbeats heartbeats;
+
+  public Host(
+      NodeContext context,
+      Session.Factory sessions,
+      Executor sqlWorkers,
+      long objectMemoryBytes,
+      RoutingClient routing,
+      Meter meter,
+      Quotas quotas) {
+    this.context = context;
+    Residents residents = new Residents(context, sessions, sqlWorkers, quotas, objectMemoryBytes);
+    this.services =
+        new Services(context, residents, routing, meter, new Retention(routing), this::rebuild);
+    this.replicas = new Replicas(context, this::open);
+    this.heartbeats = new Heartbeats(context, routing, shards);
+  }
+
+  public void start() {
+    replicas.start();
+    serve(context.network());
+    Ledger.serve(context, number -> shard(number, LedgerShard.class));
+    heartbeats.start();
+    context.loop().repeat(TICK, TICK, this::tick);
+  }
+
+  public Replicas replicas() {
+    return replicas;
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    replicas.describe(status);
+    for (ReplicaStatus.Builder replica : status.getReplicasBuilderList()) {
+      Shard shard = shards.get(replica.getShard());
+      if (shard != null) {
+        replica.setFeedCursor(shard.cursor());
+      }
+      if (shard instanceof DataShard data) {
+        replica.setDatabases(data.state.summary().getDatabases());
+      }
+    }
+    for (int number : heartbeats.mismatched()) {
+      status.addStuck("shard " + number + " and the catalog disagree on which databases it holds");
+    }
+  }
+
+  private void serve(Network network) {
+    network.serve(
+        ShardCalls.INCARNATION,
+        (_, _) ->
+            completedFuture(
+                Incarnation.newBuilder().setValue(context.store().incarnation()).build()));
+    network.serve(
+        ShardCalls.FOUND,
+        (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
+    network.serve(
+        ShardCalls.FOLLOW,
+        (_, follow) ->
+            shard(follow.getShard(), Shard.class)
+                .follow(follow.getEntriesList())
+                .thenApply(cursor -> Cursor.newBuilder().setSequence(cursor).build()));
+    network.serve(ShardCalls.QUERY, (_, query) -> leader(query.getRoute().getShard()).query(query));
+    network.serve(ShardCalls.DESCRIBE, (_, route) -> leader(route.getShard()).describe(route));
+    network.serve(
+        ShardCalls.FIND_BY_NAME,
+        (_, find) -> leader(find.getShard()).describe(find.getAccount(), find.getName()));
+  }
+
+  private StateMachine open(Replica replica) {
+    int number = replica.shard();
+    Shard shard =
+        Shards.isLedger(number)
+            ? new LedgerShard(context, replica)
+            : new DataShard(services, replica);
+    shards.put(number, shard);
+    return shard;
+  }
+
+  private void rebuild(int shard) {
+    replicas.rebuild(shard);
+  }
+
+  private void tick() {
+    for (Shard shard : shards.values()) {
+      if (shard instanceof DataShard data && data.replica().isLeading()) {
+        data.leadership().tick();
+      }
+    }
+  }
+
+  private Leadership leader(int number) {
+    return shard(number, DataShard.class).leadership();
+  }
+
+  private <S extends Shard> S shard(int number, Class<S> kind) {
+    Shard shard = shards.get(number);
+    if (!kind.isInstance(shard)) {
+      throw replicas.notLeader(number);
+    }
+    return kind.cast(shard);
+  }
+}
