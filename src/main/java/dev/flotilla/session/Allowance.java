@@ -1,0 +1,83 @@
+package dev.flotilla.session;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One session's use of something that the node has little of. A modest amount is always granted,
+ * and only the excess is drawn from what all sessions share. So when that runs out, it is a greedy
+ * statement that fails, and ordinary ones never touch the shared counter.
+ */
+final class Allowance {
+  private static final long DRAW_BYTES = 1 << 20;
+
+  /** What the sessions of a node share. Thread-safe. */
+  static final class Pool {
+    private final String use;
+    private final SqlFailure.Code code;
+    private final long modestBytes;
+    private final long sessionBytes;
+    private final AtomicLong availableBytes;
+
+    /** {@code use} completes the words "the limit on". */
+    Pool(String use, SqlFailure.Code code, long modestBytes, long sessionBytes, long nodeBytes) {
+      this.use = use;
+      this.code = code;
+      this.modestBytes = Math.min(modestBytes, sessionBytes);
+      this.sessionBytes = sessionBytes;
+      this.availableBytes = new AtomicLong(nodeBytes);
+    }
+
+    private void draw(long bytes) {
+      if (availableBytes.getAndUpdate(left -> left < bytes ? left : left - bytes) < bytes) {
+        throw code.because("large statements have reached this node's shared limit on " + use);
+      }
+    }
+  }
+
+  private final Pool pool;
+  private long usedBytes;
+  private long grantedBytes;
+
+  Allowance(Pool pool) {
+    this.pool = pool;
+    this.grantedBytes = pool.modestBytes;
+  }
+
+  /** Makes sure that this much more may be used, or throws. */
+  void require(long bytes) {
+    long needed = usedBytes + bytes;
+    if (needed <= grantedBytes) {
+      return;
+    }
+    if (needed > pool.sessionBytes) {
+      throw pool.code.because(
+          "over the limit of %s on %s".formatted(SqlFailure.size(pool.sessionBytes), pool.use));
+    }
+    long granted = Math.min(needed + DRAW_BYTES, pool.sessionBytes);
+    pool.draw(granted - grantedBytes);
+    grantedBytes = granted;
+  }
+
+  /** Records use, or its end if negative. */
+  void add(long bytes) {
+    usedBytes += bytes;
+  }
+
+  void take(long bytes) {
+    require(bytes);
+    add(bytes);
+  }
+
+  /** Gives back to the pool what is no longer used. */
+  void trim() {
+    long kept = Math.max(usedBytes, pool.modestBytes);
+    if (kept < grantedBytes) {
+      pool.availableBytes.addAndGet(grantedBytes - kept);
+      grantedBytes = kept;
+    }
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.SqlFailure.Code.RESPONSE_TOO_LARGE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.wire.hrana.Col;
+import dev.flotilla.wire.hrana.Nothing;
+import dev.flotilla.wire.hrana.Row;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.Value;
+import java.util.List;
+
+/** Reads rows out of SQLite, and keeps one pipeline's answer within its limit. */
+final class Answer {
+  /**
+   * About what a value takes in JSON besides its content. It also bounds the heap for tiny ones.
+   */
+  private static final int VALUE_OVERHEAD_BYTES = 24;
+
+  private static final int SHORT_MESSAGE_CHARS = 160;
+  private static final Value NULL =
+      Value.newBuilder().setNull(Nothing.getDefaultInstance()).build();
+
+  private final long limitBytes;
+  private long bytes;
+
+  Answer(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Forgets the rows of a statement that failed. */
+  void truncate(long earlierBytes) {
+    bytes = earlierBytes;
+  }
+
+  void charge(long more) {
+    if (bytes + more > limitBytes) {
+      throw tooLarge();
+    }
+    bytes += more;
+  }
+
+  void chargeColumns(List<Col> columns) {
+    for (Col column : columns) {
+      charge(VALUE_OVERHEAD_BYTES + column.getSerializedSize());
+    }
+  }
+
+  /** Every request gets its error, but a long one only while there is room. */
+  SqlError error(SqlFailure failure) {
+    int length = failure.getMessage().length();
+    bytes += length;
+    return (bytes > limitBytes && length > SHORT_MESSAGE_CHARS ? tooLarge() : failure).toError();
+  }
+
+  Row readRow(Statement statement, int columns) {
+    charge((long) columns * VALUE_OVERHEAD_BYTES);
+    Row.Builder row = Row.newBuilder();
+    for (int column = 0; column < columns; column++) {
+      row.addValues(readValue(statement, column));
+    }
+    return row.build();
+  }
+
+  private Value readValue(Statement statement, int column) {
+    return switch (statement.type(column)) {
+      case NULL -> NULL;
+      case INTEGER -> Value.newBuilder().setInteger(statement.getLong(column)).build();
+      case FLOAT -> Value.newBuilder().setFloat(statement.getDouble(column)).build();
+      case TEXT -> Value.newBuilder().setText(admit(statement.getText(column))).build();
+      case BLOB -> Value.newBuilder().setBlob(admit(statement.getBlob(column))).build();
+    };
+  }
+
+  private ByteString admit(byte[] content) {
+    charge(content.length);
+    return UnsafeByteOperations.unsafeWrap(content);
+  }
+
+  private SqlFailure tooLarge() {
+    return RESPONSE_TOO_LARGE.because(
+        "the answer is over the limit of %s; ask for fewer rows at a time"
+            .formatted(SqlFailure.size(limitBytes)));
+  }
+}

@@ -1,0 +1,275 @@
+package dev.flotilla.session;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.flotilla.session.Backing.PAGE_BYTES;
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import dev.flotilla.sqlite.VfsFile;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The database as SQLite sees it: a snapshot from the {@link Backing}, under the pages that this
+ * transaction has written. SQLite writes whenever its cache is full, so pages are staged here.
+ *
+ * <p>SQLite commits before it has counted the statement's rows. So a commit only seals the staged
+ * pages, and keeps the Backing's locks, until {@link #settle} brings the count.
+ */
+final class DatabaseFile implements VfsFile {
+  /** The checks that depend on who is asking. Each refuses by throwing. */
+  interface Gate {
+    void beforeRead();
+
+    void beforeWrite();
+
+    void beforeCommit();
+  }
+
+  private final Backing backing;
+  private final Gate gate;
+  private final Allowance allowance;
+  private final long databaseBytes;
+
+  private TreeMap<Integer, byte[]> staged = new TreeMap<>();
+  private int pageCount;
+  private boolean sealed;
+
+  /** What SQLite believes that it holds. The two flags are what the Backing has granted. */
+  private Access access = Access.NONE;
+
+  private boolean reading;
+  private boolean writing;
+  private boolean snapshotIsStale;
+
+  /** SQLite's cache holds a commit that was dropped, whose change counter another will reuse. */
+  private boolean cacheIsAhead;
+
+  private long pagesTransferred;
+
+  DatabaseFile(Backing backing, Gate gate, Allowance allowance, long databaseBytes) {
+    this.backing = backing;
+    this.gate = gate;
+    this.allowance = allowance;
+    this.databaseBytes = databaseBytes;
+  }
+
+  @Override
+  public boolean lock(Access wanted) {
+    if (sealed) {
+      // One statement commits again and again, as PRAGMA optimize does.
+      publish(0);
+    }
+    if (!reading) {
+      backing.beginRead();
+      reading = true;
+      pageCount = backing.pageCount();
+    }
+    if (wanted == Access.WRITE && !writing) {
+      gate.beforeWrite();
+      Backing.Lock answer = backing.beginWrite();
+      snapshotIsStale = answer == Backing.Lock.STALE;
+      writing = answer == Backing.Lock.GRANTED;
+      if (!writing) {
+        return false;
+      }
+    }
+    access = wanted;
+    return true;
+  }
+
+  @Override
+  public void unlock(Access kept) {
+    access = kept;
+    if (!sealed) {
+      releaseUnwantedLocks();
+    }
+  }
+
+  private void releaseUnwantedLocks() {
+    if (writing && access != Access.WRITE) {
+      writing = false;
+      unstage();
+      backing.endWrite();
+      pageCount = backing.pageCount();
+    }
+    if (reading && access == Access.NONE) {
+      reading = false;
+      backing.endRead();
+    }
+  }
+
+  @Override
+  public int read(MemorySegment into, long offset) {
+    int number = (int) (offset / PAGE_BYTES) + 1;
+    int bytes = (int) into.byteSize();
+    if (cacheIsAhead && offset == Header.CHANGE_COUNTER) {
+      cacheIsAhead = false;
+      into.fill((byte) -1);
+      return bytes;
+    }
+    // On opening, SQLite peeks at the header with no lock. It looks again once it has one.
+    if (!reading || number > pageCount) {
+      return 0;
+    }
+    if (bytes == PAGE_BYTES) {
+      gate.beforeRead();
+      pagesTransferred++;
+    }
+    MemorySegment.copy(page(number), (int) (offset % PAGE_BYTES), into, JAVA_BYTE, 0, bytes);
+    return bytes;
+  }
+
+  private byte[] page(int number) {
+    byte[] page = staged.get(number);
+    if (page != null) {
+      return page;
+    }
+    return number <= backing.pageCount() ? backing.read(number) : new byte[PAGE_BYTES];
+  }
+
+  @Override
+  public void write(MemorySegment from, long offset) {
+    checkArgument(writing && from.byteSize() == PAGE_BYTES && offset % PAGE_BYTES == 0);
+    int number = (int) (offset / PAGE_BYTES) + 1;
+    if (offset + PAGE_BYTES > databaseBytes && number > backing.pageCount()) {
+      throw SQLITE_FULL.because(
+          "over the limit of %s on a database's size".formatted(SqlFailure.size(databaseBytes)));
+    }
+    if (!staged.containsKey(number)) {
+      allowance.take(PAGE_BYTES);
+    }
+    staged.put(number, from.toArray(JAVA_BYTE));
+    pageCount = Math.max(pageCount, number);
+    pagesTransferred++;
+  }
+
+  @Override
+  public void truncate(long bytes) {
+    pageCount = (int) (bytes / PAGE_BYTES);
+    Map<Integer, byte[]> cut = staged.tailMap(pageCount, false);
+    allowance.add(-(long) cut.size() * PAGE_BYTES);
+    cut.clear();
+  }
+
+  @Override
+  public long size() {
+    return reading ? (long) pageCount * PAGE_BYTES : 0;
+  }
+
+  @Override
+  public void commit() {
+    gate.beforeCommit();
+    sealed = true;
+  }
+
+  /** Whether SQLite has committed a transaction that {@link #settle} has yet to hand over. */
+  boolean isSealed() {
+    return sealed;
+  }
+
+  /**
+   * Ends a statement: hands over what it committed, and gives up the locks that it has done with.
+   */
+  void settle(long rowsWritten) {
+    try {
+      if (sealed) {
+        publish(rowsWritten);
+      }
+    } finally {
+      releaseUnwantedLocks();
+    }
+  }
+
+  private void publish(long rowsWritten) {
+    sealed = false;
+    cacheIsAhead |= !staged.isEmpty();
+    if (rowsWritten > 0 || changesContent()) {
+      backing.commit(staged, pageCount, rowsWritten);
+      cacheIsAhead = false;
+    }
+    unstage();
+    pageCount = backing.pageCount();
+  }
+
+  /** SQLite also writes the pages that a savepoint or a failed statement put back as they were. */
+  private boolean changesContent() {
+    if (backing.pageCount() == 0 && pageCount == 1) {
+      return !Header.isBlank(page(1));
+    }
+    if (pageCount != backing.pageCount()) {
+      return true;
+    }
+    for (Map.Entry<Integer, byte[]> page : staged.entrySet()) {
+      byte[] before = backing.read(page.getKey());
+      boolean same =
+          page.getKey() == 1
+              ? Header.sameContent(before, page.getValue())
+              : Arrays.equals(before, page.getValue());
+      if (!same) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void unstage() {
+    if (!staged.isEmpty()) {
+      staged = new TreeMap<>();
+    }
+    allowance.add(-allowance.usedBytes());
+  }
+
+  /** Whether the transaction that is committing leaves more pages in use than it found. */
+  boolean raisesPagesInUse() {
+    if (staged.isEmpty()) {
+      return false;
+    }
+    int before =
+        backing.pageCount() == 0 ? 0 : backing.pageCount() - Header.freePages(backing.read(1));
+    return pageCount - Header.freePages(page(1)) > before;
+  }
+
+  /** The schema's version in this transaction's snapshot, or else in the latest commit. */
+  int schemaCookie() {
+    boolean peeking = !reading;
+    if (peeking) {
+      backing.beginRead();
+    }
+    try {
+      return backing.pageCount() == 0 ? 0 : Header.schemaCookie(backing.read(1));
+    } catch (RuntimeException e) {
+      throw SqlFailure.unreadable(e);
+    } finally {
+      if (peeking) {
+        backing.endRead();
+      }
+    }
+  }
+
+  boolean holdsSnapshot() {
+    return reading;
+  }
+
+  boolean holdsWriteLock() {
+    return writing;
+  }
+
+  /** Whether the write lock was last refused because of a newer commit, not another writer. */
+  boolean snapshotWasStale() {
+    return snapshotIsStale;
+  }
+
+  /** The pages read and written so far, which bounds what SQLite has added to its cache. */
+  long pagesTransferred() {
+    return pagesTransferred;
+  }
+
+  @Override
+  public void close() {
+    sealed = false;
+    unlock(Access.NONE);
+  }
+}

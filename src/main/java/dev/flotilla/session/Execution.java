@@ -1,0 +1,187 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY_SNAPSHOT;
+
+import dev.flotilla.session.Tally.Effect;
+import dev.flotilla.session.Traits.Kind;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.Statement.Step;
+import dev.flotilla.wire.hrana.Col;
+import dev.flotilla.wire.hrana.StmtResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a statement whose arguments are bound. While it waits for the write lock it is not
+ * reset, as that would zero {@code changes()}: SQLite resumes at the instruction that locks.
+ */
+final class Execution {
+  private static final double NANOS_PER_MILLI = 1e6;
+
+  private final Connection connection;
+  private final DatabaseFile file;
+  private final Tally tally;
+  private final Prepared prepared;
+  private final Terms terms;
+  private final boolean wantRows;
+  private final long changesBefore;
+  private final long rowsAddedBefore;
+  private boolean waiting;
+
+  Execution(
+      Connection connection,
+      DatabaseFile file,
+      Tally tally,
+      Prepared prepared,
+      Terms terms,
+      boolean wantRows) {
+    this.connection = connection;
+    this.file = file;
+    this.tally = tally;
+    this.prepared = prepared;
+    this.terms = terms;
+    this.wantRows = wantRows;
+    this.changesBefore = connection.totalChanges();
+    this.rowsAddedBefore = connection.netRowsAdded();
+  }
+
+  Prepared prepared() {
+    return prepared;
+  }
+
+  Terms terms() {
+    return terms;
+  }
+
+  /** Runs the statement to its end. Null means that it waits for the write lock. */
+  @Nullable StmtResult advance() {
+    Answer answer = terms.answer();
+    long answerBytes = answer.bytes();
+    boolean mayInsert = prepared.kind() == Kind.INSERT || prepared.kind() == Kind.UPDATE;
+    StmtResult result = null;
+    try {
+      if (mayInsert) {
+        connection.countRowsAdded(true);
+      }
+      do {
+        checkPatience();
+        answer.truncate(answerBytes);
+        result = attempt();
+        waiting = result == null;
+      } while (waiting && shouldRetryAtOnce());
+      return result;
+    } finally {
+      if (mayInsert) {
+        connection.countRowsAdded(false);
+      }
+      if (result == null) {
+        answer.truncate(answerBytes);
+      }
+    }
+  }
+
+  private void checkPatience() {
+    if (!waiting) {
+      return;
+    }
+    if (terms.isOutOfTime()) {
+      throw SQLITE_BUSY.because(
+          "database is locked: another stream held the write lock until this request ran out of"
+              + " time");
+    }
+    terms.check();
+  }
+
+  /** A commit slipped in between the statement's snapshot and its lock, so a new one will do. */
+  private boolean shouldRetryAtOnce() {
+    if (file.snapshotWasStale() && file.holdsSnapshot()) {
+      throw SQLITE_BUSY_SNAPSHOT.because(
+          "database is locked: another stream has committed since this transaction first read;"
+              + " roll back and try again, or start with BEGIN IMMEDIATE");
+    }
+    return file.snapshotWasStale();
+  }
+
+  private @Nullable StmtResult attempt() {
+    long startNanos = terms.nowNanos();
+    Statement statement = prepared.statement();
+    // Charged first, because once a write has finished it is too late to refuse it.
+    terms.answer().chargeColumns(prepared.columns());
+    Step step = statement.step();
+    List<Col> columns = step == Step.BUSY ? List.of() : prepared.columns();
+    StmtResult.Builder result = StmtResult.newBuilder().addAllCols(columns);
+    long rows = 0;
+    for (; step == Step.ROW; step = statement.step()) {
+      rows++;
+      if (wantRows) {
+        addRow(result, columns.size());
+      }
+    }
+    if (step == Step.BUSY) {
+      if (file.holdsWriteLock()) {
+        throw new IllegalStateException("busy while holding the write lock");
+      }
+      return null;
+    }
+    long affected = prepared.kind().changesRows() ? connection.changes() : 0;
+    return result
+        .setAffectedRowCount(affected)
+        .setLastInsertRowid(connection.lastInsertRowid())
+        .setRowsRead(estimateRowsRead(rows, affected))
+        .setRowsWritten(rowsWritten())
+        .setQueryDurationMs((terms.nowNanos() - startNanos) / NANOS_PER_MILLI)
+        .build();
+  }
+
+  private void addRow(StmtResult.Builder result, int columns) {
+    try {
+      result.addRows(terms.answer().readRow(prepared.statement(), columns));
+    } catch (RuntimeException | Error e) {
+      if (prepared.writes()) {
+        prepared.statement().abort();
+      }
+      throw e;
+    }
+  }
+
+  /** The largest of three counts, because one row may be in all of them. */
+  private long estimateRowsRead(long returned, long affected) {
+    long found =
+        switch (prepared.kind()) {
+          case UPDATE, DELETE -> affected;
+          case PLAIN -> prepared.traits().readsTable() ? returned : 0;
+          default -> 0;
+        };
+    long estimate = Math.max(found, prepared.statement().takeScanSteps());
+    terms.addRowsRead(estimate);
+    return estimate;
+  }
+
+  private long rowsWritten() {
+    return prepared.traits().writesOnlyTemporaryTables()
+        ? 0
+        : connection.totalChanges() - changesBefore;
+  }
+
+  /** What the statement has done, if none of it is rolled back. */
+  Effect effect() {
+    boolean adds =
+        prepared.traits().createsTableOrIndex() || connection.netRowsAdded() > rowsAddedBefore;
+    boolean mayGrow =
+        prepared.writes()
+            && prepared.kind().mayGrow()
+            && !prepared.traits().writesOnlyTemporaryTables();
+    return new Effect(rowsWritten(), adds, mayGrow);
+  }
+
+  Effect transactionEffect() {
+    return tally.total().plus(effect());
+  }
+
+  /** False for a query, which can commit only from within a function, and then carries on. */
+  boolean endsAtCommit() {
+    return prepared.writes() || prepared.kind().controlsTransaction();
+  }
+}

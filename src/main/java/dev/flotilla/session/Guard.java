@@ -1,0 +1,95 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_AUTH;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.sqlite.Action;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The authorizer. It judges the tenant's statements as they compile, and also those that SQLite
+ * compiles for itself while one runs: VACUUM, virtual tables and pragma functions all do.
+ */
+final class Guard {
+  private @Nullable Traits compiling;
+  private boolean appliesSettings = true;
+  private boolean settingsChanged;
+
+  /** Until {@link #endCompiling}, actions are the tenant's own, and are noted in the result. */
+  Traits beginCompiling(boolean applySettings) {
+    appliesSettings = applySettings;
+    compiling = new Traits();
+    return compiling;
+  }
+
+  void endCompiling() {
+    compiling = null;
+    appliesSettings = true;
+  }
+
+  /** Whether a PRAGMA has left something on the connection that cannot be taken back. */
+  boolean settingsChanged() {
+    return settingsChanged;
+  }
+
+  /** Throws to refuse an action, and returns false to have it do nothing. */
+  boolean authorize(Action action, String subject, String detail, String schema) {
+    if (compiling != null) {
+      compiling.observe(action, subject, detail, schema);
+    }
+    switch (action) {
+      case PRAGMA -> {
+        return authorizePragma(Ascii.toLowerCase(subject), !detail.isEmpty());
+      }
+      case ATTACH -> {
+        // A running VACUUM attaches a nameless temporary database. VACUUM INTO names its file.
+        if (compiling != null || !subject.isEmpty()) {
+          throw refuse("ATTACH, DETACH and VACUUM INTO are not allowed");
+        }
+      }
+      case FUNCTION -> {
+        if (detail.equals("load_extension") || detail.equals("fts3_tokenizer")) {
+          throw refuse(detail + "() is not allowed");
+        }
+      }
+      default -> {}
+    }
+    return true;
+  }
+
+  private boolean authorizePragma(String name, boolean sets) {
+    return switch (Pragmas.rule(name)) {
+      case OPEN -> true;
+      case STREAM -> !sets || authorizeSetting(name);
+      case FIXED -> !sets;
+      case FIXED_AND_ECHOED -> {
+        if (compiling != null) {
+          compiling.substitute(Pragmas.echo(name, sets));
+        }
+        yield !sets;
+      }
+      case READ_ONLY -> {
+        if (sets) {
+          throw refuse("PRAGMA " + name + " cannot be set");
+        }
+        yield true;
+      }
+      case REFUSED -> throw refuse("PRAGMA " + name + " is not allowed");
+      case UNKNOWN -> false;
+    };
+  }
+
+  private boolean authorizeSetting(String name) {
+    if (compiling != null && !appliesSettings) {
+      compiling.deferSetting();
+      return false;
+    }
+    // Many apps set foreign_keys on every stream, so recycling puts that one back.
+    settingsChanged |= !name.equals("foreign_keys");
+    return true;
+  }
+
+  private static SqlFailure refuse(String reason) {
+    return SQLITE_AUTH.because("not authorized: " + reason);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.flotilla.session;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The fields that matter here of the header with which SQLite begins page 1. */
+final class Header {
+  /** SQLite keeps its page cache between transactions while the 16 bytes from here are the same. */
+  static final int CHANGE_COUNTER = 24;
+
+  private static final int PAGE_COUNT = 28;
+  private static final int FREE_PAGES = 36;
+  private static final int SCHEMA_COOKIE = 40;
+  private static final int LAST_WRITER = 92;
+  private static final int END = 100;
+
+  private Header() {}
+
+  static int freePages(byte[] page) {
+    return ByteBuffer.wrap(page).getInt(FREE_PAGES);
+  }
+
+  static int schemaCookie(byte[] page) {
+    return ByteBuffer.wrap(page).getInt(SCHEMA_COOKIE);
+  }
+
+  /** Whether this is the page that merely locking an empty database creates. */
+  static boolean isBlank(byte[] page) {
+    return same(page, new byte[LAST_WRITER], SCHEMA_COOKIE, LAST_WRITER);
+  }
+
+  /** Whether two versions of the page differ only in what every commit stamps on it. */
+  static boolean sameContent(byte[] a, byte[] b) {
+    return same(a, b, 0, CHANGE_COUNTER)
+        && same(a, b, PAGE_COUNT, LAST_WRITER)
+        && same(a, b, END, Backing.PAGE_BYTES);
+  }
+
+  private static boolean same(byte[] a, byte[] b, int from, int to) {
+    return Arrays.equals(a, from, to, b, from, to);
+  }
+}

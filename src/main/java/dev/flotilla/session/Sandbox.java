@@ -1,0 +1,126 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.SqlFailure.Code.BLOCKED;
+
+import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.Supervisor;
+import dev.flotilla.sqlite.VfsFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The walls around one connection: its files, its memory and its time. They hold while a tenant's
+ * statement compiles or runs. Our own rollbacks, which must not fail, run outside them.
+ */
+final class Sandbox implements Supervisor, DatabaseFile.Gate {
+  private final Backing backing;
+  private final Path tempDir;
+  private final Guard guard = new Guard();
+  private final Allowance memory;
+  private final Allowance stagedPages;
+  private final Allowance temporaryFiles;
+  private final DatabaseFile file;
+  private @Nullable Terms terms;
+  private @Nullable Execution running;
+
+  Sandbox(Sessions.Shared shared, Backing backing) {
+    this.backing = backing;
+    this.tempDir = shared.tempDir();
+    this.memory = new Allowance(shared.memory());
+    this.stagedPages = new Allowance(shared.stagedPages());
+    this.temporaryFiles = new Allowance(shared.temporaryFiles());
+    this.file = new DatabaseFile(backing, this, stagedPages, shared.limits().databaseBytes());
+  }
+
+  /** Holds SQLite to a pipeline's terms, while it compiles or else runs {@code execution}. */
+  void enforce(Terms terms, @Nullable Execution execution) {
+    this.terms = terms;
+    this.running = execution;
+  }
+
+  void relax() {
+    terms = null;
+    running = null;
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  @Override
+  public DatabaseFile database() {
+    return file;
+  }
+
+  @Override
+  public VfsFile createTemporaryFile() throws IOException {
+    return new TemporaryFile(tempDir, temporaryFiles);
+  }
+
+  @Override
+  public boolean authorize(Action action, String subject, String detail, String schema) {
+    return guard.authorize(action, subject, detail, schema);
+  }
+
+  @Override
+  public void checkProgress() {
+    if (terms != null) {
+      terms.check();
+    }
+  }
+
+  @Override
+  public void checkAllocation(long bytes) {
+    if (terms != null) {
+      memory.require(bytes);
+    }
+  }
+
+  @Override
+  public void allocated(long bytes) {
+    memory.add(bytes);
+  }
+
+  @Override
+  public void beforeRead() {
+    checkProgress();
+  }
+
+  /** Catches the writes that hide in a query, such as those of a full-text {@code optimize()}. */
+  @Override
+  public void beforeWrite() {
+    if (terms != null && terms.isReadOnly()) {
+      throw SqlFailure.readOnly();
+    }
+  }
+
+  @Override
+  public void beforeCommit() {
+    if (running == null) {
+      throw new IllegalStateException("a commit outside any statement");
+    }
+    beforeWrite();
+    Tally.Effect effect = running.transactionEffect();
+    if (effect.mayGrow() && backing.isOverLimit() && (effect.adds() || file.raisesPagesInUse())) {
+      throw BLOCKED.because(
+          "the account is over its storage limit, so its databases cannot grow; "
+              + "delete some data or raise the limit");
+    }
+    if (running.endsAtCommit()) {
+      // SQLite checks progress once more on its way out, and must not call a commit interrupted.
+      relax();
+    }
+  }
+
+  /** Gives what is no longer used back to the node. */
+  void trim() {
+    memory.trim();
+    stagedPages.trim();
+    temporaryFiles.trim();
+  }
+
+  long memoryBytes() {
+    return memory.usedBytes() + stagedPages.usedBytes();
+  }
+}

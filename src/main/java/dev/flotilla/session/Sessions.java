@@ -1,0 +1,62 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_NOMEM;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.sqlite.Sqlite;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/**
+ * Opens a node's sessions, and holds what they share. Threads that run untrusted SQL need a stack
+ * of {@link Sqlite#STACK_BYTES}.
+ */
+public final class Sessions implements Session.Factory {
+  private static final long MIB = 1 << 20;
+
+  /** What the sessions of one node have in common. */
+  record Shared(
+      Sqlite library,
+      Limits limits,
+      LongSupplier nanoClock,
+      Path tempDir,
+      Allowance.Pool memory,
+      Allowance.Pool stagedPages,
+      Allowance.Pool temporaryFiles) {}
+
+  private final Shared shared;
+
+  /** Large sorts and temporary tables go to {@code tempDir}, which is made when first needed. */
+  public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
+    long memoryBytes = limits.queryMemoryBytes();
+    long stagedBytes = limits.transactionBytes();
+    long temporaryBytes = 2 * memoryBytes;
+    shared =
+        new Shared(
+            library,
+            limits,
+            nanoClock,
+            tempDir,
+            new Allowance.Pool(
+                "a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, 2 * memoryBytes),
+            new Allowance.Pool(
+                "the bytes that a transaction changes",
+                SQLITE_FULL,
+                MIB,
+                stagedBytes,
+                2 * stagedBytes),
+            new Allowance.Pool(
+                "a stream's temporary files",
+                SQLITE_FULL,
+                16 * MIB,
+                temporaryBytes,
+                4 * temporaryBytes));
+  }
+
+  /** Costs almost nothing: the connection is opened by the first statement. */
+  @Override
+  public Session open(Backing backing) {
+    return new SqlSession(shared, backing);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.flotilla.session;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.sqlite.ResultCode;
+import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.wire.hrana.SqlError;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Why a request or a statement failed, as the client will see it. */
+final class SqlFailure extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlFailure.class);
+  private static final int MAX_MESSAGE_CHARS = 4096;
+
+  /** The codes that we give ourselves. Those that libSQL's server also has mean the same there. */
+  enum Code {
+    ARGS_INVALID,
+    BLOCKED,
+    PROTOCOL_ERROR,
+    RESPONSE_TOO_LARGE,
+    SQL_MANY_STATEMENTS,
+    SQL_NO_STATEMENT,
+    SQL_STORE_TOO_LARGE,
+    SQL_STORE_TOO_MANY,
+    SQLITE_AUTH,
+    SQLITE_BUSY,
+    SQLITE_BUSY_SNAPSHOT,
+    SQLITE_ERROR,
+    SQLITE_FULL,
+    SQLITE_INTERRUPT,
+    SQLITE_IOERR,
+    SQLITE_NOMEM,
+    SQLITE_READONLY,
+    SQLITE_TOOBIG,
+    TRANSACTION_LOST;
+
+    SqlFailure because(String message) {
+      return new SqlFailure(name(), message);
+    }
+  }
+
+  private final String code;
+  private final String reason;
+
+  private SqlFailure(String code, String reason) {
+    super(null, null, false, false);
+    this.code = code;
+    this.reason = Ascii.truncate(reason, MAX_MESSAGE_CHARS, "…");
+  }
+
+  /** SQLite's error, or the refusal of ours that caused it. */
+  static SqlFailure of(SqliteException error, Limits limits) {
+    return switch (error.getCause()) {
+      case SqlFailure refusal -> refusal;
+      case SqliteException cause -> of(cause, limits);
+      case null -> new SqlFailure(ResultCode.name(error.code()), explain(error, limits));
+      default -> {
+        LOG.error("A statement failed through no fault of its own", error.getCause());
+        yield new SqlFailure(ResultCode.name(error.code()), error.getMessage());
+      }
+    };
+  }
+
+  /** SQLite's message, with the limit added where SQLite does not give it. */
+  private static String explain(SqliteException error, Limits limits) {
+    String message = error.getMessage();
+    if (error.code() == ResultCode.TOOBIG) {
+      return message + ": the limit for one value or row is " + size(limits.valueBytes());
+    }
+    if (message.startsWith("too many SQL variables")) {
+      return message + ": the limit is " + limits.parameters() + " parameters";
+    }
+    if (message.startsWith("too many columns")) {
+      return message + ": the limit is " + limits.columns() + " columns";
+    }
+    return message;
+  }
+
+  static SqlFailure unreadable(RuntimeException cause) {
+    LOG.error("A page could not be read", cause);
+    return Code.SQLITE_IOERR.because("disk I/O error");
+  }
+
+  static SqlFailure readOnly() {
+    return Code.SQLITE_READONLY.because(
+        "attempt to write a readonly database: this request may only read");
+  }
+
+  static String size(long bytes) {
+    return bytes % (1 << 20) == 0 ? (bytes >> 20) + " MiB" : bytes + " bytes";
+  }
+
+  @Override
+  public String getMessage() {
+    return reason;
+  }
+
+  SqlError toError() {
+    return SqlError.newBuilder().setCode(code).setMessage(reason).build();
+  }
+}

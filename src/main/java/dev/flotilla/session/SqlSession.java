@@ -1,0 +1,118 @@
+package dev.flotilla.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.wire.hrana.StreamRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's life: its connection opens with the first statement, and may outlive the stream. */
+final class SqlSession implements Session {
+  private static final long OWN_HEAP_BYTES = 1024;
+
+  private final Sessions.Shared shared;
+  private final Sandbox sandbox;
+  private final StoredSql storedSql;
+  private @Nullable Engine engine;
+  private @Nullable Pipeline unfinished;
+  private boolean closed;
+
+  /** Still set after a run threw, when the state of the connection is anyone's guess. */
+  private boolean running;
+
+  SqlSession(Sessions.Shared shared, Backing backing) {
+    this.shared = shared;
+    this.sandbox = new Sandbox(shared, backing);
+    this.storedSql = new StoredSql(shared.limits().requestBytes());
+  }
+
+  @Override
+  public Run start(List<StreamRequest> requests, boolean readOnly, long deadlineNanos) {
+    checkState(!closed && unfinished == null, "the session is closed, or has an unfinished run");
+    Terms terms = new Terms(readOnly, deadlineNanos, shared.limits(), shared.nanoClock());
+    unfinished = new Pipeline(this, requests, terms);
+    return unfinished;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A run is its identity.
+  void wake(Pipeline run) {
+    checkState(run == unfinished && !running, "the run has finished, failed or been dropped");
+    running = true;
+  }
+
+  void rest(boolean finished) {
+    if (finished) {
+      unfinished = null;
+      if (engine != null) {
+        engine.rest();
+      }
+    }
+    sandbox.trim();
+    running = false;
+  }
+
+  Engine engine(Terms terms) {
+    if (engine == null) {
+      try {
+        sandbox.enforce(terms, null);
+        engine = new Engine(shared, sandbox);
+      } finally {
+        sandbox.relax();
+      }
+    }
+    return engine;
+  }
+
+  StoredSql storedSql() {
+    return storedSql;
+  }
+
+  void endStream() {
+    storedSql.clear();
+    if (engine != null && engine.inTransaction()) {
+      engine.rollBack();
+    }
+  }
+
+  @Override
+  public boolean inTransaction() {
+    return engine != null && engine.inTransaction();
+  }
+
+  @Override
+  public boolean recycle() {
+    if (running || closed) {
+      close();
+      return false;
+    }
+    dropRun();
+    endStream();
+    rest(/* finished= */ true);
+    return engine == null || engine.forgetStream();
+  }
+
+  private void dropRun() {
+    if (unfinished != null) {
+      unfinished.leaveRequest();
+      unfinished = null;
+    }
+  }
+
+  @Override
+  public long memoryBytes() {
+    long cacheBytes = engine == null ? 0 : engine.heapBytes();
+    return OWN_HEAP_BYTES + sandbox.memoryBytes() + storedSql.bytes() + cacheBytes;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    dropRun();
+    storedSql.clear();
+    if (engine != null) {
+      engine.close();
+      engine = null;
+    }
+    sandbox.trim();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
+
+import dev.flotilla.fleet.Limits;
+import java.util.function.LongSupplier;
+
+/** What one pipeline may do and for how long, and what it has used. */
+final class Terms {
+  private final boolean readOnly;
+  private final long deadlineNanos;
+  private final long requestMillis;
+  private final LongSupplier nanoClock;
+  private final Answer answer;
+  private volatile boolean interrupted;
+  private long rowsRead;
+
+  Terms(boolean readOnly, long deadlineNanos, Limits limits, LongSupplier nanoClock) {
+    this.readOnly = readOnly;
+    this.deadlineNanos = deadlineNanos;
+    this.requestMillis = limits.requestMillis();
+    this.nanoClock = nanoClock;
+    this.answer = new Answer(limits.answerBytes());
+  }
+
+  boolean isReadOnly() {
+    return readOnly;
+  }
+
+  Answer answer() {
+    return answer;
+  }
+
+  long nowNanos() {
+    return nanoClock.getAsLong();
+  }
+
+  /** For any thread. */
+  void interrupt() {
+    interrupted = true;
+  }
+
+  boolean isOutOfTime() {
+    return nowNanos() - deadlineNanos >= 0;
+  }
+
+  /** Throws if the pipeline has to stop. */
+  void check() {
+    if (interrupted) {
+      throw SQLITE_INTERRUPT.because("interrupted");
+    }
+    if (isOutOfTime()) {
+      throw SQLITE_INTERRUPT.because(
+          "interrupted: out of time; the limit on a request's running time is %d ms"
+              .formatted(requestMillis));
+    }
+  }
+
+  void addRowsRead(long rows) {
+    rowsRead += rows;
+  }
+
+  long rowsRead() {
+    return rowsRead;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.flotilla.session;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.sqlite.Action;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement does, learned from the authorizer while SQLite compiles it. The first action
+ * that says anything gives the kind; those of triggers and cascades come later.
+ */
+final class Traits {
+  enum Kind {
+    /** A query, a VACUUM, or a statement that has nothing to do. */
+    PLAIN,
+    INSERT,
+    UPDATE,
+    DELETE,
+    DROP,
+    /** Any other change of the schema. */
+    DEFINE,
+    /** A PRAGMA with an argument. */
+    PRAGMA,
+    BEGIN,
+    COMMIT,
+    ROLLBACK,
+    SAVEPOINT,
+    RELEASE,
+    ROLLBACK_TO;
+
+    boolean changesRows() {
+      return this == INSERT || this == UPDATE || this == DELETE;
+    }
+
+    boolean controlsTransaction() {
+      return compareTo(BEGIN) >= 0;
+    }
+
+    /** Whether it makes a transaction more than one "of only DELETE and DROP". */
+    boolean mayGrow() {
+      return this == INSERT || this == UPDATE || this == DEFINE || this == PRAGMA;
+    }
+  }
+
+  private Kind kind = Kind.PLAIN;
+  private String savepoint = "";
+  private boolean hasPragma;
+  private boolean readsTable;
+  private boolean writesMain;
+  private boolean writesTemporary;
+  private boolean namesNewTable;
+  private boolean createsTableOrIndex;
+  private boolean mayIncludeRtreeSetup;
+  private boolean hasDeferredSetting;
+  private @Nullable String substitute;
+
+  void observe(Action action, String subject, String detail, String schema) {
+    switch (action) {
+      case READ -> readsTable = true;
+      case INSERT -> observeWrite(Kind.INSERT, subject, schema);
+      case UPDATE -> observeWrite(Kind.UPDATE, subject, schema);
+      case DELETE -> observeWrite(Kind.DELETE, subject, schema);
+      case DROP -> decide(Kind.DROP);
+      case CREATE_TEMPORARY, MAINTAIN -> decide(Kind.DEFINE);
+      case CREATE_TABLE -> {
+        decide(Kind.DEFINE);
+        namesNewTable |= schema.equals("main");
+      }
+      case CREATE_INDEX -> {
+        decide(Kind.DEFINE);
+        createsTableOrIndex = true;
+      }
+      case PRAGMA -> {
+        // Full-text tables read pragmas of their own while a statement on them compiles.
+        hasPragma = true;
+        if (!detail.isEmpty()) {
+          decide(Kind.PRAGMA);
+        }
+      }
+      case TRANSACTION -> decide(Kind.valueOf(subject));
+      case SAVEPOINT -> {
+        savepoint = Ascii.toLowerCase(detail);
+        decide(
+            switch (subject) {
+              case "BEGIN" -> Kind.SAVEPOINT;
+              case "RELEASE" -> Kind.RELEASE;
+              default -> Kind.ROLLBACK_TO;
+            });
+      }
+      case ATTACH, FUNCTION, OTHER -> {}
+    }
+  }
+
+  private void observeWrite(Kind write, String table, String schema) {
+    if (table.equals("sqlite_master") || table.equals("sqlite_temp_master")) {
+      // CREATE TABLE IF NOT EXISTS goes on to fill in the schema's row only if the table is new.
+      createsTableOrIndex |= namesNewTable && write == Kind.UPDATE;
+      return;
+    }
+    decide(write);
+    writesMain |= schema.equals("main");
+    writesTemporary |= schema.equals("temp");
+    mayIncludeRtreeSetup |= write == Kind.INSERT && table.endsWith("_node");
+  }
+
+  private void decide(Kind first) {
+    if (kind == Kind.PLAIN) {
+      kind = first;
+    }
+  }
+
+  /** Notes a PRAGMA that was compiled as nothing, because compiling it is what applies it. */
+  void deferSetting() {
+    hasDeferredSetting = true;
+  }
+
+  void substitute(@Nullable String sql) {
+    substitute = sql;
+  }
+
+  /** SQL to run in place of the statement, if any. */
+  @Nullable String substitute() {
+    return substitute;
+  }
+
+  Kind kind() {
+    return kind;
+  }
+
+  /** The savepoint that the statement names, in lower case. */
+  String savepoint() {
+    return savepoint;
+  }
+
+  boolean readsTable() {
+    return readsTable;
+  }
+
+  boolean writesOnlyTemporaryTables() {
+    return kind.changesRows() && writesTemporary && !writesMain;
+  }
+
+  boolean createsTableOrIndex() {
+    return createsTableOrIndex;
+  }
+
+  boolean hasDeferredSetting() {
+    return hasDeferredSetting;
+  }
+
+  /**
+   * On a connection's first use of an R-tree, the R-tree compiles writes to its own tables, which
+   * look like the statement's. Compiling a second time shows the statement alone.
+   */
+  boolean mayIncludeRtreeSetup() {
+    return mayIncludeRtreeSetup;
+  }
+
+  /** Whether these traits stay true when SQLite compiles the statement for a later schema. */
+  boolean areLasting() {
+    return !hasPragma && !writesTemporary && kind != Kind.DEFINE && kind != Kind.DROP;
+  }
+}

@@ -1,0 +1,257 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.ResultCode.OK;
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQLite connection, hardened for untrusted SQL. One thread uses it at a time, though not always
+ * the same one. Failures are {@link SqliteException}s.
+ */
+public final class Connection implements AutoCloseable {
+  /** The run-time limits that can be set. */
+  public enum Limit {
+    VALUE_BYTES(0),
+    STATEMENT_BYTES(1),
+    COLUMNS(2),
+    PATTERN_BYTES(8),
+    PARAMETERS(9),
+    HELPER_THREADS(11);
+
+    private final int code;
+
+    Limit(int code) {
+      this.code = code;
+    }
+  }
+
+  private static final int OPEN_READWRITE_CREATE_NOMUTEX = 0x2 | 0x4 | 0x8000;
+  private static final int UTF8_INNOCUOUS = 0x1 | 0x200000;
+  private static final int DBCONFIG_ENABLE_FKEY = 1002;
+  private static final int DBCONFIG_ENABLE_FTS3_TOKENIZER = 1004;
+  private static final int DBCONFIG_ENABLE_LOAD_EXTENSION = 1005;
+  private static final int DBCONFIG_DEFENSIVE = 1010;
+  private static final int DBCONFIG_DQS_DML = 1013;
+  private static final int DBCONFIG_DQS_DDL = 1014;
+  private static final int INSTRUCTIONS_PER_CHECK = 1000;
+  private static final int ALLOCATIONS_PER_CHECK = 256;
+  private static final int LARGE_ALLOCATION_BYTES = 64 << 10;
+
+  private static final long DATABASE_NAME = Memory.constant(Vfs.DATABASE_NAME);
+  private static final long TEMP = Memory.constant("temp");
+  private static final long CHANGES = Memory.constant("changes");
+  private static final long TOTAL_CHANGES = Memory.constant("total_changes");
+
+  /** The virtual tables that stay. Others show raw pages, or the statements of earlier users. */
+  private static final long MODULES =
+      Memory.constant(
+          LongStream.concat(
+                  Stream.of(
+                          """
+                          fts3 fts4 fts4aux fts3tokenize fts5 fts5vocab rtree rtree_i32 geopoly
+                          json_each json_tree jsonb_each jsonb_tree dbstat\
+                          """
+                              .split("\\s"))
+                      .mapToLong(Memory::constant),
+                  LongStream.of(NULL))
+              .toArray());
+
+  private final Api api;
+  private final Supervisor supervisor;
+  private final OpenFiles files = new OpenFiles();
+  private long handle;
+  private @Nullable Throwable callbackFailure;
+  private int allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
+  private long forgottenChanges;
+  private long netRowsAdded;
+
+  private Connection(Api api, Supervisor supervisor) {
+    this.api = api;
+    this.supervisor = supervisor;
+  }
+
+  static Connection open(Api api, Supervisor supervisor) {
+    Connection connection = new Connection(api, supervisor);
+    try {
+      connection.connect();
+      return connection;
+    } catch (RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private void connect() {
+    long result = enter().scratch.address();
+    long code = api.open.call(DATABASE_NAME, result, OPEN_READWRITE_CREATE_NOMUTEX, NULL);
+    handle = Memory.getLong(result);
+    check(code);
+    configure(DBCONFIG_DEFENSIVE, true);
+    configure(DBCONFIG_ENABLE_FTS3_TOKENIZER, false);
+    configure(DBCONFIG_ENABLE_LOAD_EXTENSION, false);
+    // Builds differ in these defaults, and a database must behave the same on every node.
+    configure(DBCONFIG_ENABLE_FKEY, true);
+    configure(DBCONFIG_DQS_DML, true);
+    configure(DBCONFIG_DQS_DDL, true);
+    execute("PRAGMA secure_delete = OFF");
+    check(api.dropModules.call(handle, MODULES));
+    // SQLite cannot reset these two counters, so the SQL functions read ours.
+    defineFunction(CHANGES, Hooks.CHANGES);
+    defineFunction(TOTAL_CHANGES, Hooks.TOTAL_CHANGES);
+    execute("PRAGMA journal_mode = MEMORY");
+    api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
+    check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
+  }
+
+  private void configure(int option, boolean on) {
+    check(api.dbConfig.callVariadic(handle, option, on ? 1 : 0, NULL));
+  }
+
+  private void defineFunction(long name, long body) {
+    check(api.createFunction.call(handle, name, 0, UTF8_INNOCUOUS, NULL, body, NULL, NULL));
+  }
+
+  public void setLimit(Limit limit, int value) {
+    api.limit.call(handle, limit.code, value);
+  }
+
+  /** Compiles the script's next statement. Null if only space and comments were left. */
+  public @Nullable Statement prepareNext(Script script) {
+    long result = enter().scratch.address();
+    long tail = result + Memory.WORD_BYTES;
+    check(api.prepare.call(handle, script.beginStatement(), -1, 0, result, tail));
+    script.endStatement(Memory.getLong(tail));
+    long statement = Memory.getLong(result);
+    return statement == NULL ? null : new Statement(this, statement);
+  }
+
+  /** Runs one statement of our own, which takes no lock that could be busy. */
+  public void execute(String sql) {
+    try (Script script = new Script(sql);
+        Statement statement = requireNonNull(prepareNext(script))) {
+      if (statement.step() == Statement.Step.BUSY) {
+        throw error(ResultCode.BUSY);
+      }
+    }
+  }
+
+  public boolean isAutocommit() {
+    return (int) api.getAutocommit.callLeaf(handle, 0) != 0;
+  }
+
+  /** The rows that the last INSERT, UPDATE or DELETE changed itself. */
+  public long changes() {
+    return totalChanges() == 0 ? 0 : api.changes64.callLeaf(handle, 0);
+  }
+
+  /** All rows changed, by triggers and cascades too, and whether or not they were rolled back. */
+  public long totalChanges() {
+    return api.totalChanges64.callLeaf(handle, 0) - forgottenChanges;
+  }
+
+  public long lastInsertRowid() {
+    return api.lastInsertRowid.callLeaf(handle, 0);
+  }
+
+  /** Makes the change counters, the last rowid and {@code foreign_keys} as on a new connection. */
+  public void forgetHistory() {
+    forgottenChanges += totalChanges();
+    api.setLastInsertRowid.callLeaf(handle, 0);
+    configure(DBCONFIG_ENABLE_FKEY, true);
+  }
+
+  public boolean hasTemporaryDatabase() {
+    return api.dbFilename.callLeaf(handle, TEMP) != NULL;
+  }
+
+  /** Starts or stops counting {@link #netRowsAdded}, which costs an upcall for each row. */
+  public void countRowsAdded(boolean on) {
+    api.preupdateHook.call(handle, on ? Hooks.ROW_CHANGING : NULL, NULL);
+  }
+
+  /** Rows inserted into the main database less rows deleted from it, while they were counted. */
+  public long netRowsAdded() {
+    return netRowsAdded;
+  }
+
+  /** Frees the cached pages that are not in use. */
+  public void releaseMemory() {
+    enter();
+    api.dbReleaseMemory.call(handle);
+  }
+
+  /** Rolls back any transaction. Every statement must have been closed. */
+  @Override
+  public void close() {
+    CallingThread thread = enter();
+    check(api.close.call(handle));
+    handle = NULL;
+    thread.connection = null;
+  }
+
+  /** Must come before any call in which SQLite may allocate, free or touch a file. */
+  CallingThread enter() {
+    CallingThread thread = CallingThread.current();
+    thread.connection = this;
+    callbackFailure = null;
+    return thread;
+  }
+
+  void check(long result) {
+    if ((int) result != OK) {
+      throw error((int) result);
+    }
+  }
+
+  SqliteException error(int code) {
+    Throwable cause = callbackFailure;
+    return new SqliteException(code, Memory.getString(api.errmsg.call(handle)), cause);
+  }
+
+  void callbackFailed(Throwable thrown) {
+    if (callbackFailure == null) {
+      callbackFailure = thrown;
+    }
+  }
+
+  /**
+   * SQLite reports no progress while it compiles, or within a run of function calls, and does not
+   * bound its recursion through views and triggers. But in all of these it allocates.
+   */
+  void beforeAllocating(long bytes) {
+    if (--allocationsUntilCheck <= 0 || bytes >= LARGE_ALLOCATION_BYTES) {
+      allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
+      if (CallingThread.current().isTooDeep()) {
+        allocationsUntilCheck = 0;
+        throw new SqliteException(
+            ResultCode.ERROR, "views, subqueries or triggers are nested too deeply", null);
+      }
+      supervisor.checkProgress();
+    }
+    supervisor.checkAllocation(bytes);
+  }
+
+  void rowsAdded(int count) {
+    netRowsAdded += count;
+  }
+
+  Api api() {
+    return api;
+  }
+
+  long handle() {
+    return handle;
+  }
+
+  Supervisor supervisor() {
+    return supervisor;
+  }
+
+  OpenFiles files() {
+    return files;
+  }
+}

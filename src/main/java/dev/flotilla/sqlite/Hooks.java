@@ -1,0 +1,64 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.ResultCode.OK;
+
+import java.lang.invoke.MethodHandles;
+
+/** The callbacks that are set on each connection. */
+final class Hooks {
+  private static final int DENY = 1;
+  private static final int IGNORE = 2;
+  private static final int STOP = 1;
+  private static final Upcalls UPCALLS = new Upcalls(MethodHandles.lookup());
+
+  static final long AUTHORIZE = UPCALLS.pointer("authorize", DENY);
+  static final long PROGRESS = UPCALLS.pointer("progress", STOP);
+  static final long ROW_CHANGING = UPCALLS.pointer("rowChanging");
+  static final long CHANGES = UPCALLS.pointer("changes");
+  static final long TOTAL_CHANGES = UPCALLS.pointer("totalChanges");
+
+  private Hooks() {}
+
+  static int authorize(long context, int code, long subject, long detail, long schema) {
+    Supervisor supervisor = CallingThread.caller().supervisor();
+    Action action = Action.of(code);
+    boolean wanted =
+        action == Action.READ
+            ? supervisor.authorize(action, "", "", "")
+            : supervisor.authorize(
+                action,
+                Memory.getString(subject),
+                detail(action, detail),
+                Memory.getString(schema));
+    return wanted ? OK : IGNORE;
+  }
+
+  /** Keeps {@code PRAGMA name = ''}, which sets something, apart from {@code PRAGMA name}. */
+  private static String detail(Action action, long address) {
+    String detail = Memory.getString(address);
+    return action == Action.PRAGMA && address != Memory.NULL && detail.isEmpty() ? "''" : detail;
+  }
+
+  static int progress() {
+    CallingThread.caller().supervisor().checkProgress();
+    return OK;
+  }
+
+  static void rowChanging(long context, long database, int code, long schema) {
+    boolean inMain = Memory.getByte(schema) == 'm';
+    Action action = Action.of(code);
+    if (inMain && action != Action.UPDATE) {
+      CallingThread.caller().rowsAdded(action == Action.INSERT ? 1 : -1);
+    }
+  }
+
+  static void changes(long result) {
+    Connection connection = CallingThread.caller();
+    connection.api().resultInt64.call(result, connection.changes());
+  }
+
+  static void totalChanges(long result) {
+    Connection connection = CallingThread.caller();
+    connection.api().resultInt64.call(result, connection.totalChanges());
+  }
+}

@@ -1,0 +1,64 @@
+package dev.flotilla.sqlite;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/** Native memory by address. Pointers are {@code long}s here, so that a call allocates nothing. */
+final class Memory {
+  static final long NULL = 0;
+  static final int WORD_BYTES = Long.BYTES;
+
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private Memory() {}
+
+  static long getLong(long address) {
+    return ALL.get(JAVA_LONG, address);
+  }
+
+  static void putLong(long address, long value) {
+    ALL.set(JAVA_LONG, address, value);
+  }
+
+  static void putInt(long address, int value) {
+    ALL.set(JAVA_INT, address, value);
+  }
+
+  static byte getByte(long address) {
+    return ALL.get(JAVA_BYTE, address);
+  }
+
+  static byte[] getBytes(long address, int length) {
+    byte[] bytes = new byte[length];
+    MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, 0, length);
+    return bytes;
+  }
+
+  static @Nullable String getStringOrNull(long address) {
+    return address == NULL ? null : ALL.getString(address);
+  }
+
+  /** The C string at an address, where a null pointer is the empty string. */
+  static String getString(long address) {
+    return address == NULL ? "" : ALL.getString(address);
+  }
+
+  static MemorySegment slice(long address, long length) {
+    return ALL.asSlice(address, length);
+  }
+
+  /** A C string that lasts as long as the process. */
+  static long constant(String text) {
+    return Arena.global().allocateFrom(text).address();
+  }
+
+  /** An array or struct of 64-bit fields that lasts as long as the process. */
+  static long constant(long... words) {
+    return Arena.global().allocateFrom(JAVA_LONG, words).address();
+  }
+}

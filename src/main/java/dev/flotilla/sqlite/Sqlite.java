@@ -1,0 +1,88 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.Memory.NULL;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.SymbolLookup;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NoSuchElementException;
+
+/** A loaded SQLite library, set up to take its files and memory from Java. Thread-safe. */
+public final class Sqlite {
+  /** The environment variable that names a library to use in place of the system's. */
+  public static final String LIBRARY_VARIABLE = "FLOTILLA_SQLITE_LIBRARY";
+
+  /**
+   * The stack to give a thread that runs untrusted SQL. It is address space: only the part that a
+   * statement reaches becomes memory.
+   */
+  public static final long STACK_BYTES = 256L << 20;
+
+  private static final String SYSTEM_LIBRARY = "libsqlite3.so.0";
+  private static final int OLDEST_VERSION = 3_040_000;
+  private static final int CONFIG_MALLOC = 4;
+  private static final int CONFIG_PAGECACHE = 7;
+  private static final int CONFIG_MEMSTATUS = 9;
+  private static final int CONFIG_LOOKASIDE = 13;
+  private static final int CONFIG_URI = 17;
+
+  /** A library can be set up only once, whatever name it is loaded by. */
+  private static final Map<NativeFunction, Sqlite> LOADED = new HashMap<>();
+
+  private final Api api;
+
+  private Sqlite(Api api) {
+    this.api = api;
+    if ((int) api.libversionNumber.call(0) < OLDEST_VERSION) {
+      throw new IllegalArgumentException("SQLite " + version() + " is too old: 3.40 is needed");
+    }
+    CallingThread.current().connection = null;
+    configure(CONFIG_MALLOC, Allocator.METHODS);
+    configure(CONFIG_MEMSTATUS, 0);
+    configure(CONFIG_URI, 0);
+    // By default each connection starts with over 100 KiB in these two pools.
+    configure(CONFIG_PAGECACHE, NULL);
+    configure(CONFIG_LOOKASIDE, 0);
+    check(api.initialize.call(0));
+    check(api.vfsRegister.call(Vfs.create(api.vfsFind.call(NULL)), /* as the default */ 1));
+  }
+
+  /** The library that {@link #LIBRARY_VARIABLE} names, or else the system's. */
+  public static Sqlite load() {
+    return load(System.getenv().getOrDefault(LIBRARY_VARIABLE, SYSTEM_LIBRARY));
+  }
+
+  /** The library at a path, or of a name that the dynamic linker knows. */
+  public static synchronized Sqlite load(String library) {
+    Api api;
+    try {
+      api = new Api(SymbolLookup.libraryLookup(library, Arena.global()));
+    } catch (IllegalArgumentException | NoSuchElementException e) {
+      throw new IllegalArgumentException(
+          "cannot use %s as SQLite (%s): install libsqlite3 3.40 or later, or set %s to its path"
+              .formatted(library, e.getMessage(), LIBRARY_VARIABLE),
+          e);
+    }
+    return LOADED.computeIfAbsent(api.initialize, _ -> new Sqlite(api));
+  }
+
+  public String version() {
+    return Memory.getString(api.libversion.call(0));
+  }
+
+  /** Opens the supervisor's database, and reads its schema. */
+  public Connection open(Supervisor supervisor) {
+    return Connection.open(api, supervisor);
+  }
+
+  private void configure(int option, long value) {
+    check(api.config.callVariadic(option, value, 0, 0));
+  }
+
+  private static void check(long result) {
+    if ((int) result != ResultCode.OK) {
+      throw new IllegalStateException("cannot set SQLite up: " + ResultCode.name((int) result));
+    }
+  }
+}

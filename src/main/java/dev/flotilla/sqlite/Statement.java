@@ -1,0 +1,196 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.Memory.NULL;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled statement. As in SQLite, parameters are numbered from 1 and columns from 0. */
+public final class Statement implements AutoCloseable {
+  /** Where a step stopped. */
+  public enum Step {
+    ROW,
+    DONE,
+    /** A lock was refused before anything was changed. Stepping again tries again. */
+    BUSY
+  }
+
+  /** The type of a value. */
+  public enum Type {
+    INTEGER,
+    FLOAT,
+    TEXT,
+    BLOB,
+    NULL
+  }
+
+  private static final Type[] TYPES = Type.values();
+  private static final long TRANSIENT = -1;
+  private static final int STATUS_FULLSCAN_STEP = 1;
+  private static final int STATUS_REPREPARE = 5;
+  private static final int STATUS_MEMUSED = 99;
+
+  private final Connection connection;
+  private final Api api;
+  private long handle;
+
+  Statement(Connection connection, long handle) {
+    this.connection = connection;
+    this.api = connection.api();
+    this.handle = handle;
+  }
+
+  public boolean isReadOnly() {
+    return (int) api.stmtReadonly.callLeaf(handle, 0) != 0;
+  }
+
+  public boolean isExplain() {
+    return (int) api.stmtIsexplain.callLeaf(handle, 0) != 0;
+  }
+
+  public int parameterCount() {
+    return (int) api.bindParameterCount.callLeaf(handle, 0);
+  }
+
+  /** The name with its prefix, or null for a bare {@code ?}. */
+  public @Nullable String parameterName(int parameter) {
+    return Memory.getStringOrNull(api.bindParameterName.call(handle, parameter));
+  }
+
+  public void bindNull(int parameter) {
+    connection.enter();
+    connection.check(api.bindNull.call(handle, parameter));
+  }
+
+  public void bindLong(int parameter, long value) {
+    connection.enter();
+    connection.check(api.bindInt64.call(handle, parameter, value));
+  }
+
+  public void bindDouble(int parameter, double value) {
+    connection.enter();
+    connection.check(api.bindDouble.callWithDouble(handle, parameter, value));
+  }
+
+  public void bindText(int parameter, ByteBuffer utf8) {
+    bindBytes(api.bindText, parameter, MemorySegment.ofBuffer(utf8));
+  }
+
+  public void bindBlob(int parameter, ByteBuffer bytes) {
+    bindBytes(api.bindBlob, parameter, MemorySegment.ofBuffer(bytes));
+  }
+
+  private void bindBytes(NativeFunction bind, int parameter, MemorySegment bytes) {
+    MemorySegment scratch = connection.enter().scratch;
+    if (bytes.byteSize() <= scratch.byteSize()) {
+      bindThrough(scratch, bind, parameter, bytes);
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      bindThrough(arena.allocate(bytes.byteSize()), bind, parameter, bytes);
+    }
+  }
+
+  private void bindThrough(
+      MemorySegment buffer, NativeFunction bind, int parameter, MemorySegment bytes) {
+    buffer.copyFrom(bytes);
+    connection.check(
+        bind.call(handle, parameter, buffer.address(), bytes.byteSize(), TRANSIENT, 0));
+  }
+
+  public Step step() {
+    connection.enter();
+    int code = (int) api.step.call(handle);
+    return switch (code) {
+      case ResultCode.ROW -> Step.ROW;
+      case ResultCode.DONE -> Step.DONE;
+      case ResultCode.BUSY -> Step.BUSY;
+      default -> throw connection.error(code);
+    };
+  }
+
+  /**
+   * Stops a statement that has just given a row, and rolls its transaction back if it writes. A
+   * mere {@link #reset} would keep the changes of an {@code INSERT … RETURNING}.
+   */
+  public void abort() {
+    connection.enter();
+    api.interrupt.call(connection.handle());
+    api.step.call(handle);
+  }
+
+  public int columnCount() {
+    return (int) api.columnCount.callLeaf(handle, 0);
+  }
+
+  public String columnName(int column) {
+    connection.enter();
+    return Memory.getString(api.columnName.call(handle, column));
+  }
+
+  public @Nullable String columnDeclaredType(int column) {
+    connection.enter();
+    return Memory.getStringOrNull(api.columnDecltype.call(handle, column));
+  }
+
+  /** The type of a value of the current row. Read it only with the accessor for that type. */
+  public Type type(int column) {
+    return TYPES[(int) api.columnType.call(handle, column) - 1];
+  }
+
+  public long getLong(int column) {
+    return api.columnInt64.call(handle, column);
+  }
+
+  public double getDouble(int column) {
+    return api.columnDouble.callForDouble(handle, column);
+  }
+
+  /** The text as UTF-8, which need not be valid. */
+  public byte[] getText(int column) {
+    return getBytes(api.columnText, column);
+  }
+
+  public byte[] getBlob(int column) {
+    return getBytes(api.columnBlob, column);
+  }
+
+  private byte[] getBytes(NativeFunction accessor, int column) {
+    long address = accessor.call(handle, column);
+    if (address == NULL && (int) api.errcode.call(connection.handle()) == ResultCode.NOMEM) {
+      throw connection.error(ResultCode.NOMEM);
+    }
+    return Memory.getBytes(address, (int) api.columnBytes.call(handle, column));
+  }
+
+  /** The steps taken through full scans since this was last asked. */
+  public long takeScanSteps() {
+    return Integer.toUnsignedLong((int) api.stmtStatus.call(handle, STATUS_FULLSCAN_STEP, 1));
+  }
+
+  /** How often SQLite has compiled the statement again, which may change its columns. */
+  public int recompilations() {
+    return (int) api.stmtStatus.call(handle, STATUS_REPREPARE, 0);
+  }
+
+  public int memoryBytes() {
+    connection.enter();
+    return (int) api.stmtStatus.call(handle, STATUS_MEMUSED, 0);
+  }
+
+  /** Makes the statement ready to run again, with no arguments. */
+  public void reset() {
+    connection.enter();
+    api.reset.call(handle);
+    api.clearBindings.call(handle);
+  }
+
+  @Override
+  public void close() {
+    connection.enter();
+    api.finalizeStatement.call(handle);
+    handle = NULL;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.flotilla.sqlite;
+
+import java.io.IOException;
+
+/**
+ * Everything that a connection asks of the world. Each method runs inside a call to SQLite, on the
+ * caller's thread. It refuses by throwing: the statement then fails with a {@link SqliteException}
+ * whose cause is what was thrown.
+ */
+public interface Supervisor {
+  VfsFile database();
+
+  /** A new, empty file for a sort or a temporary table. */
+  VfsFile createTemporaryFile() throws IOException;
+
+  /**
+   * Judges one action of a statement that is being compiled. Absent details are empty.
+   *
+   * @param subject the table, index, pragma, file or transaction verb
+   * @param detail the pragma's argument, or the name of the function or savepoint
+   * @param schema {@code main} or {@code temp}
+   * @return false to compile the action as nothing
+   */
+  boolean authorize(Action action, String subject, String detail, String schema);
+
+  /** Called every so often while a statement compiles or runs. */
+  void checkProgress();
+
+  /** SQLite is about to take this much more memory. */
+  void checkAllocation(long bytes);
+
+  /** SQLite took this much memory, or gave it back if negative. Must not throw. */
+  void allocated(long bytes);
+}

@@ -1,0 +1,38 @@
+package dev.flotilla.sqlite;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A file as SQLite sees it. An exception becomes an I/O error, which rolls the transaction back.
+ */
+public interface VfsFile {
+  /** SQLite's five lock levels, of which only three differ when readers have snapshots. */
+  enum Access {
+    NONE,
+    READ,
+    WRITE
+  }
+
+  /** Fills as much of {@code into} as the file has, and returns how many bytes that was. */
+  int read(MemorySegment into, long offset) throws IOException;
+
+  void write(MemorySegment from, long offset) throws IOException;
+
+  void truncate(long bytes) throws IOException;
+
+  long size() throws IOException;
+
+  /** Raises the lock. False makes the statement busy. */
+  default boolean lock(Access access) {
+    return true;
+  }
+
+  /** Lowers the lock. Giving up write access with no {@link #commit} before it is a rollback. */
+  default void unlock(Access access) {}
+
+  /** Every write of a transaction has been made. Throwing is the last chance to roll it back. */
+  default void commit() {}
+
+  void close() throws IOException;
+}
