@@ -1,0 +1,120 @@
+package dev.flotilla.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.node.FleetFile;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** The folder of a local cluster, and the processes that run from it. */
+record ClusterFolder(Path path) {
+  private static final Duration CLEAN_STOP = Duration.ofSeconds(10);
+  private static final Duration REAPING = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Processes are known by the path in their arguments, so it has one spelling. */
+  static ClusterFolder at(Path path) throws IOException {
+    return new ClusterFolder(path.toRealPath());
+  }
+
+  Path fleetFile() {
+    return path.resolve(FleetFile.NAME);
+  }
+
+  Path clusterFile() {
+    return path.resolve(ClusterFile.NAME);
+  }
+
+  Path dataDir(String node) {
+    return path.resolve("nodes").resolve(node);
+  }
+
+  Path logs() {
+    return path.resolve("logs");
+  }
+
+  Path log(String node) {
+    return logs().resolve(node + ".log");
+  }
+
+  /** Where a node's standard output and error go, which hold only its last words. */
+  Path output(String node) {
+    return logs().resolve(node + ".out");
+  }
+
+  /** Copies this program's jars in, so that a rebuild disturbs no node and no restart. */
+  void installProgram() throws IOException {
+    Path program = Files.createDirectories(path.resolve("program"));
+    MoreFiles.deleteDirectoryContents(program, RecursiveDeleteOption.ALLOW_INSECURE);
+    String classPath = System.getProperty("java.class.path");
+    for (String jar : Splitter.on(File.pathSeparatorChar).split(classPath)) {
+      Files.copy(Path.of(jar), program.resolve(Path.of(jar).getFileName()));
+    }
+  }
+
+  List<String> command(String node) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
+        .filter(line -> line.startsWith("-"))
+        .forEach(command::add);
+    command.add("-XX:ErrorFile=" + logs().resolve(node + ".crash"));
+    String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");
+    Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(extra).forEach(command::add);
+    Collections.addAll(command, "-cp", path + "/program/*", Main.class.getName(), "node");
+    Collections.addAll(command, "--fleet", fleetFile().toString(), "--name", node);
+    Collections.addAll(command, "--dir", dataDir(node).toString(), "--log", log(node).toString());
+    return command;
+  }
+
+  /** Every node that runs from this folder, whoever started it. */
+  List<ProcessHandle> runningNodes() {
+    return ProcessHandle.allProcesses().filter(this::isNode).toList();
+  }
+
+  /** Stops the nodes, by force if they have not stopped cleanly in time, and counts them. */
+  int stopNodes() {
+    List<ProcessHandle> nodes = runningNodes();
+    nodes.forEach(ProcessHandle::destroy);
+    await(CLEAN_STOP, () -> nodes.stream().noneMatch(this::isNode));
+    nodes.stream().filter(this::isNode).forEach(ProcessHandle::destroyForcibly);
+    // A dying process loses its arguments before its ports. One that nobody reaps never goes.
+    await(REAPING, () -> nodes.stream().noneMatch(ProcessHandle::isAlive));
+    return nodes.size();
+  }
+
+  private boolean isNode(ProcessHandle process) {
+    List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
+    int flag = arguments.indexOf("--fleet");
+    if (!arguments.contains(Main.class.getName()) || flag < 0 || flag + 1 == arguments.size()) {
+      return false;
+    }
+    Path workingDir = Path.of("/proc", Long.toString(process.pid()), "cwd");
+    try {
+      return workingDir.resolve(arguments.get(flag + 1)).toRealPath().equals(fleetFile());
+    } catch (IOException _) {
+      return arguments.get(flag + 1).equals(fleetFile().toString());
+    }
+  }
+
+  private static void await(Duration limit, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (!condition.getAsBoolean() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+}

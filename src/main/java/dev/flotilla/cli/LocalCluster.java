@@ -1,0 +1,149 @@
+package dev.flotilla.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Http;
+import dev.flotilla.client.Reply;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.node.FleetFile;
+import dev.flotilla.node.NodeEntry;
+import dev.flotilla.node.PrivateFiles;
+import java.io.File;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** The processes that one {@code flotilla up} starts. */
+final class LocalCluster {
+  private static final Duration START_TIME = Duration.ofMinutes(2);
+  private static final Duration PROBE_TIME = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final ClusterFolder folder;
+  private final FleetFile fleet;
+  private final Map<String, Process> processes = new LinkedHashMap<>();
+
+  LocalCluster(ClusterFolder folder, FleetFile fleet) {
+    this.folder = folder;
+    this.fleet = fleet;
+  }
+
+  void checkPortsAreFree() throws IOException {
+    for (NodeEntry node : fleet.nodes()) {
+      for (int port : node.ports()) {
+        try (ServerSocket probe = new ServerSocket()) {
+          probe.bind(node.listenAddress(port));
+        } catch (IOException e) {
+          throw new IOException(
+              "cannot use port %d (%s); choose other ports with --port"
+                  .formatted(port, e.getMessage()),
+              e);
+        }
+      }
+    }
+  }
+
+  /** Starts every node, in a session of its own so that only {@code down} or a hook stops it. */
+  ClusterFile start() throws IOException {
+    folder.installProgram();
+    Files.createDirectories(folder.logs());
+    List<ClusterFile.Edge> edges = new ArrayList<>();
+    List<ClusterFile.Node> nodes = new ArrayList<>();
+    for (NodeEntry node : fleet.nodes()) {
+      List<String> command = folder.command(node.name());
+      ProcessBuilder builder = new ProcessBuilder("setsid"); // It execs, so the pid is the JVM's.
+      builder.command().addAll(command);
+      Process process =
+          builder
+              .directory(folder.path().toFile())
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true)
+              .redirectOutput(folder.output(node.name()).toFile())
+              .start();
+      processes.put(node.name(), process);
+      nodes.add(
+          new ClusterFile.Node(
+              node.name(),
+              node.site(),
+              node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
+              process.pid(),
+              folder.dataDir(node.name()).toString(),
+              node.metricsUrl(),
+              command));
+      if (node.has(Role.EDGE)) {
+        edges.add(new ClusterFile.Edge(node.site(), node.httpUrl()));
+      }
+    }
+    ClusterFile cluster = new ClusterFile(fleet.secrets().adminToken(), edges, nodes);
+    PrivateFiles.write(folder.clusterFile(), cluster.toJson());
+    return cluster;
+  }
+
+  /** Waits until every edge finds the fleet ready. Throws if a node dies or the time runs out. */
+  void awaitReady(Http http, ClusterFile cluster) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + START_TIME.toNanos();
+    for (ClusterFile.Edge edge : cluster.edges()) {
+      var admin = new EdgeClient(http, edge.url(), PROBE_TIME).admin(cluster.adminToken());
+      Reply<JsonNode> status = admin.status().join();
+      while (!isReady(status)) {
+        Optional<String> dead = firstDead();
+        if (dead.isPresent()) {
+          throw new IOException(obituary(dead.get()));
+        }
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException(
+              "the cluster was not ready after %d s: %s%nThe logs are in %s"
+                  .formatted(
+                      START_TIME.toSeconds(),
+                      status.ok() ? status.value().path("stuck") : status.message(),
+                      folder.logs()));
+        }
+        Thread.sleep(POLL);
+        status = admin.status().join();
+      }
+    }
+  }
+
+  /** Reports each node that crashes. Returns once no node runs, not even one started by hand. */
+  void watch() throws IOException, InterruptedException {
+    while (!processes.isEmpty() || !folder.runningNodes().isEmpty()) {
+      Optional<String> dead = firstDead();
+      if (dead.isPresent() && exitValue(dead.get()) != 0) {
+        System.err.println(obituary(dead.get()));
+      }
+      dead.ifPresent(processes::remove);
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static boolean isReady(Reply<JsonNode> status) {
+    return status.ok() && status.value().path("ready").asBoolean();
+  }
+
+  private Optional<String> firstDead() {
+    return processes.entrySet().stream()
+        .filter(entry -> !entry.getValue().isAlive())
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private int exitValue(String node) {
+    return requireNonNull(processes.get(node)).exitValue();
+  }
+
+  private String obituary(String node) throws IOException {
+    return "node %s exited with status %d; its log is %s%n%s"
+        .formatted(node, exitValue(node), folder.log(node), Files.readString(folder.output(node)))
+        .strip();
+  }
+}

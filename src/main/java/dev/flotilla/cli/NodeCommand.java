@@ -1,0 +1,62 @@
+package dev.flotilla.cli;
+
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.joran.JoranConfigurator;
+import ch.qos.logback.core.joran.spi.JoranException;
+import dev.flotilla.node.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Run one node of a fleet, until it gets SIGTERM or Ctrl-C.",
+    footer =
+        "  flotilla node --fleet /etc/flotilla/fleet.json --name ams-a --dir /var/lib/flotilla")
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--fleet", required = true, paramLabel = "FILE", description = "The fleet file.")
+  private Path fleet;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Which of its nodes this is.")
+  private String name;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The folder for this node's data.")
+  private Path dataDir;
+
+  @Option(
+      names = "--log",
+      paramLabel = "FILE",
+      description = "Log to this file, in rotation (default: standard error).")
+  private @Nullable Path log;
+
+  @Override
+  public Integer call() throws IOException, JoranException, InterruptedException {
+    if (log != null) {
+      logTo(log);
+    }
+    Node.start(fleet, name, dataDir.toAbsolutePath());
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private static void logTo(Path file) throws JoranException {
+    LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();
+    logging.reset();
+    logging.putProperty("file", file.toString());
+    JoranConfigurator configurator = new JoranConfigurator();
+    configurator.setContext(logging);
+    configurator.doConfigure(NodeCommand.class.getResource("/logback-file.xml"));
+  }
+}

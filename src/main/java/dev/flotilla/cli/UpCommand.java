@@ -1,0 +1,179 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.Http;
+import dev.flotilla.node.FleetFile;
+import dev.flotilla.node.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Start a local cluster. Ctrl-C stops it.",
+      "Run again on the same folder, it has all its data and remembers its options."
+    },
+    footer = {"  flotilla up", "  flotilla up --dir /tmp/demo --sites 5 --port 9001 --detach"})
+final class UpCommand implements Callable<Integer> {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:FLOTILLA_DIR:-" + ClusterFile.DEFAULT_DIR + "}",
+      description = "The cluster's folder (default: ${DEFAULT-VALUE}).")
+  private Path dir;
+
+  @Option(names = "--sites", paramLabel = "N", description = "How many sites (default: 3).")
+  private @Nullable Integer sites;
+
+  @Option(
+      names = "--nodes-per-site",
+      paramLabel = "M",
+      description = "How many nodes in each (default: 1).")
+  private @Nullable Integer nodesPerSite;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of its ports (default: 7001).")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--catalog",
+      paramLabel = "JDBC-URL",
+      description = "A PostgreSQL database for the catalog (default: an embedded one).")
+  private @Nullable String catalog;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "NAME=VALUE",
+      description = "Change a limit, such as request_millis=5000.")
+  private Map<String, Long> limits = new LinkedHashMap<>();
+
+  @Option(
+      names = "--object-memory",
+      paramLabel = "BYTES",
+      description = "A node's memory for open databases (default: 1 GiB).")
+  private @Nullable Long objectMemoryBytes;
+
+  @Option(
+      names = "--detach",
+      description = "Return once the cluster is ready, and leave it running.")
+  private boolean detach;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFolder folder = ClusterFolder.at(PrivateFiles.createFolder(dir));
+    LocalCluster nodes;
+    ClusterFile cluster;
+    Thread stopper = new Thread(folder::stopNodes, "stop");
+    try (FileChannel lock = FileChannel.open(folder.path().resolve("up.lock"), CREATE, WRITE)) {
+      if (lock.tryLock() == null || !folder.runningNodes().isEmpty()) {
+        throw new IOException(
+            "a cluster is already running in %s; stop it with `flotilla down --dir %s`"
+                .formatted(folder.path(), dir));
+      }
+      FleetFile fleet = configure(folder);
+      nodes = new LocalCluster(folder, fleet);
+      nodes.checkPortsAreFree();
+      fleet.write(folder.fleetFile());
+      // From here on, any end of this process but success stops the nodes.
+      Runtime.getRuntime().addShutdownHook(stopper);
+      cluster = nodes.start();
+    }
+    try (Http http = new Http()) {
+      nodes.awaitReady(http, cluster);
+    }
+    announce(folder, cluster);
+    if (!detach) {
+      nodes.watch();
+    }
+    release(stopper);
+    return 0;
+  }
+
+  private static void release(Thread stopper) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(stopper);
+    } catch (IllegalStateException _) {
+      // Ctrl-C has already set the hook running.
+    }
+  }
+
+  private FleetFile configure(ClusterFolder folder) throws IOException {
+    FleetFile fleet =
+        Files.exists(folder.fleetFile())
+            ? reshape(FleetFile.read(folder.fleetFile()))
+            : FleetFile.generate(layout(LocalLayout.DEFAULT).nodes());
+    if (catalog != null) {
+      fleet = fleet.with("catalog_url", catalog);
+    }
+    if (objectMemoryBytes != null) {
+      fleet = fleet.with("object_memory_bytes", objectMemoryBytes);
+    }
+    Map<String, Long> allLimits = new LinkedHashMap<>(fleet.limits());
+    allLimits.putAll(limits);
+    return fleet.with("limits", allLimits);
+  }
+
+  private FleetFile reshape(FleetFile fleet) {
+    LocalLayout before = LocalLayout.of(fleet);
+    LocalLayout asked = layout(before);
+    checkArgument(
+        asked.sites() == before.sites() && asked.nodesPerSite() == before.nodesPerSite(),
+        "the cluster in %s was made with --sites %s --nodes-per-site %s, which cannot change;"
+            + " leave those options out, or use another --dir",
+        dir,
+        before.sites(),
+        before.nodesPerSite());
+    return asked.equals(before) ? fleet : fleet.withNodes(asked.nodes());
+  }
+
+  private LocalLayout layout(LocalLayout defaults) {
+    return new LocalLayout(
+        requireNonNullElse(sites, defaults.sites()),
+        requireNonNullElse(nodesPerSite, defaults.nodesPerSite()),
+        requireNonNullElse(port, defaults.firstPort()));
+  }
+
+  private void announce(ClusterFolder folder, ClusterFile cluster) {
+    String program = System.getProperty("flotilla.command", "flotilla");
+    String where = dir.toString().equals(ClusterFile.DEFAULT_DIR) ? "" : " --dir " + quote(dir);
+    System.out.printf(
+        "Flotilla is up, with %d nodes in %s.%n%n", cluster.nodes().size(), folder.path());
+    cluster.edges().forEach(edge -> System.out.printf("  %-8s %s%n", edge.site(), edge.url()));
+    System.out.printf(
+        """
+
+        The admin token is in %3$s. For a first query, paste this%4$s:
+
+          %1$s org create demo%2$s
+          %1$s db create hello%2$s
+          %1$s shell hello "select 'Hello from SQLite ' || sqlite_version()"%2$s
+
+        %5$s
+        """,
+        program,
+        where,
+        ClusterFile.NAME,
+        detach ? "" : " into another terminal",
+        detach ? "Stop it with: " + program + " down" + where : "Ctrl-C stops the cluster.");
+  }
+
+  private static String quote(Path path) {
+    String text = path.toString();
+    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+}

@@ -1,0 +1,130 @@
+package dev.flotilla.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.fleet.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+
+/** Strict JSON for files that people edit. An error says what is wrong, and in which field. */
+final class ConfigJson {
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .build();
+
+  /** Requests and answers are held whole in memory, in arrays. */
+  private static final long MAX_INT_LIMIT = 512 << 20;
+
+  private ConfigJson() {}
+
+  static <T> T read(Path file, Class<T> type) throws IOException {
+    try {
+      T value = JSON.readValue(Files.readAllBytes(file), type);
+      if (value == null) {
+        throw new IOException(file + ": it must hold a JSON object");
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw new IOException(file + line + ": " + explain(e), e);
+    }
+  }
+
+  static byte[] write(Object value) throws IOException {
+    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
+  }
+
+  static FleetFile with(FleetFile fleet, String field, Object value) {
+    ObjectNode tree = JSON.valueToTree(fleet);
+    return convert(tree.set(field, JSON.valueToTree(value)), FleetFile.class);
+  }
+
+  static Limits override(Limits defaults, Map<String, Long> overrides) {
+    ObjectNode tree = JSON.valueToTree(defaults);
+    overrides.forEach((name, value) -> {
+      checkArgument(
+          tree.has(name),
+          "there is no limit named %s; the limits are %s",
+          name,
+          tree.propertyStream().map(Map.Entry::getKey).collect(joining(", ")));
+      // Times are turned into nanoseconds, and added to the clock.
+      long max = tree.get(name).isInt() ? MAX_INT_LIMIT : 1L << 42;
+      checkArgument(value > 0 && value <= max, "the limit %s must be from 1 to %s", name, max);
+      tree.put(name, value);
+    });
+    return convert(tree, Limits.class);
+  }
+
+  private static <T> T convert(ObjectNode tree, Class<T> type) {
+    try {
+      return JSON.treeToValue(tree, type);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(explain(e), e);
+    }
+  }
+
+  private static String explain(JsonProcessingException error) {
+    if (!(error instanceof JsonMappingException mapping)) {
+      return "it is not valid JSON: " + error.getOriginalMessage();
+    }
+    String path =
+        mapping.getPath().stream()
+            .map(at ->
+                at.getFieldName() == null ? "[" + at.getIndex() + "]" : "." + at.getFieldName())
+            .collect(joining());
+    return (path.isEmpty() ? "" : path.substring(1) + ": ") + problem(mapping);
+  }
+
+  private static String problem(JsonMappingException error) {
+    String message = error.getOriginalMessage();
+    return switch (error) {
+      case UnrecognizedPropertyException unknown ->
+          "there is no such field; the fields here are "
+              + unknown.getKnownPropertyIds().stream().map(Object::toString).sorted().toList();
+      case ValueInstantiationException _
+          when error.getCause() instanceof IllegalArgumentException e ->
+          String.valueOf(e.getMessage());
+      case ValueInstantiationException _, InvalidNullException _ -> "a required value is null";
+      case InvalidFormatException format when format.getTargetType().isEnum() ->
+          "it must be one of "
+              + Arrays.toString(format.getTargetType().getEnumConstants()).toLowerCase(Locale.ROOT);
+      default -> {
+        if (error.getCause() instanceof JsonProcessingException syntax) {
+          yield explain(syntax);
+        }
+        yield message.startsWith("Missing required") ? "this field is missing" : message;
+      }
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package dev.flotilla.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fleet's configuration, of which every node has a copy. {@code docs/operations.md} describes
+ * each field.
+ *
+ * @param id tells this fleet's data from another's, so it never changes
+ * @param limits those that differ from {@link Limits#DEFAULT}, by their names in snake case
+ */
+public record FleetFile(
+    @JsonProperty(required = true) int format,
+    @JsonProperty(required = true) String id,
+    @JsonProperty(required = true) Secrets secrets,
+    @Nullable String catalogUrl,
+    Integer catalogOperationsPerSecond,
+    Long objectMemoryBytes,
+    @Nullable String sqliteLibrary,
+    @Nullable String domain,
+    Map<String, Long> limits,
+    @JsonProperty(required = true) List<NodeEntry> nodes) {
+
+  public static final String NAME = "fleet.json";
+  public static final int FORMAT = 1;
+
+  /**
+   * What must not leave the fleet.
+   *
+   * @param node what nodes prove to each other
+   * @param tokens the first signs tokens, and each verifies them
+   */
+  public record Secrets(
+      @JsonProperty(required = true) String adminToken,
+      @JsonProperty(required = true) String node,
+      @JsonProperty(required = true) List<String> tokens) {
+    private static final int MIN_LENGTH = 32;
+
+    public Secrets {
+      checkArgument(!tokens.isEmpty(), "tokens needs at least one secret");
+      List<String> all = new ArrayList<>(tokens);
+      all.addAll(List.of(adminToken, node));
+      checkArgument(
+          all.stream().allMatch(secret -> secret.length() >= MIN_LENGTH),
+          "each secret needs at least %s characters",
+          MIN_LENGTH);
+    }
+
+    public static Secrets generate() {
+      return new Secrets(randomHex(32), randomHex(32), List.of(randomHex(32)));
+    }
+
+    @Override
+    public String toString() {
+      return "Secrets";
+    }
+  }
+
+  public FleetFile {
+    checkArgument(format == FORMAT, "it has format %s, and this release reads %s", format, FORMAT);
+    checkArgument(!id.isBlank(), "id is empty");
+    catalogOperationsPerSecond = requireNonNullElse(catalogOperationsPerSecond, 3_000);
+    objectMemoryBytes = requireNonNullElse(objectMemoryBytes, 1L << 30);
+    limits = new TreeMap<>(requireNonNullElse(limits, Map.of()));
+    checkArgument(catalogOperationsPerSecond > 0, "catalog_operations_per_second must be above 0");
+    checkArgument(objectMemoryBytes > 0, "object_memory_bytes must be above 0");
+    checkArgument(
+        catalogUrl == null || catalogUrl.matches("jdbc:(postgresql|sqlite):.+"),
+        "the catalog's URL must start with jdbc:postgresql: or jdbc:sqlite:");
+    ConfigJson.override(Limits.DEFAULT, limits);
+    checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null);
+  }
+
+  /** A new fleet, with fresh secrets and every default. */
+  @SuppressWarnings("NullAway") // The constructor fills in what is left out.
+  public static FleetFile generate(List<NodeEntry> nodes) {
+    return new FleetFile(
+        FORMAT, randomHex(8), Secrets.generate(), null, null, null, null, null, null, nodes);
+  }
+
+  public static FleetFile read(Path file) throws IOException {
+    PrivateFiles.checkOwnerOnly(file);
+    return ConfigJson.read(file, FleetFile.class);
+  }
+
+  public void write(Path file) throws IOException {
+    PrivateFiles.write(file, ConfigJson.write(this));
+  }
+
+  public FleetFile withNodes(List<NodeEntry> newNodes) {
+    return with("nodes", newNodes);
+  }
+
+  /** A copy with one field, named as in the file, changed. */
+  public FleetFile with(String field, Object value) {
+    return ConfigJson.with(this, field, value);
+  }
+
+  public NodeEntry node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the fleet has no node named " + name));
+  }
+
+  public Topology topology() {
+    return topologyOf(nodes);
+  }
+
+  public Limits effectiveLimits() {
+    return ConfigJson.override(Limits.DEFAULT, limits);
+  }
+
+  /** Names a node among those of all fleets. */
+  public String identity(String node) {
+    return "node " + node + " of fleet " + id;
+  }
+
+  @Override
+  public String toString() {
+    return "fleet " + id; // The catalog's URL may hold a password.
+  }
+
+  private static void checkNodes(List<NodeEntry> nodes, boolean embeddedCatalog) {
+    Topology topology = topologyOf(nodes);
+    for (Role role : Role.values()) {
+      String name = role.name().toLowerCase(Locale.ROOT);
+      checkArgument(!topology.with(role).isEmpty(), "no node has the role %s", name);
+    }
+    Map<String, String> regions = new TreeMap<>();
+    Map<String, String> listeners = new TreeMap<>();
+    for (NodeEntry node : nodes) {
+      String region = requireNonNullElse(regions.put(node.site(), node.region()), node.region());
+      checkArgument(region.equals(node.region()), "site %s is in two regions", node.site());
+      for (int port : node.ports()) {
+        String address = node.host() + ":" + port;
+        String other = listeners.put(address, node.name());
+        checkArgument(other == null, "%s and %s both use %s", other, node.name(), address);
+      }
+    }
+    long controlHosts =
+        nodes.stream()
+            .filter(node -> node.has(Role.CONTROL))
+            .map(NodeEntry::host)
+            .distinct()
+            .count();
+    checkArgument(
+        controlHosts == 1 || !embeddedCatalog,
+        "control nodes on different machines cannot share the embedded catalog; set catalog_url");
+  }
+
+  private static Topology topologyOf(List<NodeEntry> nodes) {
+    return new Topology(nodes.stream().map(NodeEntry::inTopology).toList());
+  }
+
+  private static String randomHex(int bytes) {
+    byte[] random = new byte[bytes];
+    new SecureRandom().nextBytes(random);
+    return HexFormat.of().formatHex(random);
+  }
+}

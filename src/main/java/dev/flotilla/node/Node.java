@@ -1,0 +1,190 @@
+package dev.flotilla.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.edge.api.Api;
+import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.session.Sessions;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.RocksStore;
+import dev.flotilla.transport.NettyNetwork;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node in production: its roles, with this process's threads, sockets and disk. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final int BACKGROUND_THREADS = 8;
+  private static final int SQL_THREADS =
+      Math.max(64, 4 * Runtime.getRuntime().availableProcessors());
+  private static final Duration LAG_PROBE = Duration.ofMillis(100);
+  private static final Duration LAG_WORTH_LOGGING = Duration.ofMillis(500);
+
+  /** With fewer hosts than this, the others cannot rebuild one. */
+  private static final int REPLICAS = 3;
+
+  private final Path fleetPath;
+  private final FleetFile fleet;
+  private final NodeEntry self;
+  private final Path tempDir;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final NettyLoop loop = new NettyLoop(Halt::because);
+  private final RocksStore store;
+  private final NettyNetwork network;
+  private final NodeContext context;
+
+  /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
+  public static void start(Path fleetPath, String name, Path dataDir) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
+    Node node = new Node(fleetPath, name, dataDir);
+    Roles roles = node.serve();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(roles), "stop"));
+  }
+
+  private Node(Path fleetPath, String name, Path dataDir) throws IOException {
+    this.fleetPath = fleetPath;
+    this.fleet = FleetFile.read(fleetPath);
+    this.self = fleet.node(name);
+    LOG.info("Starting {} with the roles {} in {}", fleet.identity(name), self.roles(), dataDir);
+    Topology topology = fleet.topology();
+    Limits limits = fleet.effectiveLimits();
+
+    boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
+    PrivateFiles.createFolder(dataDir);
+    var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, SHARED_MEMORY);
+    this.store = RocksStore.open(settings, loop, metrics, Halt::because);
+
+    // Only now, with the store's lock held, is it certain that no other process uses the folder.
+    this.tempDir = PrivateFiles.createFolder(dataDir.resolve("tmp"));
+    MoreFiles.deleteDirectoryContents(tempDir, RecursiveDeleteOption.ALLOW_INSECURE);
+    System.setProperty("org.sqlite.tmpdir", tempDir.toString());
+
+    Map<String, InetSocketAddress> addresses = new LinkedHashMap<>();
+    for (NodeEntry node : fleet.nodes()) {
+      addresses.put(node.name(), InetSocketAddress.createUnresolved(node.host(), node.port()));
+    }
+    int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
+    this.network = new NettyNetwork(loop, name, addresses, fleet.secrets().node(), maxMessageBytes);
+    this.context =
+        new NodeContext(
+            topology.node(name),
+            topology,
+            limits,
+            loop,
+            new SecureRandom(),
+            network,
+            store,
+            Executors.newFixedThreadPool(
+                BACKGROUND_THREADS, Thread.ofPlatform().name("background-", 1).daemon().factory()),
+            metrics);
+  }
+
+  private Roles serve() throws IOException {
+    Roles roles = onLoop(() -> Roles.start(context, services()));
+    listen(self.port(), network::bind);
+    if (roles.edge().isPresent()) {
+      HttpServer http = onLoop(() -> new HttpServer(context, new Api(context, roles.edge().get())));
+      var bootstrap = new ServerBootstrap().group(loop.group()).channel(loop.serverChannel());
+      listen(requireNonNull(self.httpPort()), address -> http.listen(bootstrap, address));
+    }
+    metrics.gauge("flotilla.transport.peers.down", network, NettyNetwork::peersDown);
+    probeLag(metrics.timer("flotilla.loop.lag"));
+    InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
+    try {
+      MetricsServer.start(metrics, metricsAddress);
+    } catch (IOException e) {
+      throw cannotListen(metricsAddress, e);
+    }
+    LOG.info("Node {} is listening", self.name());
+    return roles;
+  }
+
+  private Roles.Services services() {
+    return new Roles.Services(
+        () -> new Sessions(loadSqlite(), context.limits(), loop::nanoTime, tempDir),
+        new SqlWorkers(SQL_THREADS, Sqlite.STACK_BYTES),
+        fleet.objectMemoryBytes(),
+        fleet.catalogOperationsPerSecond(),
+        new EdgeSettings(
+            fleet.secrets().adminToken(),
+            fleet.secrets().tokens(),
+            requireNonNullElse(self.publicUrl(), ""),
+            requireNonNullElse(fleet.domain(), "")));
+  }
+
+  private Sqlite loadSqlite() {
+    return fleet.sqliteLibrary() == null ? Sqlite.load() : Sqlite.load(fleet.sqliteLibrary());
+  }
+
+  private <T> T onLoop(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, loop).join();
+  }
+
+  private void listen(int port, Function<InetSocketAddress, ChannelFuture> bind)
+      throws IOException {
+    InetSocketAddress address = self.listenAddress(port);
+    ChannelFuture bound = bind.apply(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw cannotListen(address, bound.cause());
+    }
+  }
+
+  private static IOException cannotListen(InetSocketAddress address, Throwable cause) {
+    String reason = address.isUnresolved() ? "the host name is not known" : cause.getMessage();
+    return new IOException(
+        "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), reason),
+        cause);
+  }
+
+  /** Measures how late the loop's timers run, which is how long every heartbeat and query waits. */
+  private void probeLag(Timer lag) {
+    long dueNanos = loop.nanoTime() + LAG_PROBE.toNanos();
+    loop.schedule(
+        LAG_PROBE,
+        () -> {
+          Duration late = Duration.ofNanos(loop.nanoTime() - dueNanos);
+          lag.record(late);
+          if (late.compareTo(LAG_WORTH_LOGGING) > 0) {
+            LOG.warn("The loop stood still for {} ms", late.toMillis());
+          }
+          probeLag(lag);
+        });
+  }
+
+  private void stop(Roles roles) {
+    onLoop(roles::handOver).join();
+    // Work that ends on other threads now finds the loop gone, which is no fault.
+    Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
+    loop.close();
+    store.quiesce();
+    LOG.info("Node {} has stopped", self.name());
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.flotilla.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.net.HostAndPort;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node in a fleet file.
+ *
+ * @param host where others reach it; loopback unless it is set
+ * @param bind the address that it listens on, if that is not {@code host}
+ * @param port for other nodes
+ * @param httpPort an edge's API
+ * @param publicUrl an edge's URL in answers, if that is not the one that the caller used
+ */
+public record NodeEntry(
+    @JsonProperty(required = true) String name,
+    @JsonProperty(required = true) String site,
+    @JsonProperty(required = true) String region,
+    @JsonProperty(required = true) List<Role> roles,
+    String host,
+    @Nullable String bind,
+    @JsonProperty(required = true) int port,
+    @JsonProperty(required = true) int metricsPort,
+    @Nullable Integer httpPort,
+    @Nullable String publicUrl) {
+
+  public static final String LOOPBACK = "127.0.0.1";
+
+  public NodeEntry {
+    host = requireNonNullElse(host, LOOPBACK);
+    for (String label : List.of(name, site, region)) {
+      checkArgument(
+          label.matches("[a-z0-9][a-z0-9-]{0,63}"),
+          "\"%s\" is not a name of lower-case letters, digits and dashes, at most 64 of them",
+          label);
+    }
+    checkArgument(!roles.isEmpty(), "%s has no role", name);
+    checkArgument(
+        roles.contains(Role.EDGE) == (httpPort != null),
+        "%s must have both the role edge and an http_port, or neither",
+        name);
+    checkArgument(
+        !host.isBlank() && !HostAndPort.fromString(host).hasPort(),
+        "the host of %s must be a name or an address, without a port",
+        name);
+    for (int each : ports(port, metricsPort, httpPort)) {
+      checkArgument(each > 0 && each < 65_536, "%s is not a port, from 1 to 65535", each);
+    }
+  }
+
+  public boolean has(Role role) {
+    return roles.contains(role);
+  }
+
+  public List<Integer> ports() {
+    return ports(port, metricsPort, httpPort);
+  }
+
+  public InetSocketAddress listenAddress(int onPort) {
+    return new InetSocketAddress(requireNonNullElse(bind, host), onPort);
+  }
+
+  /** For an edge only. */
+  public URI httpUrl() {
+    return URI.create("http://" + HostAndPort.fromParts(host, requireNonNull(httpPort)));
+  }
+
+  public URI metricsUrl() {
+    return URI.create("http://" + HostAndPort.fromParts(host, metricsPort) + "/metrics");
+  }
+
+  Topology.Node inTopology() {
+    return new Topology.Node(name, site, region, Set.copyOf(roles));
+  }
+
+  private static List<Integer> ports(int port, int metricsPort, @Nullable Integer httpPort) {
+    return httpPort == null ? List.of(port, metricsPort) : List.of(httpPort, port, metricsPort);
+  }
+}

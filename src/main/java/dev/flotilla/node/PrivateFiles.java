@@ -1,0 +1,40 @@
+package dev.flotilla.node;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Files and folders for their owner alone, because they hold secrets or tenants' data. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Replaces the file whole and durably. */
+  public static void write(Path file, byte[] content) throws IOException {
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    Path draft = Files.createTempFile(folder, ".draft", ""); // Its mode is 600.
+    Files.write(draft, content, WRITE, SYNC);
+    Files.move(draft, file, ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(folder)) {
+      directory.force(true);
+    }
+  }
+
+  /** A folder that exists is left as it is. */
+  public static Path createFolder(Path folder) throws IOException {
+    return Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  static void checkOwnerOnly(Path file) throws IOException {
+    if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+      throw new IOException(
+          file + " holds secrets but is open to other users; run chmod 600 on it");
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.flotilla.node;
+
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.host.Host;
+import dev.flotilla.protocol.NodeCalls;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.routing.ShardDirectory;
+import dev.flotilla.session.Session;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.usage.QuotaWatcher;
+import dev.flotilla.usage.Reporter;
+import dev.flotilla.wire.status.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The roles of one node, put together. It knows the world only through its arguments. */
+public final class Roles {
+  /** What some roles need beyond the context. A supplier is called only by a node with its role. */
+  public record Services(
+      Supplier<Session.Factory> sessions,
+      Executor sqlWorkers,
+      long objectMemoryBytes,
+      int catalogOperationsPerSecond,
+      EdgeSettings edge) {}
+
+  private final NodeContext context;
+  private final Services services;
+  private final List<Consumer<NodeStatus.Builder>> describers = new ArrayList<>();
+  private @Nullable Edge edge;
+  private @Nullable Host host;
+
+  private Roles(NodeContext context, Services services) {
+    this.context = context;
+    this.services = services;
+  }
+
+  /** Starts every role that the node has in the topology. Call it on the loop. */
+  public static Roles start(NodeContext context, Services services) {
+    Roles roles = new Roles(context, services);
+    if (context.self().has(Role.HOST) || context.self().has(Role.EDGE)) {
+      roles.startDataPlane();
+    }
+    context
+        .network()
+        .serve(NodeCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(roles.status()));
+    return roles;
+  }
+
+  public Optional<Edge> edge() {
+    return Optional.ofNullable(edge);
+  }
+
+  public NodeStatus status() {
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    describers.forEach(describer -> describer.accept(status));
+    return status.build();
+  }
+
+  /** Passes the leadership of this node's shards to others, so that a planned stop goes unseen. */
+  public CompletableFuture<Void> handOver() {
+    return host == null ? CompletableFuture.completedFuture(null) : host.replicas().handOver();
+  }
+
+  /** A host and an edge on one node share their clients, and what those have learned. */
+  private void startDataPlane() {
+    RoutingClient routing = new RoutingClient(context);
+    ShardDirectory directory = new ShardDirectory(context, routing);
+    ShardClient shards = new ShardClient(context, directory);
+    QuotaWatcher quotas = new QuotaWatcher(context, shards);
+    directory.start();
+    quotas.start();
+    if (context.self().has(Role.HOST)) {
+      Reporter reporter = new Reporter(context, shards);
+      host =
+          new Host(
+              context,
+              services.sessions().get(),
+              services.sqlWorkers(),
+              services.objectMemoryBytes(),
+              routing,
+              reporter,
+              quotas);
+      host.start();
+      describers.add(host::describe);
+      describers.add(reporter::describe);
+    }
+    if (context.self().has(Role.EDGE)) {
+      edge = new Edge(context, services.edge(), routing, shards, quotas);
+    }
+  }
+}
