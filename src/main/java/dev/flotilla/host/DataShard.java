@@ -6,6 +6,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -48,6 +49,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     switch (entry.getChangeCase()) {
       case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
       case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);
+      case DATABASE_CHANGED -> state.change(entry.getDatabaseChanged(), batch);
       default -> {}
     }
   }
@@ -80,6 +82,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onTotal(Total total) {
     if (leadership != null) {
       services.meter().record(total);
+    }
+  }
+
+  @Override
+  public void onChanged(Database database) {
+    if (leadership != null) {
+      leadership.onChanged(database);
     }
   }
 

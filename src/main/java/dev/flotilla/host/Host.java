@@ -9,22 +9,26 @@ import dev.flotilla.consensus.StateMachine;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.object.Residents;
+import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.session.Session;
 import dev.flotilla.shard.Shard;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Network;
 import dev.flotilla.usage.Ledger;
 import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.shard.Cursor;
+import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Incarnation;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
@@ -43,12 +47,21 @@ public final class Host {
       Executor sqlWorkers,
       long objectMemoryBytes,
       RoutingClient routing,
+      ShardClient shardClient,
       Meter meter,
       Quotas quotas) {
     this.context = context;
     Residents residents = new Residents(context, sessions, sqlWorkers, quotas, objectMemoryBytes);
     this.services =
-        new Services(context, residents, routing, meter, new Retention(routing), this::rebuild);
+        new Services(
+            context,
+            residents,
+            routing,
+            shardClient,
+            quotas,
+            meter,
+            new Retention(routing),
+            this::rebuild);
     this.replicas = new Replicas(context, this::open);
     this.heartbeats = new Heartbeats(context, routing, shards);
   }
@@ -90,17 +103,39 @@ public final class Host {
     network.serve(
         ShardCalls.FOUND,
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
-    network.serve(
-        ShardCalls.FOLLOW,
-        (_, follow) ->
-            shard(follow.getShard(), Shard.class)
-                .follow(follow.getEntriesList())
-                .thenApply(cursor -> Cursor.newBuilder().setSequence(cursor).build()));
+    network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
     network.serve(ShardCalls.QUERY, (_, query) -> leader(query.getRoute().getShard()).query(query));
     network.serve(ShardCalls.DESCRIBE, (_, route) -> leader(route.getShard()).describe(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,
         (_, find) -> leader(find.getShard()).describe(find.getAccount(), find.getName()));
+    network.serve(
+        CopyCalls.SNAPSHOT, (_, take) -> leader(take.getRoute().getShard()).snapshots.take(take));
+    network.serve(
+        CopyCalls.READ,
+        (_, read) -> leader(read.getSnapshot().getRoute().getShard()).snapshots.read(read));
+    network.serve(
+        CopyCalls.UPLOAD,
+        (_, part) ->
+            leader(part.getRoute().getShard())
+                .upload(part)
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    network.serve(
+        CopyCalls.TEMPLATE,
+        (_, copy) -> leader(copy.getShard()).templates.copyOf(copy.getSnapshot()));
+  }
+
+  private CompletableFuture<Cursor> follow(Follow follow) {
+    Shard shard = shard(follow.getShard(), Shard.class);
+    return shard
+        .follow(follow.getEntriesList())
+        .thenApply(sequence -> {
+          Cursor.Builder cursor = Cursor.newBuilder().setSequence(sequence);
+          if (shard instanceof DataShard data) {
+            cursor.addAllUnborn(data.state.summary().getUnbornList());
+          }
+          return cursor.build();
+        });
   }
 
   private StateMachine open(Replica replica) {

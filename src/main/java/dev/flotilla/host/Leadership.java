@@ -3,22 +3,24 @@ package dev.flotilla.host;
 import static dev.flotilla.host.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Home;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.routing.EntriesQuery;
 import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Usage;
@@ -39,18 +41,26 @@ final class Leadership implements Home {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
 
   final Reclaimer reclaimer;
+  final Snapshots snapshots;
+  final Templates templates;
 
   private final Services services;
   private final DataShard shard;
+  private final Uploads uploads;
   private final ReadTally reads;
   private final SharedRun<Long> catchUp;
 
   /** By the sequence number of the create. */
   private final Map<Long, DatabaseObject> awake = new HashMap<>();
 
+  private boolean ended;
+
   Leadership(Services services, DataShard shard) {
     this.services = services;
     this.shard = shard;
+    this.snapshots = new Snapshots(services.context(), shard, this);
+    this.templates = new Templates(services, shard, this);
+    this.uploads = new Uploads(services, shard, this);
     this.reads = new ReadTally(shard::propose);
     this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
@@ -65,30 +75,68 @@ final class Leadership implements Home {
   }
 
   CompletableFuture<ObjectInfo> describe(Route route) {
-    return describe(() -> find(route));
+    return describe(() -> shard.state.records.find(route));
   }
 
   CompletableFuture<ObjectInfo> describe(long account, String name) {
-    return describe(() -> shard.state.records.named(account, name).filter(ObjectRecord::hasVolume));
+    return describe(() -> shard.state.records.named(account, name));
+  }
+
+  /** A leader that has been deposed may not know the database, so a refusal is confirmed first. */
+  CompletableFuture<Void> upload(UploadPart part) {
+    return confirmLeadership().thenCompose(_ -> shard.leadership().uploads.take(part));
+  }
+
+  /** Encodes a file's next pages off the loop, and replicates them. */
+  CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
+    long now = services.context().loop().wallMillis();
+    return services.context().offload(() -> commit.next(pages, now)).thenCompose(this::replicate);
+  }
+
+  /** Stops the database's object, if it is awake. False while it still has commits in the log. */
+  boolean putToSleep(long sequence) {
+    DatabaseObject object = awake.get(sequence);
+    if (object != null) {
+      object.stop(beingUploaded());
+    }
+    return !awake.containsKey(sequence);
+  }
+
+  /** Throws if this term is over, even though the node may lead again. */
+  void checkLeading() {
+    if (ended) {
+      throw shard.replica().notLeader();
+    }
   }
 
   /** Does the leader's periodic work. */
   void tick() {
     reads.flush();
     reclaimer.tick();
+    snapshots.tick();
+    templates.tick();
+    uploads.tick();
   }
 
   void end(Failure cause) {
+    ended = true;
     reclaimer.stop();
     List<DatabaseObject> objects = List.copyOf(awake.values());
     awake.clear();
     objects.forEach(object -> object.stop(cause));
   }
 
+  void onChanged(Database database) {
+    DatabaseObject object = awake.get(database.getRoute().getSequence());
+    if (object != null) {
+      object.reconfigure(database);
+    }
+  }
+
   void onDeleted(ObjectRecord last) {
     DatabaseObject object = awake.remove(sequenceOf(last));
     if (object != null) {
-      object.stop(notFound(), last.getVolume().getHead().getVersion());
+      object.stop(ObjectRecords.notFound(), last.getVolume().getHead().getVersion());
     }
   }
 
@@ -105,7 +153,9 @@ final class Leadership implements Home {
 
   @Override
   public CompletableFuture<Void> replicate(Commit commit) {
-    return shard.propose(DataCommand.newBuilder().setCommit(commit));
+    return ended
+        ? failedFuture(shard.replica().notLeader())
+        : shard.propose(DataCommand.newBuilder().setCommit(commit));
   }
 
   @Override
@@ -119,9 +169,12 @@ final class Leadership implements Home {
   }
 
   @Override
-  public void reportDamage(DamagedPageException damage) {
+  public Failure reportDamage(DamagedPageException damage) {
     LOG.error("Shard {} is damaged here: {}", shard.replica().shard(), damage.getMessage());
     services.rebuild().accept(shard.replica().shard());
+    // The rebuild hands the shard to another member, if there is one, and the caller finds it.
+    Code code = shard.replica().members().size() > 1 ? Code.NOT_LEADER : Code.UNAVAILABLE;
+    return code.because("this replica is damaged: " + damage.getMessage());
   }
 
   @Override
@@ -135,21 +188,29 @@ final class Leadership implements Home {
     if (opensStream && services.residents().isOverloaded()) {
       return failedFuture(Code.OVERLOADED.because("the database's host has too many requests"));
     }
+    try {
+      DatabaseObject object = objectAt(route);
+      Grants.checkRead(query.getGrant(), object.database());
+      return object.query(query);
+    } catch (Failure refusal) {
+      // A leader that has been deposed without knowing it would judge from an old record.
+      return confirmLeadership().thenCompose(_ -> failedFuture(refusal));
+    }
+  }
+
+  private DatabaseObject objectAt(Route route) {
     DatabaseObject object = awake.get(route.getSequence());
-    if (object == null) {
-      object = find(route).map(this::wake).orElse(null);
+    if (object != null && object.database().getRoute().getId().equals(route.getId())) {
+      return object;
     }
-    if (object == null || !object.database().getRoute().getId().equals(route.getId())) {
-      Failure absent =
-          route.getSequence() <= shard.cursor()
-              ? notFound()
-              : Code.UNAVAILABLE.because("the database's create has not reached its shard");
-      return confirmLeadership().thenCompose(_ -> failedFuture(absent));
+    if (route.getSequence() > shard.cursor()) {
+      throw Code.UNAVAILABLE.because("the database's create has not reached its shard");
     }
-    if (!permits(query.getGrant(), object.database())) {
-      return failedFuture(Code.FORBIDDEN.because("the token is for another group or account"));
+    ObjectRecord record = shard.state.records.require(route);
+    if (uploads.holds(route.getSequence())) {
+      throw beingUploaded();
     }
-    return object.query(query);
+    return wake(record);
   }
 
   private DatabaseObject wake(ObjectRecord record) {
@@ -162,17 +223,8 @@ final class Leadership implements Home {
     return object;
   }
 
-  private Optional<ObjectRecord> find(Route route) {
-    return shard
-        .state
-        .records
-        .get(route.getSequence())
-        .filter(ObjectRecord::hasVolume)
-        .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
-  }
-
   private CompletableFuture<ObjectInfo> describe(Supplier<Optional<ObjectRecord>> find) {
-    return shard.readLatest(() -> find.get().map(this::info).orElseThrow(Leadership::notFound));
+    return shard.readLatest(() -> find.get().map(this::info).orElseThrow(ObjectRecords::notFound));
   }
 
   private ObjectInfo info(ObjectRecord record) {
@@ -205,17 +257,11 @@ final class Leadership implements Home {
 
   private long oldestSnapshot(long sequence) {
     DatabaseObject object = awake.get(sequence);
-    return object == null ? Long.MAX_VALUE : object.oldestSnapshot();
+    return Math.min(
+        snapshots.oldest(sequence), object == null ? Long.MAX_VALUE : object.oldestSnapshot());
   }
 
-  private static Failure notFound() {
-    return Code.NOT_FOUND.because("the database does not exist");
-  }
-
-  private static boolean permits(Grant grant, Database database) {
-    return grant.getAccount() == database.getAccount()
-        && (!grant.hasGroup()
-            || (grant.getGroup().equals(database.getGroup())
-                && grant.getGroupId().equals(database.getGroupId())));
+  private static Failure beingUploaded() {
+    return Code.UNAVAILABLE.because("a file is being uploaded to the database");
   }
 }

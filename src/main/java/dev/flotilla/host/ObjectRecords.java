@@ -3,12 +3,14 @@ package dev.flotilla.host;
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Longs;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +30,21 @@ record ObjectRecords(View view, int shard) {
     return Optional.ofNullable(Records.get(view, STATE, key(sequence), ObjectRecord.parser()));
   }
 
+  /** The database that a route means, if it is here and has been born. */
+  Optional<ObjectRecord> find(Route route) {
+    return get(route.getSequence())
+        .filter(ObjectRecord::hasVolume)
+        .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
+  }
+
+  ObjectRecord require(Route route) {
+    return find(route).orElseThrow(ObjectRecords::notFound);
+  }
+
   Optional<ObjectRecord> named(long account, String name) {
     return Optional.ofNullable(view.get(STATE, nameKey(account, name)))
-        .flatMap(sequence -> get(Longs.fromByteArray(sequence)));
+        .flatMap(sequence -> get(Longs.fromByteArray(sequence)))
+        .filter(ObjectRecord::hasVolume);
   }
 
   /** Up to {@code limit} records, in order of sequence number. */
@@ -43,6 +57,11 @@ record ObjectRecords(View view, int shard) {
       }
     }
     return records;
+  }
+
+  /** The copies of templates, whose negative numbers sort after every database's. */
+  List<ObjectRecord> templates() {
+    return after(Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   void add(ObjectRecord record, Batch batch) {
@@ -60,6 +79,14 @@ record ObjectRecords(View view, int shard) {
     Database database = record.getDatabase();
     batch.delete(STATE, nameKey(database.getAccount(), database.getName()));
     batch.delete(STATE, key(sequenceOf(record)));
+  }
+
+  static Failure notFound() {
+    return Failure.Code.NOT_FOUND.because("the database does not exist");
+  }
+
+  static boolean isTemplate(ObjectRecord record) {
+    return sequenceOf(record) < 0;
   }
 
   static long sequenceOf(ObjectRecord record) {

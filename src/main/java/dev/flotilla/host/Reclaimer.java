@@ -161,7 +161,8 @@ final class Reclaimer {
   }
 
   private static boolean hasHistory(ObjectRecord record) {
-    return record.getVolume().getHead().getVersion() > record.getVolume().getFloor().getVersion();
+    return !ObjectRecords.isTemplate(record)
+        && record.getVolume().getHead().getVersion() > record.getVolume().getFloor().getVersion();
   }
 
   /**

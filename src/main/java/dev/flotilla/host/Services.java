@@ -3,7 +3,9 @@ package dev.flotilla.host;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.Residents;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Meter;
+import dev.flotilla.usage.Quotas;
 import java.util.function.IntConsumer;
 
 /**
@@ -15,6 +17,8 @@ record Services(
     NodeContext context,
     Residents residents,
     RoutingClient routing,
+    ShardClient shards,
+    Quotas quotas,
     Meter meter,
     Retention retention,
     IntConsumer rebuild) {}

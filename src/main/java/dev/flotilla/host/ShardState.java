@@ -34,6 +34,8 @@ final class ShardState {
   interface Listener {
     void onTotal(Total total);
 
+    void onChanged(Database database);
+
     void onDeleted(ObjectRecord last);
 
     /** A commit did not follow on from its database's head, and was left out. */
@@ -76,21 +78,34 @@ final class ShardState {
     } else {
       record.setVolume(Volumes.empty(database.getCreatedAtMillis()));
     }
+    if (!record.hasVolume()) {
+      summary = summary.toBuilder().addUnborn(database).build();
+    }
     records.add(record.build(), batch);
     count(index, database, 1, storageBytes(record.getVolume()), batch);
   }
 
-  void delete(long index, Database database, Batch batch) {
-    long sequence = database.getRoute().getSequence();
+  void change(Database database, Batch batch) {
     records
-        .get(sequence)
-        .ifPresent(record -> {
-          records.remove(record, batch);
-          volumes.drop(index, sequence, record.getVolume(), batch);
-          count(index, database, -1, -storageBytes(record.getVolume()), batch);
-          listener.onDeleted(record);
-          listener.onGarbage();
-        });
+        .get(database.getRoute().getSequence())
+        .ifPresent(
+            record -> records.update(record.toBuilder().setDatabase(database).build(), batch));
+    listener.onChanged(database);
+  }
+
+  void delete(long index, Database database, Batch batch) {
+    ObjectRecord record = records.get(database.getRoute().getSequence()).orElse(null);
+    if (record == null) {
+      return;
+    }
+    if (!record.hasVolume()) {
+      var others =
+          summary.getUnbornList().stream().filter(it -> !it.getRoute().equals(database.getRoute()));
+      summary = summary.toBuilder().clearUnborn().addAllUnborn(others.toList()).build();
+    }
+    drop(index, record, batch);
+    count(index, database, -1, -storageBytes(record.getVolume()), batch);
+    listener.onDeleted(record);
   }
 
   void apply(long index, DataCommand command, Batch batch) {
@@ -99,6 +114,9 @@ final class ShardState {
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
+      case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
+      case DROP_TEMPLATE ->
+          records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
@@ -111,9 +129,22 @@ final class ShardState {
     long now = database.getCreatedAtMillis();
     return records
         .get(seed.getLayer())
+        .filter(ObjectRecord::hasVolume)
         .map(ObjectRecord::getVolume)
         .filter(source -> Volumes.keeps(source, start))
         .map(source -> volumes.branch(layer, seed.getLayer(), source, start, now, batch));
+  }
+
+  private void addTemplate(long layer, Batch batch) {
+    ObjectRecord.Builder copy = ObjectRecord.newBuilder().setVolume(Volumes.empty(0));
+    copy.getDatabaseBuilder().getRouteBuilder().setSequence(layer);
+    records.update(copy.build(), batch);
+  }
+
+  private void drop(long index, ObjectRecord record, Batch batch) {
+    records.remove(record, batch);
+    volumes.drop(index, ObjectRecords.sequenceOf(record), record.getVolume(), batch);
+    listener.onGarbage();
   }
 
   private void commit(long index, Commit commit, Batch batch) {
@@ -124,7 +155,7 @@ final class ShardState {
     }
     Volume volume = volumes.commit(before.getVolume(), commit, batch);
     ObjectRecord.Builder after = before.toBuilder().setVolume(volume);
-    if (!commit.getMore()) {
+    if (!commit.getMore() && !ObjectRecords.isTemplate(before)) {
       long rows = commit.getRowsWritten();
       long grown = storageBytes(volume) - storageBytes(before.getVolume());
       after.setWrites(before.getWrites() + 1).setRowsWritten(before.getRowsWritten() + rows);
@@ -178,7 +209,7 @@ final class ShardState {
   /** Counts a database in or out. */
   private void count(long index, Database database, int databases, long bytes, Batch batch) {
     storeSummary(
-        Summary.newBuilder()
+        summary.toBuilder()
             .setDigest(summary.getDigest() ^ Digests.of(database.getRoute()))
             .setDatabases(summary.getDatabases() + databases)
             .setBytes(summary.getBytes() + bytes),

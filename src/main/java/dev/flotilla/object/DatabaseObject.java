@@ -36,13 +36,15 @@ public final class DatabaseObject {
 
   private final Residents node;
   private final Home home;
-  private final Database database;
   private final OutputGate gate;
   private final Engine engine;
   private final IdleStreams idleStreams;
 
   /** Admitted, and not yet answered. */
   private final Set<Request> requests = new LinkedHashSet<>(2);
+
+  /** The engine reads it too. */
+  private volatile Database database;
 
   private int parkedRequests;
   private boolean polling;
@@ -61,6 +63,11 @@ public final class DatabaseObject {
 
   public Database database() {
     return database;
+  }
+
+  /** Takes the database's new configuration, from the next statement on. */
+  public void reconfigure(Database changed) {
+    database = changed;
   }
 
   /** Runs a pipeline. The caller has checked its grant. */
@@ -124,7 +131,7 @@ public final class DatabaseObject {
 
   void onTurn(Turn turn) {
     if (turn.damage() != null && stopped == null) {
-      home.reportDamage(turn.damage());
+      stop(home.reportDamage(turn.damage()));
     }
     if (stopped != null) {
       return;

@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Commit;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,8 @@ public interface Home {
 
   void countRowsRead(Database database, long rows);
 
-  void reportDamage(DamagedPageException damage);
+  /** Gives the failure for the requests that the damage keeps from being answered here. */
+  Failure reportDamage(DamagedPageException damage);
 
   /** The object has stopped and has nothing left in the log, so another may take its place. */
   void forget(DatabaseObject object);

@@ -6,7 +6,6 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Revision;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class WorkingCopy {
   private static final int PART_BYTES = Replica.MAX_COMMAND_BYTES / 2;
   private static final byte[] ZEROS = new byte[Page.BYTES];
-
-  /** Where SQLite's header, on page 1, counts the free pages. */
-  private static final int FREE_PAGES_OFFSET = 36;
 
   private record Unstored(long version, Map<Integer, Page> pages) {}
 
@@ -124,8 +120,7 @@ final class WorkingCopy {
 
   private int freePages(Map<Integer, Page> changed) {
     Page first = changed.get(1);
-    byte[] header = (first != null ? first : read(1, head.getVersion())).bytes();
-    return ByteBuffer.wrap(header).getInt(FREE_PAGES_OFFSET);
+    return Page.freePages((first != null ? first : read(1, head.getVersion())).bytes());
   }
 
   private List<Commit> split(List<PageChange> changes, long rows) {

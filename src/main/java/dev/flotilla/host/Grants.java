@@ -1,0 +1,36 @@
+package dev.flotilla.host;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.shard.Grant;
+
+/** Checks what a token says against the database's own record, and throws if they differ. */
+final class Grants {
+  private Grants() {}
+
+  static void checkRead(Grant grant, Database database) {
+    boolean inGroup =
+        grant.getGroup().equals(database.getGroup())
+            && grant.getGroupId().equals(database.getGroupId());
+    if (grant.getAccount() != database.getAccount() || (grant.hasGroup() && !inGroup)) {
+      throw Code.FORBIDDEN.because("the token is for another group or account");
+    }
+    if (grant.hasTokenGeneration() && grant.getTokenGeneration() != database.getTokenGeneration()) {
+      throw Code.UNAUTHORIZED.because(
+          "the database's tokens have been rotated since this one was made");
+    }
+    if (database.getConfiguration().getBlockReads()) {
+      throw Code.BLOCKED.because("the database's configuration has block_reads set");
+    }
+  }
+
+  static void checkWrite(Grant grant, Database database) {
+    checkRead(grant, database);
+    if (grant.getReadOnly()) {
+      throw Code.FORBIDDEN.because("the token is read-only");
+    }
+    if (database.getConfiguration().getBlockWrites()) {
+      throw Code.BLOCKED.because("the database's configuration has block_writes set");
+    }
+  }
+}

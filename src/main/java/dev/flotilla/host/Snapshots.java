@@ -1,0 +1,136 @@
+package dev.flotilla.host;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.PageReader;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.copy.Pages;
+import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Committed revisions that a leader hands out, for branches and exports. No object wakes for one.
+ */
+final class Snapshots {
+  private static final Duration PIN = Duration.ofMinutes(1);
+
+  private record Pin(long sequence, long version) implements Comparable<Pin> {
+    @Override
+    public int compareTo(Pin other) {
+      int bySequence = Long.compare(sequence, other.sequence);
+      return bySequence != 0 ? bySequence : Long.compare(version, other.version);
+    }
+  }
+
+  private final NodeContext context;
+  private final DataShard shard;
+  private final Leadership leadership;
+
+  /** When each was last used, on the monotonic clock. */
+  private final TreeMap<Pin, Long> pins = new TreeMap<>();
+
+  Snapshots(NodeContext context, DataShard shard, Leadership leadership) {
+    this.context = context;
+    this.shard = shard;
+    this.leadership = leadership;
+  }
+
+  CompletableFuture<Snapshot> take(TakeSnapshot request) {
+    return shard.readLatest(() -> {
+      ObjectRecord record = shard.state.records.require(request.getRoute());
+      Grants.checkRead(request.getGrant(), record.getDatabase());
+      Revision revision =
+          request.hasAtMillis()
+              ? revisionAt(record, request.getAtMillis())
+              : record.getVolume().getHead();
+      pin(sequenceOf(record), revision);
+      return Snapshot.newBuilder().setRoute(request.getRoute()).setRevision(revision).build();
+    });
+  }
+
+  CompletableFuture<Pages> read(ReadPages request) {
+    Snapshot snapshot = request.getSnapshot();
+    checkArgument(request.getCount() <= CopyCalls.MAX_PAGES, "too many pages");
+    checkArgument(
+        request.getFirst() + request.getCount() - 1 <= snapshot.getRevision().getPageCount());
+    long sequence = snapshot.getRoute().getSequence();
+    PageReader reader = shard.state.volumes.reader(sequence, volumeOf(snapshot));
+    pin(sequence, snapshot.getRevision());
+    return context
+        .offload(() -> readPages(reader, request))
+        .handle((pages, thrown) -> {
+          // Pages can vanish under the read, and a miss is damage only if they should be there.
+          leadership.checkLeading();
+          volumeOf(snapshot);
+          if (thrown == null) {
+            return pages;
+          }
+          throw thrown.getCause() instanceof DamagedPageException damage
+              ? leadership.reportDamage(damage)
+              : Failure.of(thrown);
+        });
+  }
+
+  /** The oldest version of a database that is in use, or a number above every version. */
+  long oldest(long sequence) {
+    Pin pin = pins.ceilingKey(new Pin(sequence, 0));
+    return pin != null && pin.sequence() == sequence ? pin.version() : Long.MAX_VALUE;
+  }
+
+  void tick() {
+    long now = context.loop().nanoTime();
+    pins.values().removeIf(used -> now - used > PIN.toNanos());
+  }
+
+  private Revision revisionAt(ObjectRecord record, long atMillis) {
+    Volume volume = record.getVolume();
+    return shard
+        .state
+        .volumes
+        .revisionAt(sequenceOf(record), volume, atMillis)
+        .orElseThrow(() ->
+            Code.BAD_REQUEST.because(
+                "the history of %s starts at %s"
+                    .formatted(
+                        record.getDatabase().getName(),
+                        Instant.ofEpochMilli(volume.getFloor().getTimeMillis()))));
+  }
+
+  private Volume volumeOf(Snapshot snapshot) {
+    Volume volume = shard.state.records.require(snapshot.getRoute()).getVolume();
+    if (!Volumes.keeps(volume, snapshot.getRevision())) {
+      throw Code.CONFLICT.because("the snapshot's history expired while it was being read");
+    }
+    return volume;
+  }
+
+  private void pin(long sequence, Revision revision) {
+    pins.put(new Pin(sequence, revision.getVersion()), context.loop().nanoTime());
+  }
+
+  private static Pages readPages(PageReader reader, ReadPages request) {
+    long version = request.getSnapshot().getRevision().getVersion();
+    ByteBuffer bytes = ByteBuffer.allocate(request.getCount() * Page.BYTES);
+    for (int number = request.getFirst(); bytes.hasRemaining(); number++) {
+      bytes.put(reader.read(number, version).bytes());
+    }
+    return Pages.newBuilder().setBytes(UnsafeByteOperations.unsafeWrap(bytes.array())).build();
+  }
+}

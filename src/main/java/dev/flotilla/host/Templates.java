@@ -1,0 +1,132 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.FileCommit;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Volume;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A leader's copies of other shards' snapshots, which let a template's branches be born here.
+ *
+ * <p>A copy is a layer with no name, no account and a negative number, which no create can have. It
+ * is dropped like a deleted database once no one asks for it, so its branches keep its pages. A new
+ * leader does not know what its copies are of, and lets them lapse.
+ */
+final class Templates {
+  private static final int MAX_COPIES = 256;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Twice the time that a seed is promised for. */
+  private static final Duration LAPSE = Duration.ofMinutes(2);
+
+  private record Copy(long layer, CompletableFuture<Seed> seed) {}
+
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final DataShard shard;
+  private final Leadership leadership;
+  private final Map<Snapshot, Copy> copies = new HashMap<>();
+
+  /** By layer, on the monotonic clock. A copy that is still being made is absent. */
+  private final Map<Long, Long> lastUsed = new LinkedHashMap<>();
+
+  Templates(Services services, DataShard shard, Leadership leadership) {
+    this.context = services.context();
+    this.shards = services.shards();
+    this.shard = shard;
+    this.leadership = leadership;
+    for (ObjectRecord record : shard.state.records.templates()) {
+      touch(sequenceOf(record));
+    }
+  }
+
+  CompletableFuture<Seed> copyOf(Snapshot snapshot) {
+    Copy copy = copies.get(snapshot);
+    if (copy == null) {
+      if (copies.size() >= MAX_COPIES) {
+        throw Code.OVERLOADED.because("the shard holds " + MAX_COPIES + " templates");
+      }
+      copy = start(snapshot);
+    }
+    long layer = copy.layer();
+    return copy.seed().whenComplete((_, _) -> touch(layer));
+  }
+
+  void tick() {
+    long now = context.loop().nanoTime();
+    for (long layer :
+        lastUsed.keySet().stream()
+            .filter(it -> now - lastUsed.getOrDefault(it, now) > LAPSE.toNanos())
+            .toList()) {
+      lastUsed.remove(layer);
+      copies.values().removeIf(copy -> copy.layer() == layer);
+      shard.propose(DataCommand.newBuilder().setDropTemplate(layer));
+    }
+  }
+
+  private Copy start(Snapshot snapshot) {
+    long layer = context.random().nextLong(Long.MIN_VALUE + 1, -1);
+    CompletableFuture<Seed> seed =
+        shard
+            .propose(DataCommand.newBuilder().setAddTemplate(layer))
+            .thenCompose(_ -> {
+              Volume empty = volumeOf(layer);
+              var target = shard.state.volumes.reader(layer, empty);
+              int pageCount = snapshot.getRevision().getPageCount();
+              return fetch(snapshot, new FileCommit(target, empty.getHead(), pageCount));
+            })
+            .thenApply(_ ->
+                Seed.newBuilder()
+                    .setShard(shard.replica().shard())
+                    .setLayer(layer)
+                    .setRevision(volumeOf(layer).getHead())
+                    .build());
+    Copy copy = new Copy(layer, seed);
+    copies.put(snapshot, copy);
+    seed.whenComplete((_, thrown) -> {
+      if (thrown != null) {
+        copies.remove(snapshot);
+      }
+    });
+    return copy;
+  }
+
+  private CompletableFuture<Void> fetch(Snapshot snapshot, FileCommit commit) {
+    if (commit.pagesLeft() == 0) {
+      return completedFuture(null);
+    }
+    ReadPages read =
+        ReadPages.newBuilder()
+            .setSnapshot(snapshot)
+            .setFirst(commit.nextPage())
+            .setCount(Math.min(commit.pagesLeft(), CopyCalls.MAX_PAGES))
+            .build();
+    return shards
+        .call(snapshot.getRoute().getShard(), CopyCalls.READ, read, READ_TIMEOUT)
+        .thenCompose(pages -> leadership.append(commit, pages.getBytes()))
+        .thenCompose(_ -> fetch(snapshot, commit));
+  }
+
+  private Volume volumeOf(long layer) {
+    return shard.state.records.get(layer).orElseThrow().getVolume();
+  }
+
+  private void touch(long layer) {
+    lastUsed.put(layer, context.loop().nanoTime());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.flotilla.host;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.FileCommit;
+import dev.flotilla.pages.Page;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.copy.UploadPart;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Volume;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The files that are being uploaded to a leader's empty databases. An upload is one commit in many
+ * parts, and stands in for the object as the database's one writer until it ends.
+ */
+final class Uploads {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final class Upload {
+    final long id;
+    final FileCommit commit;
+    long lastPartNanos;
+
+    /** A part is on its way to the log, so nothing may take this upload's place. */
+    boolean busy;
+
+    Upload(long id, FileCommit commit) {
+      this.id = id;
+      this.commit = commit;
+    }
+  }
+
+  private final NodeContext context;
+  private final Quotas quotas;
+  private final DataShard shard;
+  private final Leadership leadership;
+
+  /** By the sequence number of the database's create. */
+  private final Map<Long, Upload> uploads = new HashMap<>();
+
+  Uploads(Services services, DataShard shard, Leadership leadership) {
+    this.context = services.context();
+    this.quotas = services.quotas();
+    this.shard = shard;
+    this.leadership = leadership;
+  }
+
+  boolean holds(long sequence) {
+    return uploads.containsKey(sequence);
+  }
+
+  CompletableFuture<Void> take(UploadPart part) {
+    ObjectRecord record = shard.state.records.require(part.getRoute());
+    Grants.checkWrite(part.getGrant(), record.getDatabase());
+    if (quotas.isOverLimit(record.getDatabase().getAccount())) {
+      throw Code.BLOCKED.because("the account is over its storage limit");
+    }
+    long sequence = sequenceOf(record);
+    Upload upload = part.getFirst() == 1 ? start(record, part) : uploads.get(sequence);
+    if (upload == null
+        || upload.busy
+        || upload.id != part.getUpload()
+        || upload.commit.nextPage() != part.getFirst()) {
+      throw Code.UNAVAILABLE.because("the upload was interrupted, and has changed nothing");
+    }
+    int pages = part.getPages().size() / Page.BYTES;
+    checkArgument(
+        pages <= Math.min(CopyCalls.MAX_PAGES, upload.commit.pagesLeft()), "too many pages");
+
+    upload.busy = true;
+    return leadership
+        .append(upload.commit, part.getPages())
+        .whenComplete((_, thrown) -> {
+          upload.busy = false;
+          upload.lastPartNanos = context.loop().nanoTime();
+          if (thrown != null || upload.commit.pagesLeft() == 0) {
+            uploads.remove(sequence);
+          }
+        })
+        // A delete that came first has made the log leave the part out.
+        .thenRun(() -> shard.state.records.require(part.getRoute()));
+  }
+
+  void tick() {
+    long now = context.loop().nanoTime();
+    uploads
+        .values()
+        .removeIf(upload -> !upload.busy && now - upload.lastPartNanos > PATIENCE.toNanos());
+  }
+
+  private Upload start(ObjectRecord record, UploadPart part) {
+    long sequence = sequenceOf(record);
+    Volume volume = record.getVolume();
+    if (volume.getHead().getPageCount() > 0) {
+      throw Code.CONFLICT.because("the database has been written to; upload to a new one");
+    }
+    long limit = context.limits().databaseBytes();
+    long ownLimit = record.getDatabase().getConfiguration().getSizeLimitBytes();
+    limit = ownLimit == 0 ? limit : Math.min(limit, ownLimit);
+    if ((long) part.getPageCount() * Page.BYTES > limit) {
+      throw Code.TOO_LARGE.because(
+          "the file is over the database's size limit of " + limit + " bytes");
+    }
+    Upload earlier = uploads.get(sequence);
+    if ((earlier != null && earlier.busy) || !leadership.putToSleep(sequence)) {
+      throw Code.UNAVAILABLE.because("the database is being written to");
+    }
+    var target = shard.state.volumes.reader(sequence, volume);
+    Upload upload =
+        new Upload(part.getUpload(), new FileCommit(target, volume.getHead(), part.getPageCount()));
+    upload.lastPartNanos = context.loop().nanoTime();
+    uploads.put(sequence, upload);
+    return upload;
+  }
+}
