@@ -87,6 +87,7 @@ public final class Roles {
               services.sqlWorkers(),
               services.objectMemoryBytes(),
               routing,
+              shards,
               reporter,
               quotas);
       host.start();
