@@ -49,7 +49,6 @@ public final class Node {
   /** With fewer hosts than this, the others cannot rebuild one. */
   private static final int REPLICAS = 3;
 
-  private final Path fleetPath;
   private final FleetFile fleet;
   private final NodeEntry self;
   private final Path tempDir;
@@ -69,7 +68,6 @@ public final class Node {
   }
 
   private Node(Path fleetPath, String name, Path dataDir) throws IOException {
-    this.fleetPath = fleetPath;
     this.fleet = FleetFile.read(fleetPath);
     this.self = fleet.node(name);
     LOG.info("Starting {} with the roles {} in {}", fleet.identity(name), self.roles(), dataDir);
