@@ -1,0 +1,292 @@
+package dev.flotilla.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.feed.LogHeader;
+import dev.flotilla.wire.feed.Position;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's copy of the catalog's log. Use it on the loop only.
+ *
+ * <pre>
+ *   compacted, with gaps | every entry             | tail: may yet be replaced
+ * ----------------------trimmed----------------published-----------------------last
+ * </pre>
+ *
+ * <p>Published entries never change, and each is folded into the {@link CatalogMap} in the batch
+ * that publishes it. The heap holds only the tail and one tally for each shard.
+ */
+public final class CatalogLog {
+  private static final int FORMAT = 1;
+  private static final byte[] NOTHING = {};
+
+  private final Loop loop;
+  private final Store store;
+  private final Space space;
+  private final Tail tail = new Tail();
+  private final Tallies tallies;
+  private final CatalogMap map;
+  private final LogHeader.Builder header;
+  private Consumer<Entry> listener = _ -> {};
+  private long publishedAtNanos;
+
+  public CatalogLog(NodeContext context, Space space) {
+    this.loop = context.loop();
+    this.store = context.store();
+    this.space = space;
+    LogHeader stored = Records.get(store, space, Keys.HEADER, LogHeader.parser());
+    this.header = stored == null ? LogHeader.newBuilder().setFormat(FORMAT) : stored.toBuilder();
+    checkState(header.getFormat() == FORMAT, "the catalog on disk is from a later release");
+    this.tallies = new Tallies(store, space);
+    this.map = new CatalogMap(store, space, tail);
+    this.publishedAtNanos = loop.nanoTime();
+    scan(header.getPublished().getSequence(), Long.MAX_VALUE - 1, Integer.MAX_VALUE)
+        .forEach(tail::add);
+  }
+
+  public CatalogMap map() {
+    return map;
+  }
+
+  public Tallies tallies() {
+    return tallies;
+  }
+
+  /** {@code listener} is told of each entry that joins the log. It must not touch the log. */
+  public void onEntry(Consumer<Entry> listener) {
+    this.listener = listener;
+  }
+
+  public Position published() {
+    return header.getPublished();
+  }
+
+  public Position last() {
+    Entry last = tail.last();
+    return last == null ? published() : Positions.of(last);
+  }
+
+  public Horizon horizon() {
+    return header.getHorizon();
+  }
+
+  /** A time that the feed's clock has certainly reached. */
+  public long clockMillis() {
+    return header.getPublishedClockMillis()
+        + TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - publishedAtNanos);
+  }
+
+  /** False in the middle of a copy, when the map may show what never was at any one time. */
+  public boolean isWhole() {
+    return Positions.isPast(horizon(), published().getSequence());
+  }
+
+  /** Whether the log is whole, and at least as far on as it has ever been. */
+  public boolean isAboveFloor() {
+    return isWhole() && !Positions.isAfter(header.getFloor(), last());
+  }
+
+  public void raiseFloor(Position floor) {
+    header.setFloor(Positions.later(header.getFloor(), floor));
+    write(new Batch());
+  }
+
+  public @Nullable Entry entry(long sequence) {
+    return sequence > published().getSequence()
+        ? tail.entry(sequence)
+        : Records.get(store, space, Keys.entry(sequence), Entry.parser());
+  }
+
+  /** The position of an entry, unless it has been trimmed or has not come yet. */
+  public @Nullable Position position(long sequence) {
+    if (sequence == 0) {
+      return Positions.START;
+    }
+    if (sequence == published().getSequence()) {
+      return published();
+    }
+    Entry entry = entry(sequence);
+    return entry == null ? null : Positions.of(entry);
+  }
+
+  public boolean holds(Position position) {
+    return position.equals(position(position.getSequence()));
+  }
+
+  /** The first entries past {@code after}, up to {@code through}. */
+  public List<Entry> entries(long after, long through, int limit) {
+    long published = published().getSequence();
+    List<Entry> entries = scan(after, Math.min(through, published), limit);
+    for (Entry entry : tail.after(after)) {
+      if (entries.size() == limit || entry.getSequence() > through) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  /** The first published entries of a shard past {@code after}. */
+  public List<Entry> entriesOf(int shard, long after, int limit) {
+    List<Entry> entries = new ArrayList<>();
+    long last = tallies.of(shard).getLast();
+    if (after >= last) {
+      return entries;
+    }
+    try (View.Scan scan =
+        store.scan(space, Keys.inShard(shard, after + 1), Keys.inShard(shard, last + 1))) {
+      while (entries.size() < limit && scan.next()) {
+        byte[] key = scan.key();
+        Entry entry = entry(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+        checkState(entry != null, "shard %s lists an entry that the log lacks", shard);
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * Takes the entries that follow {@code previous} in another log, replacing any of the tail that
+   * disagree, and publishes as far as that log vouches for. False if the logs do not join.
+   */
+  public boolean accept(Position previous, List<Entry> entries, long published) {
+    if (!holds(previous)) {
+      return false;
+    }
+    Batch batch = new Batch();
+    long agreed = previous.getSequence();
+    long last = last().getSequence();
+    for (Entry entry : entries) {
+      long sequence = entry.getSequence();
+      checkState(
+          sequence == agreed + 1 || sequence <= horizon().getTrimmed() + 1,
+          "the feed has a gap before entry %s",
+          sequence);
+      if (sequence > last || !holds(Positions.of(entry))) {
+        if (sequence <= published().getSequence()) {
+          return false;
+        }
+        if (sequence <= last) {
+          truncate(agreed, batch);
+        }
+        add(entry, batch);
+        last = sequence;
+      }
+      agreed = sequence;
+    }
+    if (!publish(Math.min(published, agreed), batch).isEmpty() || !batch.isEmpty()) {
+      write(batch);
+    }
+    return true;
+  }
+
+  /** Adds the sequencer's own next entry. Its tail is never needed again, so it skips the disk. */
+  public void append(Entry entry) {
+    checkState(entry.getSequence() == last().getSequence() + 1, "appended out of order");
+    tail.add(entry);
+  }
+
+  /** Publishes entries that were given to {@link #append}, and returns them. */
+  public List<Entry> publishOwn(long through) {
+    Batch batch = new Batch();
+    List<Entry> entries = publish(through, batch);
+    for (Entry entry : entries) {
+      batch.put(space, Keys.entry(entry.getSequence()), entry.toByteArray());
+    }
+    write(batch);
+    return entries;
+  }
+
+  public void dropTail() {
+    Batch batch = new Batch();
+    truncate(published().getSequence(), batch);
+    write(batch);
+  }
+
+  /** Forgets everything, in order to copy a log that has this horizon. */
+  public void restart(Horizon horizon) {
+    Position floor = Positions.later(header.getFloor(), last());
+    header.clear().setFormat(FORMAT).setHorizon(horizon).setFloor(floor);
+    tail.removeAfter(0);
+    tallies.clear();
+    map.clear();
+    write(new Batch().deleteRange(space, Keys.FIRST, Keys.END));
+  }
+
+  /** Moves a pass over the next entries, which must be published and delivered. */
+  public void sweep(Sweep sweep, List<Entry> entries) {
+    Batch batch = new Batch();
+    for (Entry entry : entries) {
+      for (long sequence : sweep.obsolete(entry)) {
+        batch.delete(space, Keys.entry(sequence));
+        if (entry.getShard() != 0) {
+          batch.delete(space, Keys.inShard(entry.getShard(), sequence));
+        }
+      }
+      map.forget(sweep, entry, batch);
+    }
+    header.setHorizon(sweep.advance(horizon(), entries));
+    write(batch);
+  }
+
+  private void add(Entry entry, Batch batch) {
+    tail.add(entry);
+    batch.put(space, Keys.entry(entry.getSequence()), entry.toByteArray());
+    listener.accept(entry);
+  }
+
+  private void truncate(long after, Batch batch) {
+    for (Entry dropped : tail.removeAfter(after)) {
+      batch.delete(space, Keys.entry(dropped.getSequence()));
+    }
+  }
+
+  private List<Entry> publish(long through, Batch batch) {
+    List<Entry> entries = tail.removeThrough(through);
+    for (Entry entry : entries) {
+      map.apply(entry, horizon(), batch);
+      tallies.count(entry);
+      if (entry.getShard() != 0) {
+        batch.put(space, Keys.inShard(entry.getShard(), entry.getSequence()), NOTHING);
+      }
+    }
+    if (!entries.isEmpty()) {
+      header.setPublished(Positions.of(entries.getLast()));
+      header.setPublishedClockMillis(entries.getLast().getClockMillis());
+      publishedAtNanos = loop.nanoTime();
+      tallies.save(batch);
+    }
+    return entries;
+  }
+
+  private void write(Batch batch) {
+    store.write(batch.put(space, Keys.HEADER, header.build().toByteArray()));
+  }
+
+  private List<Entry> scan(long after, long through, int limit) {
+    List<Entry> entries = new ArrayList<>();
+    if (after < through) {
+      try (View.Scan scan = store.scan(space, Keys.entry(after + 1), Keys.entry(through + 1))) {
+        while (entries.size() < limit && scan.next()) {
+          entries.add(Records.parse(Entry.parser(), scan.value()));
+        }
+      }
+    }
+    return entries;
+  }
+}

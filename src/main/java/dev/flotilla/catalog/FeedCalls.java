@@ -1,0 +1,29 @@
+package dev.flotilla.catalog;
+
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Appended;
+import dev.flotilla.wire.feed.Inquiry;
+import dev.flotilla.wire.feed.Read;
+import dev.flotilla.wire.feed.Segment;
+import dev.flotilla.wire.feed.Standing;
+
+/** The calls that spread the catalog's log. Routing replicas serve all but the last. */
+public final class FeedCalls {
+  /** A promise is on disk before it is answered. */
+  public static final Method<Inquiry, Standing> INQUIRE =
+      new Method<>(250, "feed.inquire", Lane.URGENT, Inquiry.parser(), Standing.parser());
+
+  public static final Method<Append, Appended> APPEND =
+      new Method<>(251, "feed.append", Lane.REPLICATION, Append.parser(), Appended.parser());
+
+  public static final Method<Read, Segment> READ =
+      new Method<>(252, "feed.read", Lane.REPLICATION, Read.parser(), Segment.parser());
+
+  /** A sequencer's published entries, for a replica that has no peer to copy. */
+  public static final Method<Read, Segment> READ_SEQUENCER =
+      new Method<>(150, "feed.read_sequencer", Lane.BULK, Read.parser(), Segment.parser());
+
+  private FeedCalls() {}
+}

@@ -1,0 +1,135 @@
+package dev.flotilla.catalog;
+
+import static java.util.Comparator.comparingInt;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.feed.Read;
+import dev.flotilla.wire.feed.Segment;
+import dev.flotilla.wire.feed.Standing;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a log up to the best one that it has been told of, reading from the nearest nodes first.
+ *
+ * <p>Taking another log's tail is safe whenever that log is further on, for the reason that Raft's
+ * elections are: it holds every published entry that this one does.
+ */
+public final class FeedReader {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private record Source(Node node, Method<Read, Segment> method) {}
+
+  private final NodeContext context;
+  private final CatalogLog log;
+  private final SharedRun<Void> passes;
+  private final Map<Source, Standing> offers = new LinkedHashMap<>();
+  private boolean closed;
+
+  public FeedReader(NodeContext context, CatalogLog log) {
+    this.context = context;
+    this.log = log;
+    this.passes = new SharedRun<>(context.loop(), Duration.ZERO, this::pass);
+  }
+
+  /** Starts to read from a routing replica, if it is ahead. */
+  public void offer(Node replica, Standing standing) {
+    offer(new Source(replica, FeedCalls.READ), standing);
+  }
+
+  /** Starts to read from a sequencer, after any nearer node. */
+  public void offerSequencer(Node sequencer, long published) {
+    Standing standing = Standing.newBuilder().setWhole(true).setPublished(published).build();
+    offer(new Source(sequencer, FeedCalls.READ_SEQUENCER), standing);
+  }
+
+  private void offer(Source source, Standing standing) {
+    if (isAhead(standing)) {
+      offers.put(source, standing);
+      passes.join();
+    }
+  }
+
+  /** Completes when every offer so far has been read, or has failed. */
+  public CompletableFuture<Void> drained() {
+    return passes.join();
+  }
+
+  /** The reader will never touch the log again. */
+  public void close() {
+    closed = true;
+  }
+
+  private boolean isAhead(Standing standing) {
+    return standing.getWhole()
+        && (Positions.isAfter(standing.getLast(), log.last())
+            || standing.getPublished() > log.published().getSequence());
+  }
+
+  private CompletableFuture<Void> pass() {
+    List<Map.Entry<Source, Standing>> nearestFirst =
+        offers.entrySet().stream()
+            .map(Map.Entry::copyOf)
+            .sorted(comparingInt(offer -> context.self().distanceTo(offer.getKey().node())))
+            .toList();
+    offers.clear();
+    CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
+    for (Map.Entry<Source, Standing> offer : nearestFirst) {
+      pass = pass.thenCompose(_ -> readIfAhead(offer.getKey(), offer.getValue()));
+    }
+    return pass;
+  }
+
+  private CompletableFuture<Void> readIfAhead(Source source, Standing standing) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    if (isAhead(standing)) {
+      readPage(source, done);
+    } else {
+      done.complete(null);
+    }
+    return done;
+  }
+
+  private void readPage(Source source, CompletableFuture<Void> done) {
+    Read read = Read.newBuilder().setCursor(log.published()).setHorizon(log.horizon()).build();
+    Callbacks.on(
+        context.loop(),
+        context.network().call(source.node().name(), source.method(), read, TIMEOUT),
+        segment -> {
+          if (!closed && take(source, read, segment) && segment.getMore()) {
+            readPage(source, done);
+          } else {
+            done.complete(null);
+          }
+        },
+        _ -> done.complete(null));
+  }
+
+  private boolean take(Source source, Read read, Segment segment) {
+    Position previous = read.getCursor();
+    if (segment.hasRestart()) {
+      if (!previous.equals(log.published())) {
+        return false;
+      }
+      LOG.info("Copying the whole catalog from {}", source.node().name());
+      log.restart(segment.getRestart());
+      previous = Positions.START;
+    }
+    List<Entry> entries = segment.getEntriesList();
+    if (!entries.isEmpty() && !Positions.isAfter(Positions.of(entries.getLast()), log.last())) {
+      entries = entries.stream().filter(e -> e.getSequence() <= segment.getPublished()).toList();
+    }
+    return log.accept(previous, entries, segment.getPublished());
+  }
+}

@@ -1,0 +1,69 @@
+package dev.flotilla.catalog;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.wire.feed.Inquiry;
+import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.feed.Standing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Where some routing replicas stood, all of them after the survey began. */
+public record Survey(List<Standing> standings) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * Asks {@code replicas}, and completes once the answers are {@code enough} or no more can come.
+   * It never fails. {@code observer} sees every answer as it arrives, late ones too.
+   *
+   * @param fence the epoch that the replicas are to promise, or 0
+   */
+  public static CompletableFuture<Survey> take(
+      NodeContext context,
+      List<Node> replicas,
+      long fence,
+      Predicate<Survey> enough,
+      BiConsumer<Node, Standing> observer) {
+    Inquiry inquiry = Inquiry.newBuilder().setFence(fence).build();
+    List<Standing> standings = new ArrayList<>();
+    CompletableFuture<Survey> result = new CompletableFuture<>();
+    Runnable finish = () -> result.complete(new Survey(List.copyOf(standings)));
+    CompletableFuture<?>[] calls = new CompletableFuture<?>[replicas.size()];
+    for (int i = 0; i < calls.length; i++) {
+      Node replica = replicas.get(i);
+      calls[i] =
+          context
+              .network()
+              .call(replica.name(), FeedCalls.INQUIRE, inquiry, TIMEOUT)
+              .thenAccept(standing -> {
+                observer.accept(replica, standing);
+                standings.add(standing);
+                if (!result.isDone() && enough.test(new Survey(standings))) {
+                  finish.run();
+                }
+              });
+    }
+    CompletableFuture.allOf(calls).whenComplete((_, _) -> finish.run());
+    return result;
+  }
+
+  public long count(Predicate<Standing> condition) {
+    return standings.stream().filter(condition).count();
+  }
+
+  /** The end of the best log that can be read. */
+  public Position best() {
+    return standings.stream()
+        .filter(Standing::getWhole)
+        .map(Standing::getLast)
+        .reduce(Positions.START, Positions::later);
+  }
+
+  public long highestPromise() {
+    return standings.stream().mapToLong(Standing::getPromised).max().orElse(0);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.flotilla.catalog;
+
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Checkpoint;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.ShardTally;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** For each shard, what its published entries add up to. */
+public final class Tallies {
+  private final Space space;
+  private final TreeMap<Integer, ShardTally> byShard = new TreeMap<>();
+  private final TreeSet<Integer> unsaved = new TreeSet<>();
+
+  Tallies(View view, Space space) {
+    this.space = space;
+    try (View.Scan scan = view.scanPrefix(space, Keys.TALLIES)) {
+      while (scan.next()) {
+        int shard = ByteBuffer.wrap(scan.key()).getInt(Keys.TALLIES.length);
+        byShard.put(shard, Records.parse(ShardTally.parser(), scan.value()));
+      }
+    }
+  }
+
+  public ShardTally of(int shard) {
+    return byShard.getOrDefault(shard, ShardTally.getDefaultInstance());
+  }
+
+  /** The shards that have ever had an entry. */
+  public SortedMap<Integer, ShardTally> all() {
+    return Collections.unmodifiableSortedMap(byShard);
+  }
+
+  public long databases() {
+    return byShard.values().stream().mapToLong(ShardTally::getDatabases).sum();
+  }
+
+  /** What an entry does to its shard's digest. Doing it twice undoes it. */
+  public static long digestChange(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case DATABASE_CREATED -> Digests.of(entry.getDatabaseCreated().getRoute());
+      case DATABASE_DELETED -> Digests.of(entry.getDatabaseDeleted().getRoute());
+      default -> 0;
+    };
+  }
+
+  void count(Entry entry) {
+    if (entry.hasCheckpoint()) {
+      restoreLastEntries(entry.getCheckpoint());
+    } else if (entry.getShard() != 0) {
+      ShardTally before = of(entry.getShard());
+      int born = (entry.hasDatabaseCreated() ? 1 : 0) - (entry.hasDatabaseDeleted() ? 1 : 0);
+      set(
+          entry.getShard(),
+          ShardTally.newBuilder()
+              .setLast(entry.getSequence())
+              .setDigest(before.getDigest() ^ digestChange(entry))
+              .setDatabases(before.getDatabases() + born));
+    }
+  }
+
+  /** A copy of a compacted log never sees a shard's last entry if that was a trimmed delete. */
+  private void restoreLastEntries(Checkpoint checkpoint) {
+    for (int i = 0; i < checkpoint.getShardsCount(); i++) {
+      int shard = checkpoint.getShards(i);
+      if (checkpoint.getLastInShard(i) > of(shard).getLast()) {
+        set(shard, of(shard).toBuilder().setLast(checkpoint.getLastInShard(i)));
+      }
+    }
+  }
+
+  private void set(int shard, ShardTally.Builder tally) {
+    byShard.put(shard, tally.build());
+    unsaved.add(shard);
+  }
+
+  void save(Batch batch) {
+    for (int shard : unsaved) {
+      batch.put(space, Keys.tally(shard), of(shard).toByteArray());
+    }
+    unsaved.clear();
+  }
+
+  void clear() {
+    byShard.clear();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.flotilla.control;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.runtime.Failure.Code;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Lets in as many management calls as the store's budget can finish in time, and answers each by
+ * its deadline.
+ *
+ * <p>An account may have as many calls open as there are free places. So one greedy account gets
+ * half of the places, n of them get an equal share each, and room always remains for a quiet one.
+ */
+final class Admission {
+  /** With one sweep, this keeps every answer within 2.5 s. */
+  private static final Duration DEADLINE = Duration.ofMillis(2_300);
+
+  private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
+
+  /** A fifth of the rows that the budget can write in a second, which leaves some for trimming. */
+  private static final int PLACES_PER_OPERATION = CatalogStore.MAX_ROWS / 5;
+
+  private static final int MAX_PLACES = 16_000;
+
+  private record Open(Request<?> request, long deadlineNanos) {}
+
+  private final Term term;
+  private final Sequencer sequencer;
+  private final long places;
+  private final Multiset<Long> openByAccount = HashMultiset.create();
+  private final ArrayDeque<Open> byDeadline = new ArrayDeque<>();
+  private final Counter shed;
+
+  Admission(Term term, Sequencer sequencer, int operationsPerSecond) {
+    this.term = term;
+    this.sequencer = sequencer;
+    this.places = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
+    this.shed = term.context.metrics().counter("flotilla.catalog.shed");
+    term.every(SWEEP_PERIOD, this::sweep);
+    term.onEnd(_ -> abandonAll());
+  }
+
+  <A> CompletableFuture<A> admit(long account, Consumer<Request<A>> decision) {
+    sequencer.checkAvailable();
+    if (openByAccount.count(account) >= places - openByAccount.size()) {
+      shed.increment();
+      throw Code.OVERLOADED.because("the organization has too many changes under way");
+    }
+    Request<A> request = new Request<>(term, sequencer);
+    openByAccount.add(account);
+    request.answer().whenComplete((_, _) -> openByAccount.remove(account));
+    byDeadline.add(new Open(request, term.nanoTime() + DEADLINE.toNanos()));
+    request.decide(() -> decision.accept(request));
+    return request.answer();
+  }
+
+  private void sweep() {
+    long now = term.nanoTime();
+    while (!byDeadline.isEmpty()
+        && (byDeadline.getFirst().request().answer().isDone()
+            || now - byDeadline.getFirst().deadlineNanos() >= 0)) {
+      Request<?> request = byDeadline.removeFirst().request();
+      fail(request, request.sequence() != 0, "the change was not confirmed in time");
+    }
+  }
+
+  private void abandonAll() {
+    long maybeStored = sequencer.writer().maybeStored();
+    for (Open open : byDeadline) {
+      long sequence = open.request().sequence();
+      fail(open.request(), sequence != 0 && sequence <= maybeStored, "the sequencer stopped");
+    }
+    byDeadline.clear();
+  }
+
+  private static void fail(Request<?> request, boolean mayApply, String reason) {
+    if (!request.answer().isDone()) {
+      Code code = mayApply ? Code.OUTCOME_UNKNOWN : Code.UNAVAILABLE;
+      request.answer().completeExceptionally(code.because(reason));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.flotilla.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.FeedCalls;
+import dev.flotilla.catalog.FeedSource;
+import dev.flotilla.catalog.Trimmer;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Space;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.status.NodeStatus;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The control role. A node goes round these states, and any failure takes it back to the first:
+ *
+ * <pre>
+ * {@link Standby} --> {@link Takeover} --> {@link Sequencer#open} --> {@link Office}
+ * </pre>
+ */
+public final class Control {
+  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
+
+  /** Creating an account is the operator's call, and shares a quota with no tenant. */
+  private static final long OPERATOR = 0;
+
+  private final NodeContext context;
+  private final CatalogLog log;
+  private final Trimmer trimmer;
+  private final StoreQueue store;
+  private final int operationsPerSecond;
+  private @Nullable Standby standby;
+  private @Nullable Office office;
+
+  public Control(NodeContext context, CatalogStore store, int operationsPerSecond) {
+    this.context = context;
+    this.log = new CatalogLog(context, Space.CONTROL);
+    this.trimmer = new Trimmer(context.loop(), log);
+    this.store = new StoreQueue(context, store, operationsPerSecond);
+    this.operationsPerSecond = operationsPerSecond;
+  }
+
+  public void start() {
+    serve(ControlCalls.CREATE_ACCOUNT, _ -> OPERATOR, office -> office.accounts::create);
+    serve(
+        ControlCalls.UPDATE_ACCOUNT, UpdateAccount::getAccount, office -> office.accounts::update);
+    serve(ControlCalls.CREATE_GROUP, Group::getAccount, office -> office.accounts::createGroup);
+    serve(
+        ControlCalls.DELETE_GROUP, DeleteGroup::getAccount, office -> office.accounts::deleteGroup);
+    serve(
+        ControlCalls.CREATE_DATABASE,
+        CreateDatabase::getAccount,
+        office -> office.databases::create);
+    serve(
+        ControlCalls.DELETE_DATABASE,
+        DeleteDatabase::getAccount,
+        office -> office.databases::delete);
+    FeedSource source = new FeedSource(log, trimmer);
+    context
+        .network()
+        .serve(FeedCalls.READ_SEQUENCER, (_, read) -> completedFuture(source.readPublished(read)));
+    trimmer.start();
+    standBy();
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    if (office != null) {
+      status.setFeedSequence(log.published().getSequence());
+      office.describe(status);
+    } else if (standby == null) {
+      status.addStuck(
+          "this node is becoming the sequencer, and is bringing its log, the sites and the central"
+              + " store into agreement");
+    } else if (!standby.obstacle().isEmpty()) {
+      status.addStuck("this node cannot become the sequencer: " + standby.obstacle());
+    }
+  }
+
+  private void standBy() {
+    // Callers have been told that entries which never reached the store will not be applied.
+    log.dropTail();
+    office = null;
+    standby = new Standby(context, log, store, this::takeOver);
+    standby.start();
+  }
+
+  private void takeOver(long epoch) {
+    standby = null;
+    Term term = new Term(context, log, trimmer, store, epoch);
+    term.onEnd(reason -> {
+      LOG.info("No longer the sequencer of epoch {}: {}", epoch, reason.getMessage());
+      standBy();
+    });
+    new Takeover(term, storeHorizon -> open(term, storeHorizon)).start();
+  }
+
+  private void open(Term term, Horizon storeHorizon) {
+    Sequencer sequencer = new Sequencer(term);
+    sequencer.open(() -> {
+      LOG.info("Now the sequencer of epoch {}", term.epoch);
+      office = new Office(term, sequencer, operationsPerSecond);
+      office.start(storeHorizon);
+    });
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> void serve(
+      Method<Q, A> method,
+      ToLongFunction<Q> account,
+      Function<Office, BiConsumer<Request<A>, Q>> decision) {
+    context
+        .network()
+        .serve(
+            method,
+            (_, call) -> {
+              if (office == null) {
+                throw notInOffice();
+              }
+              BiConsumer<Request<A>, Q> decide = decision.apply(office);
+              return office.admission.admit(
+                  account.applyAsLong(call), request -> decide.accept(request, call));
+            });
+  }
+
+  /** The obstacle itself is for operators: it can name the store's address. */
+  private Failure notInOffice() {
+    if (standby != null && !standby.obstacle().isEmpty()) {
+      return Code.UNAVAILABLE.because("the central region cannot take changes now");
+    }
+    String hint = standby == null ? "" : standby.sequencer();
+    return new Failure(Code.NOT_LEADER, "this node is not the sequencer", hint);
+  }
+}

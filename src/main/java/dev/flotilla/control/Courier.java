@@ -1,0 +1,116 @@
+package dev.flotilla.control;
+
+import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Delivers published entries to their shards, and knows which shards answer. */
+final class Courier implements ShardClient.Directory {
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
+  private static final int PROBES_PER_PERIOD = 100;
+
+  /** After this long a shard gets no new databases, unless no better one is left. */
+  private static final Duration SLOW = Duration.ofMillis(400);
+
+  /** After this long, which outlasts an election, its changes are refused. */
+  private static final Duration STUCK = Duration.ofSeconds(3);
+
+  private final Term term;
+  private final CatalogMap map;
+  private final ShardClient client;
+  private final TreeMap<Integer, Delivery> deliveries = new TreeMap<>();
+  private int lastProbed;
+
+  Courier(Term term) {
+    this.term = term;
+    this.map = term.log.map();
+    this.client = new ShardClient(term.context, this);
+  }
+
+  /** Takes up what earlier sequencers had not finished at the last checkpoint. */
+  void start() {
+    term.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
+    term.every(PROBE_PERIOD, this::probe);
+  }
+
+  ShardClient client() {
+    return client;
+  }
+
+  void onPublished(List<Entry> entries) {
+    Set<Delivery> touched = new LinkedHashSet<>();
+    for (Entry entry : entries) {
+      if (entry.getShard() != 0) {
+        Delivery delivery = delivery(entry.getShard());
+        delivery.onPublished(entry);
+        touched.add(delivery);
+      }
+    }
+    touched.forEach(Delivery::pump);
+  }
+
+  CompletableFuture<Void> committing(Entry entry) {
+    return delivery(entry.getShard()).committing(entry.getSequence());
+  }
+
+  /** Every entry up to this one is published, and committed by its shard. */
+  long delivered() {
+    return deliveries.values().stream()
+        .filter(Delivery::isBehind)
+        .mapToLong(Delivery::committed)
+        .reduce(term.log.published().getSequence(), Math::min);
+  }
+
+  boolean isSlow(int shard) {
+    return delivery(shard).isSilentFor(SLOW);
+  }
+
+  boolean isStuck(int shard) {
+    return delivery(shard).isSilentFor(STUCK);
+  }
+
+  void describe(NodeStatus.Builder status) {
+    deliveries.forEach((shard, delivery) -> {
+      if (delivery.isBehind() && isStuck(shard)) {
+        status.addStuck(
+            ("shard %d has not committed its catalog entries after %d, so they stay"
+                    + " unacknowledged and the feed is not trimmed")
+                .formatted(shard, delivery.committed()));
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Placement> placement(int shard) {
+    Entry placed = map.placementEntries().get(shard);
+    return placed == null
+        ? CompletableFuture.failedFuture(Code.UNAVAILABLE.because("shard " + shard + " is unknown"))
+        : CompletableFuture.completedFuture(placed.getPlacement());
+  }
+
+  @Override
+  public List<Placement> known() {
+    return map.placements();
+  }
+
+  private Delivery delivery(int shard) {
+    return deliveries.computeIfAbsent(shard, _ -> new Delivery(term, client, shard));
+  }
+
+  private void probe() {
+    Map<Integer, Entry> next = map.placementEntries().tailMap(lastProbed + 1);
+    List<Integer> shards = next.keySet().stream().limit(PROBES_PER_PERIOD).toList();
+    shards.forEach(shard -> delivery(shard).probe());
+    lastProbed = shards.size() < PROBES_PER_PERIOD ? 0 : shards.getLast();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.flotilla.control;
+
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Follow;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Hands one shard its published entries, again and again, until it has committed them. */
+final class Delivery {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final int MAX_ENTRIES = 200;
+  private static final int MAX_IN_FLIGHT = 8;
+
+  private final Term term;
+  private final ShardClient shards;
+  private final int shard;
+
+  /** The shard has committed all of its entries up to here. */
+  private final Watermark committed;
+
+  private long sent;
+  private int inFlight;
+  private boolean paused;
+
+  /** When the shard last answered well, or was first asked after that. */
+  private long waitingSinceNanos;
+
+  private boolean failing;
+
+  Delivery(Term term, ShardClient shards, int shard) {
+    this.term = term;
+    this.shards = shards;
+    this.shard = shard;
+    this.sent = term.log.map().delivered();
+    this.committed = new Watermark(sent);
+  }
+
+  long committed() {
+    return committed.level();
+  }
+
+  CompletableFuture<Void> committing(long sequence) {
+    return committed.reaching(sequence);
+  }
+
+  boolean isBehind() {
+    return committed.level() < lastPublished();
+  }
+
+  /** Whether the shard has owed an answer for longer than {@code patience}. */
+  boolean isSilentFor(Duration patience) {
+    return (failing || inFlight > 0) && term.nanoTime() - waitingSinceNanos > patience.toNanos();
+  }
+
+  /** An idle shard's cursor is old, and would hold back trimming each time that it got an entry. */
+  void onPublished(Entry entry) {
+    if (entry.getPreviousInShard() <= committed.level()) {
+      committed.raise(entry.getSequence() - 1);
+    }
+  }
+
+  void pump() {
+    while (!paused && inFlight < MAX_IN_FLIGHT && sent < lastPublished()) {
+      List<Entry> entries = term.log.entriesOf(shard, sent, MAX_ENTRIES);
+      sent = entries.getLast().getSequence();
+      send(entries, sent);
+    }
+  }
+
+  /** Finds out whether an idle shard still has a leader. */
+  void probe() {
+    if (inFlight == 0 && !isBehind()) {
+      send(List.of(), 0);
+    }
+  }
+
+  private void send(List<Entry> entries, long through) {
+    if (inFlight++ == 0 && !failing) {
+      waitingSinceNanos = term.nanoTime();
+    }
+    Follow follow = Follow.newBuilder().setShard(shard).addAllEntries(entries).build();
+    term.after(
+        shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT),
+        cursor -> onCursor(cursor.getSequence(), through),
+        _ -> retry());
+  }
+
+  private void onCursor(long cursor, long through) {
+    if (cursor < through) {
+      retry();
+    } else {
+      inFlight--;
+      failing = false;
+      waitingSinceNanos = term.nanoTime();
+    }
+    // A cursor can run ahead, when a host has had the entries from its routing replica.
+    sent = Math.max(sent, cursor);
+    committed.raise(cursor);
+    pump();
+  }
+
+  private void retry() {
+    inFlight--;
+    failing = true;
+    if (!paused) {
+      paused = true;
+      term.after(
+          RETRY_PAUSE,
+          () -> {
+            paused = false;
+            sent = committed.level();
+            pump();
+          });
+    }
+  }
+
+  private long lastPublished() {
+    return term.log.tallies().of(shard).getLast();
+  }
+}

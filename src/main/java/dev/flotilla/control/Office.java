@@ -1,0 +1,39 @@
+package dev.flotilla.control;
+
+import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.status.NodeStatus;
+
+/** What a node runs while it is the active sequencer. */
+final class Office {
+  final Admission admission;
+  final Accounts accounts;
+  final Databases databases;
+  private final Term term;
+  private final Sequencer sequencer;
+  private final Placer placer;
+
+  /** The sequencer must have opened its epoch. */
+  Office(Term term, Sequencer sequencer, int operationsPerSecond) {
+    ShardChooser chooser = new ShardChooser(term, sequencer.courier());
+    this.term = term;
+    this.sequencer = sequencer;
+    this.admission = new Admission(term, sequencer, operationsPerSecond);
+    this.accounts = new Accounts(term, sequencer, chooser);
+    this.databases = new Databases(term, sequencer, chooser);
+    this.placer = new Placer(term, sequencer);
+  }
+
+  void start(Horizon storeHorizon) {
+    placer.start();
+    new StoreTrimmer(term, sequencer.writer(), storeHorizon).start();
+  }
+
+  void describe(NodeStatus.Builder status) {
+    status.setSequencerEpoch(term.epoch);
+    if (term.store.isSlow()) {
+      status.addStuck("changes are refused, because the central store does not answer");
+    }
+    placer.describe(status);
+    sequencer.courier().describe(status);
+  }
+}

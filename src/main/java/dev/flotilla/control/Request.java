@@ -1,0 +1,71 @@
+package dev.flotilla.control;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.catalog.Entry;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A management call that has been admitted, and the three ways in which it can be decided. */
+final class Request<A> {
+  private final Term term;
+  private final Sequencer sequencer;
+  private final CompletableFuture<A> answer = new CompletableFuture<>();
+
+  /** The entry that carries out the call, or 0 while there is none. */
+  private long sequence;
+
+  Request(Term term, Sequencer sequencer) {
+    this.term = term;
+    this.sequencer = sequencer;
+  }
+
+  CompletableFuture<A> answer() {
+    return answer;
+  }
+
+  long sequence() {
+    return sequence;
+  }
+
+  /** Appends a change, and answers once it has settled. */
+  void carryOut(Entry.Builder change, A result) {
+    if (change.getShard() != 0 && sequencer.courier().isStuck(change.getShard())) {
+      throw Failure.Code.UNAVAILABLE.because("shard " + change.getShard() + " has no leader");
+    }
+    repeat(sequencer.append(change), result);
+  }
+
+  /** Answers once an entry that does the same as this call has settled. */
+  void repeat(Entry entry, A result) {
+    sequence = entry.getSequence();
+    sequencer.settling(entry).thenRun(() -> answer.complete(result));
+  }
+
+  /**
+   * Refuses because of what the map shows. Callers act on a refusal too, so it waits until the
+   * entry behind it has settled, and until it is sure that this sequencer's map is not stale.
+   */
+  void refuse(@Nullable Entry basis, Failure verdict) {
+    CompletableFuture<Void> certain = sequencer.confirmLeadership();
+    if (basis != null) {
+      certain = CompletableFuture.allOf(certain, sequencer.settling(basis));
+    }
+    certain.thenRun(() -> answer.completeExceptionally(verdict));
+  }
+
+  /** Runs {@code decision} now, unless the call has been answered. */
+  void decide(Runnable decision) {
+    try {
+      if (!answer.isDone()) {
+        decision.run();
+      }
+    } catch (Failure failure) {
+      answer.completeExceptionally(failure);
+    }
+  }
+
+  /** Runs {@code decision} after {@code future}, unless the call has been answered by then. */
+  void decideAfter(CompletableFuture<Void> future, Runnable decision) {
+    term.after(future, _ -> decide(decision));
+  }
+}

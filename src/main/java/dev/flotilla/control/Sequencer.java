@@ -1,0 +1,148 @@
+package dev.flotilla.control;
+
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Checkpoint;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Opening;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Numbers entries, and sees each through its three steps: stored ({@link Writer}), published
+ * ({@link Publisher}) and committed by its shard ({@link Courier}). The map shows an entry from the
+ * moment that it is appended, so the next decision need not wait for any of them.
+ */
+final class Sequencer {
+  private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(2);
+
+  private final Term term;
+  private final CatalogLog log;
+  private final Publisher publisher;
+  private final Writer writer;
+  private final Courier courier;
+  private final Watermark published;
+
+  /** The last entry of each shard that has had one in this term. */
+  private final Map<Integer, Long> lastInShard = new HashMap<>();
+
+  private final long clockOriginMillis;
+  private final long clockOriginNanos;
+  private long lastChange;
+  private boolean open;
+
+  /** The store must hold exactly the log. */
+  Sequencer(Term term) {
+    this.term = term;
+    this.log = term.log;
+    this.publisher = new Publisher(term, this::onPublished);
+    this.writer = new Writer(term, publisher::onStored);
+    this.courier = new Courier(term);
+    this.published = new Watermark(log.published().getSequence());
+    Entry last = log.entry(log.last().getSequence());
+    this.clockOriginMillis = last == null ? 0 : last.getClockMillis();
+    this.clockOriginNanos = term.nanoTime();
+  }
+
+  /** Opens the epoch. Nothing else may be appended before {@code onOpen} runs. */
+  void open(Runnable onOpen) {
+    Opening.Builder opening = Opening.newBuilder().setNode(term.context.name());
+    term.after(
+        settling(append(Entry.newBuilder().setOpening(opening))),
+        _ -> {
+          open = true;
+          courier.start();
+          term.every(CHECKPOINT_PERIOD, this::checkpoint);
+          onOpen.run();
+        });
+  }
+
+  Courier courier() {
+    return courier;
+  }
+
+  Writer writer() {
+    return writer;
+  }
+
+  Entry append(Entry.Builder change) {
+    long sequence = log.last().getSequence() + 1;
+    int shard = change.getShard();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(term.nanoTime() - clockOriginNanos);
+    Entry entry =
+        change
+            .setSequence(sequence)
+            .setEpoch(term.epoch)
+            .setPreviousInShard(lastInShard.getOrDefault(shard, log.tallies().of(shard).getLast()))
+            .setClockMillis(clockOriginMillis + elapsedMillis)
+            .build();
+    if (entry.getSerializedSize() > CatalogStore.MAX_BYTES) {
+      throw Code.TOO_LARGE.because("the change does not fit in one write to the central store");
+    }
+    if (shard != 0) {
+      lastInShard.put(shard, sequence);
+    }
+    if (!entry.hasCheckpoint()) {
+      lastChange = sequence;
+    }
+    log.append(entry);
+    writer.wake();
+    return entry;
+  }
+
+  long nextSequence() {
+    return log.last().getSequence() + 1;
+  }
+
+  /** Completes once the entry is published and its shard, if it has one, has committed it. */
+  CompletableFuture<Void> settling(Entry entry) {
+    return entry.getShard() == 0
+        ? published.reaching(entry.getSequence())
+        : courier.committing(entry);
+  }
+
+  /** See {@link Publisher#confirmLeadership}. */
+  CompletableFuture<Void> confirmLeadership() {
+    return publisher.confirmLeadership();
+  }
+
+  /** Refuses if a new entry could not be expected to get through in time. */
+  void checkAvailable() {
+    if (term.store.isSlow()) {
+      throw Code.UNAVAILABLE.because("the central store does not answer");
+    }
+    if (!publisher.hasQuorum()) {
+      throw Code.UNAVAILABLE.because("too few sites are within reach of the central region");
+    }
+  }
+
+  private void onPublished(List<Entry> entries) {
+    if (open) {
+      courier.onPublished(entries);
+    }
+    published.raise(log.published().getSequence());
+    writer.wake();
+  }
+
+  private void checkpoint() {
+    Entry previous = log.map().checkpoint();
+    long before = previous == null ? 0 : previous.getCheckpoint().getDelivered();
+    long delivered = courier.delivered();
+    if (before >= lastChange || before >= delivered) {
+      return;
+    }
+    Checkpoint.Builder checkpoint =
+        Checkpoint.newBuilder().setDelivered(delivered).setPublished(published.level());
+    log.tallies()
+        .all()
+        .forEach((shard, tally) -> checkpoint.addShards(shard).addLastInShard(tally.getLast()));
+    append(
+        Entry.newBuilder()
+            .setCheckpoint(checkpoint)
+            .setReplaces(previous == null ? 0 : previous.getSequence()));
+  }
+}

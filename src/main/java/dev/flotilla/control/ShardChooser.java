@@ -1,0 +1,112 @@
+package dev.flotilla.control;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/** Picks the shard for a new database or account. */
+final class ShardChooser {
+  private final Term term;
+  private final Courier courier;
+  private final Map<String, List<String>> sitesNearestFirst = new HashMap<>();
+  private final ListMultimap<String, Integer> dataShardsBySite = ArrayListMultimap.create();
+  private final List<Integer> ledgerShards = new ArrayList<>();
+  private int shardsSeen;
+
+  ShardChooser(Term term, Courier courier) {
+    this.term = term;
+    this.courier = courier;
+  }
+
+  /** A shard of the nearest site that has one that answers. */
+  int near(String site) {
+    refresh();
+    List<String> sites = sitesNearestFirst.computeIfAbsent(site, this::sitesNearestTo);
+    return choose(sites.stream().map(dataShardsBySite::get).toList(), "no shard has a leader");
+  }
+
+  int at(String site) {
+    refresh();
+    return choose(List.of(dataShardsBySite.get(site)), "no shard of " + site + " has a leader");
+  }
+
+  int ledger() {
+    refresh();
+    return choose(List.of(ledgerShards), "no shard of the usage ledger has a leader");
+  }
+
+  private int choose(List<List<Integer>> tiers, String otherwise) {
+    List<IntPredicate> standards =
+        List.of(shard -> !courier.isSlow(shard), shard -> !courier.isStuck(shard));
+    for (IntPredicate usable : standards) {
+      for (List<Integer> tier : tiers) {
+        OptionalInt one = any(tier, usable);
+        if (one.isPresent()) {
+          return lighter(one.getAsInt(), any(tier, usable).orElse(one.getAsInt()));
+        }
+      }
+    }
+    throw Code.UNAVAILABLE.because(otherwise);
+  }
+
+  /** The lighter of two at random, since the lightest of all would get every create of a burst. */
+  private int lighter(int one, int other) {
+    return load(one) <= load(other) ? one : other;
+  }
+
+  private long load(int shard) {
+    return term.log.tallies().of(shard).getDatabases();
+  }
+
+  private OptionalInt any(List<Integer> shards, IntPredicate usable) {
+    RandomGenerator random = term.context.random();
+    int start = shards.isEmpty() ? 0 : random.nextInt(shards.size());
+    for (int i = 0; i < shards.size(); i++) {
+      int shard = shards.get((start + i) % shards.size());
+      if (usable.test(shard)) {
+        return OptionalInt.of(shard);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private List<String> sitesNearestTo(String site) {
+    Topology topology = term.context.topology();
+    Node from =
+        topology.nodes().stream()
+            .filter(node -> node.site().equals(site))
+            .findFirst()
+            .orElse(term.context.self());
+    return topology.nearest(Role.HOST, from).stream().map(Node::site).distinct().toList();
+  }
+
+  /** Shards are only ever added, and keep their home site. */
+  private void refresh() {
+    if (shardsSeen == term.log.map().placementEntries().size()) {
+      return;
+    }
+    List<Placement> placements = term.log.map().placements();
+    shardsSeen = placements.size();
+    ledgerShards.clear();
+    dataShardsBySite.clear();
+    for (Placement placement : placements) {
+      if (Shards.isLedger(placement.getShard())) {
+        ledgerShards.add(placement.getShard());
+      } else {
+        dataShardsBySite.put(placement.getHomeSite(), placement.getShard());
+      }
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.flotilla.control;
+
+import static java.util.Collections.nCopies;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import dev.flotilla.catalog.Positions;
+import dev.flotilla.control.CatalogStore.Head;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.feed.Position;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The SQL behind {@link CatalogStore}, on one connection. Its calls block. */
+final class Tables {
+  private static final int FORMAT = 1;
+
+  private static final String CREATE_HEAD =
+      """
+      CREATE TABLE IF NOT EXISTS flotilla_head (
+        id INTEGER PRIMARY KEY, format INTEGER NOT NULL, epoch BIGINT NOT NULL,
+        trimmed BIGINT NOT NULL, expired BIGINT NOT NULL)\
+      """;
+
+  private static final String CREATE_FEED =
+      """
+      CREATE TABLE IF NOT EXISTS flotilla_feed (
+        sequence %s PRIMARY KEY, checksum INTEGER NOT NULL, entry BYTEA NOT NULL)\
+      """;
+
+  private static final String HEAD =
+      """
+      SELECT format, epoch, trimmed, expired, sequence, checksum, entry
+      FROM flotilla_head
+      LEFT JOIN flotilla_feed ON sequence = (SELECT max(sequence) FROM flotilla_feed)\
+      """;
+
+  private static final String CLAIM =
+      """
+      INSERT INTO flotilla_head VALUES (1, ?, ?, 0, 0)
+      ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch
+      WHERE flotilla_head.epoch < excluded.epoch\
+      """;
+
+  /**
+   * One statement, so that it takes one round trip and a paused sequencer holds no lock. If a claim
+   * races with it, the primary key lets in either these rows or the claimant's first.
+   */
+  private static final String APPEND =
+      """
+      INSERT INTO flotilla_feed SELECT * FROM (VALUES %s) AS batch
+      WHERE (SELECT epoch FROM flotilla_head) = ?
+        AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ?\
+      """;
+
+  private static final String READ =
+      """
+      SELECT sequence, checksum, entry FROM (
+        SELECT *, sum(length(entry)) OVER (ORDER BY sequence) AS bytes
+        FROM (SELECT * FROM flotilla_feed WHERE sequence > ? ORDER BY sequence LIMIT ?) AS page
+      ) AS sized WHERE bytes <= ? ORDER BY sequence\
+      """;
+
+  private static final String MOVE_HORIZON =
+      "UPDATE flotilla_head SET trimmed = ?, expired = ? WHERE epoch = ?";
+
+  private static final String DELETE = "DELETE FROM flotilla_feed WHERE sequence IN (%s)";
+
+  private final Connection connection;
+  private final Dialect dialect;
+
+  Tables(Connection connection, Dialect dialect) {
+    this.connection = connection;
+    this.dialect = dialect;
+  }
+
+  void create() throws SQLException {
+    update(CREATE_HEAD, List.of());
+    update(CREATE_FEED.formatted(dialect.keyType()), List.of());
+  }
+
+  Head head() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(HEAD);
+        ResultSet row = statement.executeQuery()) {
+      if (!row.next()) {
+        return new Head(0, Positions.START, Horizon.getDefaultInstance());
+      }
+      if (row.getInt("format") != FORMAT) {
+        throw new SQLException("its tables were made by a later release");
+      }
+      Position last = row.getLong("sequence") == 0 ? Positions.START : Positions.of(entry(row));
+      Horizon.Builder horizon =
+          Horizon.newBuilder()
+              .setTrimmed(row.getLong("trimmed"))
+              .setExpired(row.getLong("expired"));
+      return new Head(row.getLong("epoch"), last, horizon.build());
+    }
+  }
+
+  void claim(long epoch) throws SQLException {
+    updateOrRefuse(CLAIM, List.of(FORMAT, epoch));
+  }
+
+  void append(long epoch, long after, List<Entry> entries) throws SQLException {
+    List<Object> values = new ArrayList<>();
+    for (Entry entry : entries) {
+      byte[] bytes = entry.toByteArray();
+      values.addAll(List.of(entry.getSequence(), checksum(bytes), bytes));
+    }
+    values.addAll(List.of(epoch, after));
+    updateOrRefuse(APPEND.formatted(String.join(",", nCopies(entries.size(), "(?,?,?)"))), values);
+  }
+
+  List<Entry> read(long after) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(READ)) {
+      bind(statement, List.of(after, CatalogStore.MAX_ROWS, CatalogStore.MAX_BYTES));
+      try (ResultSet rows = statement.executeQuery()) {
+        List<Entry> entries = new ArrayList<>();
+        while (rows.next()) {
+          entries.add(entry(rows));
+        }
+        return entries;
+      }
+    }
+  }
+
+  /** A failure leaves the transaction open, so the caller must then close the connection. */
+  void trim(long epoch, Horizon horizon, List<Long> sequences) throws SQLException {
+    beginByMovingHorizon(epoch, horizon);
+    for (List<Long> some : Lists.partition(sequences, CatalogStore.MAX_ROWS)) {
+      update(DELETE.formatted(String.join(",", nCopies(some.size(), "?"))), some);
+    }
+    commit();
+  }
+
+  /** Dropping the table takes no time for each row, as a delete would. */
+  void clear(long epoch, Horizon horizon) throws SQLException {
+    beginByMovingHorizon(epoch, horizon);
+    update("DROP TABLE flotilla_feed", List.of());
+    update(CREATE_FEED.formatted(dialect.keyType()), List.of());
+    commit();
+  }
+
+  void close() throws SQLException {
+    connection.close();
+  }
+
+  private void beginByMovingHorizon(long epoch, Horizon horizon) throws SQLException {
+    connection.setAutoCommit(false);
+    updateOrRefuse(MOVE_HORIZON, List.of(horizon.getTrimmed(), horizon.getExpired(), epoch));
+  }
+
+  /** JDBC commits the open transaction when auto-commit comes back on. */
+  private void commit() throws SQLException {
+    connection.setAutoCommit(true);
+  }
+
+  private void updateOrRefuse(String sql, List<?> values) throws SQLException {
+    if (update(sql, values) == 0) {
+      throw Code.NOT_LEADER.because("the central store has a new writer, or has gone back in time");
+    }
+  }
+
+  private int update(String sql, List<?> values) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bind(statement, values);
+      return statement.executeUpdate();
+    }
+  }
+
+  private static void bind(PreparedStatement statement, List<?> values) throws SQLException {
+    for (int i = 0; i < values.size(); i++) {
+      statement.setObject(i + 1, values.get(i));
+    }
+  }
+
+  private static Entry entry(ResultSet row) throws SQLException {
+    byte[] bytes = row.getBytes("entry");
+    if (checksum(bytes) != row.getInt("checksum")) {
+      throw new SQLException("entry " + row.getLong("sequence") + " fails its checksum");
+    }
+    return Records.parse(Entry.parser(), bytes);
+  }
+
+  private static int checksum(byte[] bytes) {
+    return Hashing.crc32c().hashBytes(bytes).asInt();
+  }
+}

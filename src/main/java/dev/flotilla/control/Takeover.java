@@ -1,0 +1,177 @@
+package dev.flotilla.control;
+
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.FeedCalls;
+import dev.flotilla.catalog.FeedReader;
+import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.Quorums;
+import dev.flotilla.catalog.Survey;
+import dev.flotilla.control.CatalogStore.Head;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.feed.Position;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The start of a term. It fences the store and the sites, and leaves the best of their logs both on
+ * this node and in the store.
+ *
+ * <table>
+ *   <caption>What the store may turn out to hold</caption>
+ *   <tr><td>the best log                    <td>its last entries are read
+ *   <tr><td>a prefix of it, or nothing      <td>the rest is written
+ *   <tr><td>entries that a later epoch lost <td>it is cleared, and all is written
+ *   <tr><td>less than has been trimmed      <td>the same
+ * </table>
+ */
+final class Takeover {
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+  private static final Duration KEEP_ALIVE_PERIOD = Duration.ofMillis(250);
+
+  private final Term term;
+  private final CatalogLog log;
+  private final List<Node> replicas;
+  private final int fenceQuorum;
+  private final FeedReader reader;
+  private final Consumer<Horizon> onReady;
+  private boolean ready;
+
+  /** {@code onReady} is given the store's horizon. */
+  Takeover(Term term, Consumer<Horizon> onReady) {
+    this.term = term;
+    this.log = term.log;
+    this.replicas = term.context.topology().with(Role.ROUTING);
+    this.fenceQuorum = Quorums.of(term.context.topology()).fence();
+    this.reader = new FeedReader(term.context, log);
+    this.onReady = onReady;
+  }
+
+  /** The store comes first, so that a node that cannot reach it disturbs nobody. */
+  void start() {
+    term.onEnd(_ -> reader.close());
+    term.after(term.store.call(1, store -> store.claim(term.epoch)), _ -> fenceSites());
+  }
+
+  private void fenceSites() {
+    term.after(
+        Survey.take(term.context, replicas, term.epoch, this::isFenced, reader::offer),
+        survey -> {
+          if (isFenced(survey)) {
+            keepAlive();
+            term.after(reader.drained(), _ -> readHead(survey.best()));
+          } else {
+            term.end(Code.UNAVAILABLE.because("too few routing replicas promised this epoch"));
+          }
+        });
+  }
+
+  private boolean isFenced(Survey survey) {
+    return survey.count(standing -> standing.getFenced() && standing.getCounts()) >= fenceQuorum;
+  }
+
+  /** Copying a large catalog takes minutes, and a standby must not take that for death. */
+  private void keepAlive() {
+    if (!ready) {
+      term.trimmer.hold();
+      Append alive = Append.newBuilder().setEpoch(term.epoch).build();
+      for (Node replica : replicas) {
+        term.context.network().call(replica.name(), FeedCalls.APPEND, alive, KEEP_ALIVE_PERIOD);
+      }
+      term.after(KEEP_ALIVE_PERIOD, this::keepAlive);
+    }
+  }
+
+  private void readHead(Position bestAtSites) {
+    reader.close();
+    if (!log.isWhole() || Positions.isAfter(bestAtSites, log.last())) {
+      term.end(Code.UNAVAILABLE.because("the best log at the sites could not be read"));
+      return;
+    }
+    term.after(term.store.call(1, CatalogStore::head), this::reconcile);
+  }
+
+  private void reconcile(Head head) {
+    Position stored = head.last();
+    if (head.epoch() != term.epoch || log.last().getEpoch() >= term.epoch) {
+      term.end(Code.NOT_LEADER.because("a later sequencer has begun"));
+    } else if (Positions.isAfter(stored, log.last())
+        && Positions.isPast(head.horizon(), stored.getSequence())) {
+      log.dropTail();
+      if (!Positions.canContinue(log.published().getSequence(), log.horizon(), head.horizon())) {
+        LOG.warn("Copying the whole catalog from the central store");
+        log.restart(head.horizon());
+      }
+      readStore(head);
+    } else if (stored.equals(log.last())) {
+      finish(head.horizon());
+    } else if (log.holds(stored)
+        && Positions.canContinue(stored.getSequence(), head.horizon(), log.horizon())) {
+      LOG.warn("The central store ends at entry {}, behind the sites", stored.getSequence());
+      refill(stored.getSequence(), head.horizon());
+    } else {
+      LOG.warn("The central store is too old to continue, and is being written anew");
+      Horizon horizon = log.horizon();
+      term.after(
+          term.store.call(4, store -> store.clear(term.epoch, horizon)), _ -> refill(0, horizon));
+    }
+  }
+
+  private void readStore(Head head) {
+    Position previous = log.last();
+    if (previous.equals(head.last())) {
+      finish(head.horizon());
+      return;
+    }
+    term.after(
+        term.store.call(1, store -> store.read(previous.getSequence())),
+        entries -> {
+          if (!entries.isEmpty()
+              && hasNoGap(previous, entries)
+              && log.accept(previous, entries, knownPublished(entries))) {
+            readStore(head);
+          } else {
+            term.end(Code.UNAVAILABLE.because("the central store lacks entries that it once had"));
+          }
+        });
+  }
+
+  private boolean hasNoGap(Position previous, List<Entry> entries) {
+    long trimmed = log.horizon().getTrimmed();
+    long expected = entries.getLast().getSequence() - Math.max(previous.getSequence(), trimmed);
+    return entries.stream().filter(entry -> entry.getSequence() > trimmed).count() >= expected;
+  }
+
+  /** Publishing as it goes keeps the tail, which is on the heap, short during a long read. */
+  private long knownPublished(List<Entry> entries) {
+    long trimmed = log.horizon().getTrimmed();
+    return entries.stream()
+        .mapToLong(entry -> entry.getCheckpoint().getPublished())
+        // Only a later checkpoint, itself published, lets an entry be trimmed.
+        .reduce(trimmed == 0 ? 0 : trimmed + 1, Math::max);
+  }
+
+  private void refill(long after, Horizon horizon) {
+    List<Entry> batch =
+        CatalogStore.oneOperation(log.entries(after, Long.MAX_VALUE, CatalogStore.MAX_ROWS));
+    if (batch.isEmpty()) {
+      finish(horizon);
+    } else {
+      term.after(
+          term.store.call(1, store -> store.append(term.epoch, after, batch)),
+          _ -> refill(batch.getLast().getSequence(), horizon));
+    }
+  }
+
+  private void finish(Horizon storeHorizon) {
+    ready = true;
+    onReady.accept(storeHorizon);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.flotilla.control;
+
+import dev.flotilla.catalog.Callbacks;
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.Trimmer;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One node's time as the sequencer, under one epoch. Its parts do all their waiting through it, so
+ * that none of them acts after it has ended. Any doubt ends it: starting a new term is the one way
+ * to recover, and so the one that is tested.
+ */
+final class Term {
+  final NodeContext context;
+  final CatalogLog log;
+  final Trimmer trimmer;
+  final StoreQueue store;
+  final long epoch;
+  private final CompletableFuture<Failure> ending = new CompletableFuture<>();
+
+  Term(NodeContext context, CatalogLog log, Trimmer trimmer, StoreQueue store, long epoch) {
+    this.context = context;
+    this.log = log;
+    this.trimmer = trimmer;
+    this.store = store;
+    this.epoch = epoch;
+  }
+
+  long nanoTime() {
+    return context.loop().nanoTime();
+  }
+
+  boolean isOver() {
+    return ending.isDone();
+  }
+
+  void end(Failure reason) {
+    ending.complete(reason);
+  }
+
+  /** {@code action} runs at the very moment that the term ends. */
+  void onEnd(Consumer<Failure> action) {
+    Callbacks.on(context.loop(), ending.thenAccept(action), _ -> {}, _ -> {});
+  }
+
+  /** Goes on after {@code future}. If it fails, the term ends. */
+  <T> void after(CompletableFuture<T> future, Consumer<T> next) {
+    after(future, next, this::end);
+  }
+
+  <T> void after(CompletableFuture<T> future, Consumer<T> next, Consumer<Failure> otherwise) {
+    Callbacks.on(
+        context.loop(),
+        future,
+        result -> unlessOver(() -> next.accept(result)),
+        failure -> unlessOver(() -> otherwise.accept(failure)));
+  }
+
+  void after(Duration delay, Runnable task) {
+    context.loop().schedule(delay, () -> unlessOver(task));
+  }
+
+  void every(Duration period, Runnable task) {
+    after(
+        period,
+        () -> {
+          task.run();
+          every(period, task);
+        });
+  }
+
+  private void unlessOver(Runnable task) {
+    if (!isOver()) {
+      task.run();
+    }
+  }
+}

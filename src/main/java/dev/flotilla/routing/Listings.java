@@ -1,0 +1,102 @@
+package dev.flotilla.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountView;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.routing.ListDatabases;
+import dev.flotilla.wire.routing.Placements;
+import dev.flotilla.wire.routing.PlacementsQuery;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers questions about accounts, their databases, and shards. */
+final class Listings {
+  /** A larger page would hold up the loop. */
+  private static final int MAX_PAGE_DATABASES = 1_000;
+
+  private final CatalogMap map;
+  private final Rounds rounds;
+
+  Listings(CatalogMap map, Rounds rounds) {
+    this.map = map;
+    this.rounds = rounds;
+  }
+
+  CompletableFuture<AccountView> account(AccountQuery query) {
+    AccountView known = query.getAfterRound() ? null : view(query);
+    if (known != null) {
+      return completedFuture(known);
+    }
+    return rounds
+        .join()
+        .thenApply(complete -> {
+          AccountView found = view(query);
+          if (!complete && (found == null || query.getAfterRound())) {
+            throw tooFewSites();
+          }
+          if (found == null) {
+            throw Code.NOT_FOUND.because("there is no such organization");
+          }
+          return found;
+        });
+  }
+
+  private @Nullable AccountView view(AccountQuery query) {
+    Entry entry = query.hasId() ? map.account(query.getId()) : map.account(query.getSlug());
+    if (entry == null) {
+      return null;
+    }
+    return AccountView.newBuilder()
+        .setAccount(entry.getAccount())
+        .addAllGroups(map.groups(entry.getAccount().getId()))
+        .build();
+  }
+
+  CompletableFuture<DatabasePage> databases(ListDatabases query) {
+    int limit = query.getLimit() <= 0 ? MAX_PAGE_DATABASES : query.getLimit();
+    return rounds
+        .join()
+        .thenApply(complete -> {
+          if (!complete) {
+            throw tooFewSites();
+          }
+          return page(query, Math.min(limit, MAX_PAGE_DATABASES));
+        });
+  }
+
+  private DatabasePage page(ListDatabases query, int limit) {
+    List<Database> found = map.databases(query.getAccount(), query.getAfterName(), limit + 1);
+    return DatabasePage.newBuilder()
+        .addAllDatabases(found.subList(0, Math.min(limit, found.size())))
+        .setMore(found.size() > limit)
+        .build();
+  }
+
+  CompletableFuture<Placements> placements(PlacementsQuery query) {
+    return query.getAfterRound()
+        ? rounds.join().thenApply(_ -> placementsSince(query.getKnownVersion()))
+        : completedFuture(placementsSince(query.getKnownVersion()));
+  }
+
+  private Placements placementsSince(long knownVersion) {
+    long version =
+        map.placementEntries().values().stream().mapToLong(Entry::getSequence).max().orElse(0);
+    Placements.Builder placements = Placements.newBuilder().setVersion(version);
+    if (version > knownVersion) {
+      placements.addAllShards(map.placements());
+    }
+    return placements.build();
+  }
+
+  private static Failure tooFewSites() {
+    return Code.UNAVAILABLE.because("too few sites are within reach to be sure of the answer");
+  }
+}

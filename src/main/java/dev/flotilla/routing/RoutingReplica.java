@@ -1,0 +1,122 @@
+package dev.flotilla.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.FeedCalls;
+import dev.flotilla.catalog.FeedReader;
+import dev.flotilla.catalog.FeedSource;
+import dev.flotilla.catalog.Trimmer;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Space;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.status.NodeStatus;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
+ * when that stops it asks its peers. It never reads the central store.
+ */
+public final class RoutingReplica {
+  private static final Duration FOLLOW_PERIOD = Duration.ofMillis(500);
+
+  private final NodeContext context;
+  private final CatalogLog log;
+  private final Trimmer trimmer;
+  private final Voter voter;
+  private final Recovery recovery;
+  private final Rounds rounds;
+
+  public RoutingReplica(NodeContext context) {
+    this.context = context;
+    this.log = new CatalogLog(context, Space.ROUTING);
+    this.trimmer = new Trimmer(context.loop(), log);
+    List<Node> peers =
+        context.topology().with(Role.ROUTING).stream()
+            .filter(node -> !node.equals(context.self()))
+            .toList();
+    FeedReader reader = new FeedReader(context, log);
+    this.voter = new Voter(context, log, reader);
+    this.recovery = new Recovery(context, peers, voter, reader);
+    this.rounds = new Rounds(context, peers, log, voter, reader);
+  }
+
+  public void start() {
+    serveFeed();
+    serveEdgesAndHosts();
+    trimmer.start();
+    recovery.start();
+    Duration phase = Duration.ofNanos(context.random().nextLong(FOLLOW_PERIOD.toNanos()));
+    context.loop().repeat(phase, FOLLOW_PERIOD, this::followPeers);
+    Gauge.builder("flotilla.routing.published", () -> log.published().getSequence())
+        .register(context.metrics());
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    long published = log.published().getSequence();
+    status.setFeedSequence(Math.max(status.getFeedSequence(), published));
+    if (!log.isWhole()) {
+      status.addStuck(
+          "the routing replica is copying the catalog, and is at entry %d of at least %d"
+              .formatted(published, log.horizon().getTrimmed()));
+    } else if (!voter.remembers()) {
+      status.addStuck(
+          "the routing replica's disk is new or may be old, and it needs answers from more of the"
+              + " other routing replicas before it counts");
+    } else if (!voter.counts()) {
+      status.addStuck("the routing replica has not caught up with the best of its peers yet");
+    }
+  }
+
+  private void followPeers() {
+    if (!voter.isFed()) {
+      rounds.join();
+    }
+  }
+
+  private void serveFeed() {
+    FeedSource source = new FeedSource(log, trimmer);
+    Network network = context.network();
+    network.serve(FeedCalls.INQUIRE, (_, inquiry) -> voter.inquire(inquiry));
+    network.serve(FeedCalls.APPEND, voter::append);
+    network.serve(FeedCalls.READ, (_, read) -> completedFuture(source.readWithTail(read)));
+  }
+
+  private void serveEdgesAndHosts() {
+    Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
+    Listings listings = new Listings(log.map(), rounds);
+    Heartbeats heartbeats = new Heartbeats(context, log);
+    log.onEntry(lookups::onEntry);
+    serve(RoutingCalls.LOOKUP, lookups::lookup);
+    serve(RoutingCalls.ACCOUNT, listings::account);
+    serve(RoutingCalls.LIST, listings::databases);
+    serve(RoutingCalls.PLACEMENTS, listings::placements);
+    serve(RoutingCalls.ENTRIES, query -> completedFuture(heartbeats.entries(query)));
+    serve(RoutingCalls.HEARTBEAT, heartbeat -> completedFuture(heartbeats.receive(heartbeat)));
+  }
+
+  /** A replica with no map refuses, so that its callers turn to one that has. */
+  private <Q extends MessageLite, A extends MessageLite> void serve(
+      Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+    context
+        .network()
+        .serve(
+            method,
+            (_, request) -> {
+              if (!log.isWhole() || log.last().getSequence() == 0) {
+                throw Code.UNAVAILABLE.because("the routing replica does not have the catalog yet");
+              }
+              return handler.apply(request);
+            });
+  }
+}

@@ -1,0 +1,134 @@
+package dev.flotilla.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.FeedReader;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Appended;
+import dev.flotilla.wire.feed.Inquiry;
+import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.feed.Promise;
+import dev.flotilla.wire.feed.Standing;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A routing replica's part in publishing: it promises epochs, and puts entries on its disk. */
+final class Voter {
+  /** A sequencer that has been silent for this long may be replaced. */
+  private static final Duration SILENCE = Duration.ofSeconds(1);
+
+  /** How long a replica that is far behind tries its peers alone, before it burdens the centre. */
+  private static final Duration PEERS_FIRST = Duration.ofSeconds(3);
+
+  private static final byte[] PROMISE = new Key().tag('P').bytes();
+
+  private final NodeContext context;
+  private final CatalogLog log;
+  private final FeedReader reader;
+  private Promise promise;
+  private String sequencer = "";
+  private long heardNanos;
+  private long acceptedNanos;
+
+  Voter(NodeContext context, CatalogLog log, FeedReader reader) {
+    this.context = context;
+    this.log = log;
+    this.reader = reader;
+    Promise stored = Records.get(context.store(), Space.ROUTING, PROMISE, Promise.parser());
+    this.promise = stored == null ? Promise.getDefaultInstance() : stored;
+    this.acceptedNanos = context.loop().nanoTime() - SILENCE.toNanos();
+  }
+
+  /** False while the disk may have lost promises, or entries, that others rely on. */
+  boolean remembers() {
+    return promise.getIncarnation() == context.store().incarnation();
+  }
+
+  boolean counts() {
+    return remembers() && log.isAboveFloor();
+  }
+
+  /** Whether a sequencer is keeping the log up to date. */
+  boolean isFed() {
+    return isRecent(acceptedNanos);
+  }
+
+  /** The replica promised nothing above {@code epoch}, and is to count again from {@code floor}. */
+  void recover(long epoch, Position floor) {
+    log.raiseFloor(floor);
+    save(
+        Promise.newBuilder()
+            .setEpoch(Math.max(epoch, promised()))
+            .setIncarnation(context.store().incarnation()));
+  }
+
+  CompletableFuture<Standing> inquire(Inquiry inquiry) {
+    if (inquiry.getFence() == 0) {
+      return completedFuture(standing().build());
+    }
+    boolean fenced = raisePromise(inquiry.getFence());
+    return onceDurable(standing().setFenced(fenced).build());
+  }
+
+  CompletableFuture<Appended> append(String from, Append append) {
+    boolean accepted = false;
+    if (append.getEpoch() >= promised()) {
+      raisePromise(append.getEpoch());
+      sequencer = from;
+      heardNanos = context.loop().nanoTime();
+      if (append.getTooFarBehind()) {
+        if (heardNanos - acceptedNanos > PEERS_FIRST.toNanos()) {
+          reader.offerSequencer(context.topology().node(from), append.getPublished());
+        }
+      } else if (append.hasPrevious() && log.isWhole()) {
+        accepted = log.accept(append.getPrevious(), append.getEntriesList(), append.getPublished());
+      }
+    }
+    if (accepted) {
+      acceptedNanos = heardNanos;
+    }
+    return onceDurable(Appended.newBuilder().setAccepted(accepted).setStanding(standing()).build());
+  }
+
+  Standing.Builder standing() {
+    return Standing.newBuilder()
+        .setLast(log.last())
+        .setPublished(log.published().getSequence())
+        .setPromised(promised())
+        .setWhole(log.isWhole())
+        .setCounts(counts())
+        .setSequencer(isRecent(heardNanos) ? sequencer : "");
+  }
+
+  /** An entry that came from a peer shows that its epoch has begun, as a fence would have. */
+  private long promised() {
+    return Math.max(promise.getEpoch(), log.last().getEpoch());
+  }
+
+  private boolean raisePromise(long epoch) {
+    if (epoch <= promised()) {
+      return false;
+    }
+    save(promise.toBuilder().setEpoch(epoch));
+    return true;
+  }
+
+  private void save(Promise.Builder next) {
+    promise = next.build();
+    context.store().write(new Batch().put(Space.ROUTING, PROMISE, promise.toByteArray()));
+  }
+
+  private boolean isRecent(long nanos) {
+    return context.loop().nanoTime() - nanos < SILENCE.toNanos();
+  }
+
+  private <T> CompletableFuture<T> onceDurable(T answer) {
+    return context.store().sync().thenApply(_ -> answer);
+  }
+}
