@@ -26,38 +26,27 @@ final class Tables {
       """
       CREATE TABLE IF NOT EXISTS flotilla_head (
         id INTEGER PRIMARY KEY, format INTEGER NOT NULL, epoch BIGINT NOT NULL,
-        trimmed BIGINT NOT NULL, expired BIGINT NOT NULL)\
+        trimmed BIGINT NOT NULL, expired BIGINT NOT NULL)
       """;
 
   private static final String CREATE_FEED =
       """
       CREATE TABLE IF NOT EXISTS flotilla_feed (
-        sequence %s PRIMARY KEY, checksum INTEGER NOT NULL, entry BYTEA NOT NULL)\
+        sequence %s PRIMARY KEY, checksum INTEGER NOT NULL, entry BYTEA NOT NULL)
       """;
 
   private static final String HEAD =
       """
       SELECT format, epoch, trimmed, expired, sequence, checksum, entry
       FROM flotilla_head
-      LEFT JOIN flotilla_feed ON sequence = (SELECT max(sequence) FROM flotilla_feed)\
+      LEFT JOIN flotilla_feed ON sequence = (SELECT max(sequence) FROM flotilla_feed)
       """;
 
   private static final String CLAIM =
       """
       INSERT INTO flotilla_head VALUES (1, ?, ?, 0, 0)
       ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch
-      WHERE flotilla_head.epoch < excluded.epoch\
-      """;
-
-  /**
-   * One statement, so that it takes one round trip and a paused sequencer holds no lock. If a claim
-   * races with it, the primary key lets in either these rows or the claimant's first.
-   */
-  private static final String APPEND =
-      """
-      INSERT INTO flotilla_feed SELECT * FROM (VALUES %s) AS batch
-      WHERE (SELECT epoch FROM flotilla_head) = ?
-        AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ?\
+      WHERE flotilla_head.epoch < excluded.epoch
       """;
 
   private static final String READ =
@@ -65,13 +54,11 @@ final class Tables {
       SELECT sequence, checksum, entry FROM (
         SELECT *, sum(length(entry)) OVER (ORDER BY sequence) AS bytes
         FROM (SELECT * FROM flotilla_feed WHERE sequence > ? ORDER BY sequence LIMIT ?) AS page
-      ) AS sized WHERE bytes <= ? ORDER BY sequence\
+      ) AS sized WHERE bytes <= ? ORDER BY sequence
       """;
 
   private static final String MOVE_HORIZON =
       "UPDATE flotilla_head SET trimmed = ?, expired = ? WHERE epoch = ?";
-
-  private static final String DELETE = "DELETE FROM flotilla_feed WHERE sequence IN (%s)";
 
   private final Connection connection;
   private final Dialect dialect;
@@ -108,6 +95,10 @@ final class Tables {
     updateOrRefuse(CLAIM, List.of(FORMAT, epoch));
   }
 
+  /**
+   * One statement, so that it takes one round trip and a paused sequencer holds no lock. If a claim
+   * races with it, the primary key lets in either these rows or the claimant's first.
+   */
   void append(long epoch, long after, List<Entry> entries) throws SQLException {
     List<Object> values = new ArrayList<>();
     for (Entry entry : entries) {
@@ -115,7 +106,14 @@ final class Tables {
       values.addAll(List.of(entry.getSequence(), checksum(bytes), bytes));
     }
     values.addAll(List.of(epoch, after));
-    updateOrRefuse(APPEND.formatted(String.join(",", nCopies(entries.size(), "(?,?,?)"))), values);
+    updateOrRefuse(
+        """
+        INSERT INTO flotilla_feed SELECT * FROM (VALUES %s) AS batch
+        WHERE (SELECT epoch FROM flotilla_head) = ?
+          AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ?
+        """
+            .formatted(String.join(",", nCopies(entries.size(), "(?,?,?)"))),
+        values);
   }
 
   List<Entry> read(long after) throws SQLException {
@@ -135,7 +133,8 @@ final class Tables {
   void trim(long epoch, Horizon horizon, List<Long> sequences) throws SQLException {
     beginByMovingHorizon(epoch, horizon);
     for (List<Long> some : Lists.partition(sequences, CatalogStore.MAX_ROWS)) {
-      update(DELETE.formatted(String.join(",", nCopies(some.size(), "?"))), some);
+      String places = String.join(",", nCopies(some.size(), "?"));
+      update("DELETE FROM flotilla_feed WHERE sequence IN (" + places + ")", some);
     }
     commit();
   }
