@@ -2,12 +2,13 @@ package dev.flotilla.edge;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
@@ -16,16 +17,12 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.Query;
-import io.micrometer.core.instrument.Counter;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes pipelines to their databases. Nothing here calls the central region. */
 public final class Queries {
-  /** Added to a request's running time, for finding a leader and for replication. */
-  private static final Duration SLACK = Duration.ofSeconds(8);
 
   /**
    * Leave to query one database.
@@ -39,16 +36,12 @@ public final class Queries {
 
   private final Tokens tokens;
   private final Locator locator;
-  private final ShardClient shards;
-  private final Duration timeout;
-  private final Counter resends;
+  private final Attempts attempts;
 
   Queries(NodeContext context, Tokens tokens, Locator locator, ShardClient shards) {
     this.tokens = tokens;
     this.locator = locator;
-    this.shards = shards;
-    this.timeout = SLACK.plusMillis(context.limits().requestMillis());
-    this.resends = context.metrics().counter("flotilla.edge.resends");
+    this.attempts = new Attempts(context, shards);
   }
 
   /** Throws a failure unless {@code token} may query the database at {@code address}. */
@@ -85,13 +78,25 @@ public final class Queries {
 
   /** Runs {@code requests} on the stream of {@code baton}, or on a new one if that is empty. */
   public CompletableFuture<Result> run(Access access, String baton, List<StreamRequest> requests) {
+    return run(access, baton, requests, "");
+  }
+
+  /**
+   * The same, but if a pipeline with {@code idempotencyKey} has written, gives its answer again.
+   */
+  public CompletableFuture<Result> run(
+      Access access, String baton, List<StreamRequest> requests, String idempotencyKey) {
     Query.Builder query =
-        Query.newBuilder().setGrant(access.grant()).setBaton(baton).addAllRequests(requests);
+        Query.newBuilder()
+            .setGrant(access.grant())
+            .setBaton(baton)
+            .addAllRequests(requests)
+            .setIdempotencyKey(fingerprint(idempotencyKey, requests));
     Route route = access.route();
     if (route == null) {
-      return locator.call(access.name(), found -> send(query.setRoute(found).build()));
+      return locator.call(access.name(), found -> send(query.setRoute(found)));
     }
-    return send(query.setRoute(route).build())
+    return send(query.setRoute(route))
         .exceptionallyCompose(
             thrown -> failedFuture(explain(Failure.of(thrown), access.name(), route)));
   }
@@ -105,32 +110,18 @@ public final class Queries {
         : Code.NOT_FOUND.because("this token's database, " + name.name() + ", has been deleted");
   }
 
-  private CompletableFuture<Result> send(Query query) {
-    return call(query)
-        .exceptionallyCompose(thrown -> {
-          Failure failure = Failure.of(thrown);
-          // A stream lives on one leader, so only a pipeline that opens one can start over.
-          return failure.code() == Code.OUTCOME_UNKNOWN && query.getBaton().isEmpty()
-              ? resend(query, failure)
-              : failedFuture(failure);
-        })
-        .thenApply(answer -> new Result(query.getRoute().getId(), answer));
+  /** A key that comes with other statements names another request. */
+  private static String fingerprint(String key, List<StreamRequest> requests) {
+    if (key.isEmpty()) {
+      return "";
+    }
+    Hasher hasher = Hashing.sha256().newHasher().putInt(key.length()).putUnencodedChars(key);
+    requests.forEach(request -> hasher.putBytes(request.toByteArray()));
+    return hasher.hash().toString();
   }
 
-  /** Whatever goes wrong now, the first attempt may have run, so its failure stands. */
-  private CompletableFuture<Answer> resend(Query query, Failure unknown) {
-    resends.increment();
-    return call(query.toBuilder().setOnlyIfReads(true).build())
-        .handle((answer, thrown) -> {
-          if (thrown != null || !Resends.provesHarmless(query.getRequestsList(), answer)) {
-            throw Code.OUTCOME_UNKNOWN.because(
-                "the statements may or may not have been applied: " + unknown.getMessage());
-          }
-          return answer;
-        });
-  }
-
-  private CompletableFuture<Answer> call(Query query) {
-    return shards.call(query.getRoute().getShard(), ShardCalls.QUERY, query, timeout);
+  private CompletableFuture<Result> send(Query.Builder query) {
+    String databaseId = query.getRoute().getId();
+    return attempts.send(query).thenApply(answer -> new Result(databaseId, answer));
   }
 }

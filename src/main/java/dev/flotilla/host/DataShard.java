@@ -11,6 +11,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.usage.Total;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One replica of a shard that holds tenants' databases. */
 final class DataShard extends Shard implements ShardState.Listener {
   final ShardState state;
+  final RecentWrites recentWrites;
 
   private final Services services;
   private @Nullable Leadership leadership;
@@ -25,6 +27,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   DataShard(Services services, Replica replica) {
     super(services.context(), replica);
     this.services = services;
+    this.recentWrites = new RecentWrites(context.loop());
     this.state = new ShardState(context.store(), replica.shard(), this);
   }
 
@@ -83,6 +86,11 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (leadership != null) {
       services.meter().record(total);
     }
+  }
+
+  @Override
+  public void onReceipt(Receipt receipt) {
+    recentWrites.add(receipt);
   }
 
   @Override

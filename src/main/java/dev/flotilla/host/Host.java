@@ -105,6 +105,9 @@ public final class Host {
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
     network.serve(ShardCalls.QUERY, (_, query) -> leader(query.getRoute().getShard()).query(query));
+    network.serve(
+        ShardCalls.SETTLE,
+        (_, settle) -> leader(settle.getRoute().getShard()).repeats.settle(settle));
     network.serve(ShardCalls.DESCRIBE, (_, route) -> leader(route.getShard()).describe(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Home;
+import dev.flotilla.object.Proposal;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.RoutingCalls;
@@ -43,6 +44,7 @@ final class Leadership implements Home {
   final Reclaimer reclaimer;
   final Snapshots snapshots;
   final Templates templates;
+  final Repeats repeats;
 
   private final Services services;
   private final DataShard shard;
@@ -60,6 +62,7 @@ final class Leadership implements Home {
     this.shard = shard;
     this.snapshots = new Snapshots(services.context(), shard, this);
     this.templates = new Templates(services, shard, this);
+    this.repeats = new Repeats(services.context().loop(), shard, this);
     this.uploads = new Uploads(services, shard, this);
     this.reads = new ReadTally(shard::propose);
     this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot);
@@ -90,7 +93,10 @@ final class Leadership implements Home {
   /** Encodes a file's next pages off the loop, and replicates them. */
   CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
     long now = services.context().loop().wallMillis();
-    return services.context().offload(() -> commit.next(pages, now)).thenCompose(this::replicate);
+    return services
+        .context()
+        .offload(() -> commit.next(pages, now))
+        .thenCompose(part -> replicate(new Proposal(part, null)));
   }
 
   /** Stops the database's object, if it is awake. False while it still has commits in the log. */
@@ -100,6 +106,10 @@ final class Leadership implements Home {
       object.stop(beingUploaded());
     }
     return !awake.containsKey(sequence);
+  }
+
+  Optional<DatabaseObject> awake(long sequence) {
+    return Optional.ofNullable(awake.get(sequence));
   }
 
   /** Throws if this term is over, even though the node may lead again. */
@@ -116,6 +126,7 @@ final class Leadership implements Home {
     snapshots.tick();
     templates.tick();
     uploads.tick();
+    repeats.tick();
   }
 
   void end(Failure cause) {
@@ -152,10 +163,12 @@ final class Leadership implements Home {
   }
 
   @Override
-  public CompletableFuture<Void> replicate(Commit commit) {
-    return ended
-        ? failedFuture(shard.replica().notLeader())
-        : shard.propose(DataCommand.newBuilder().setCommit(commit));
+  public CompletableFuture<Void> replicate(Proposal proposal) {
+    DataCommand.Builder command = DataCommand.newBuilder().setCommit(proposal.commit());
+    if (proposal.receipt() != null) {
+      command.setReceipt(proposal.receipt());
+    }
+    return ended ? failedFuture(shard.replica().notLeader()) : shard.propose(command);
   }
 
   @Override
@@ -191,7 +204,7 @@ final class Leadership implements Home {
     try {
       DatabaseObject object = objectAt(route);
       Grants.checkRead(query.getGrant(), object.database());
-      return object.query(query);
+      return repeats.run(query, object);
     } catch (Failure refusal) {
       // A leader that has been deposed without knowing it would judge from an old record.
       return confirmLeadership().thenCompose(_ -> failedFuture(refusal));

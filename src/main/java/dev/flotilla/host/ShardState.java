@@ -20,6 +20,7 @@ import dev.flotilla.wire.host.Summary;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Total;
 import java.util.Optional;
@@ -34,6 +35,8 @@ final class ShardState {
   interface Listener {
     void onTotal(Total total);
 
+    void onReceipt(Receipt receipt);
+
     void onChanged(Database database);
 
     void onDeleted(ObjectRecord last);
@@ -47,6 +50,7 @@ final class ShardState {
   final ObjectRecords records;
   final Volumes volumes;
   final Totals totals;
+  final Receipts receipts;
 
   private final byte[] summaryKey;
   private final Listener listener;
@@ -56,6 +60,7 @@ final class ShardState {
     this.records = new ObjectRecords(store, shard);
     this.volumes = new Volumes(store, shard);
     this.totals = new Totals(store, shard);
+    this.receipts = new Receipts(store, shard);
     this.listener = listener;
     this.summaryKey = Shard.key(shard, 's').bytes();
     this.summary =
@@ -110,7 +115,9 @@ final class ShardState {
 
   void apply(long index, DataCommand command, Batch batch) {
     switch (command.getKindCase()) {
-      case COMMIT -> commit(index, command.getCommit(), batch);
+      case COMMIT -> commit(index, command, batch);
+      case FENCE -> receipts.fence(command.getFence(), batch);
+      case OLDER -> receipts.growOlder(batch);
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
@@ -147,7 +154,8 @@ final class ShardState {
     listener.onGarbage();
   }
 
-  private void commit(long index, Commit commit, Batch batch) {
+  private void commit(long index, DataCommand command, Batch batch) {
+    Commit commit = command.getCommit();
     ObjectRecord before = records.get(commit.getLayer()).orElse(null);
     if (before == null || !Volumes.continues(before.getVolume(), commit)) {
       listener.onRejected(commit);
@@ -173,6 +181,12 @@ final class ShardState {
       }
     }
     records.update(after.build(), batch);
+    if (command.hasReceipt()) {
+      listener.onReceipt(command.getReceipt());
+      if (!command.getReceipt().getKey().isEmpty()) {
+        receipts.keep(commit.getLayer(), command.getReceipt(), batch);
+      }
+    }
   }
 
   private void addRowsRead(long index, RowsRead read, Batch batch) {

@@ -13,8 +13,10 @@ import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +95,17 @@ public final class DatabaseObject {
     return request.reply;
   }
 
+  /**
+   * The reply to a request that is under way here, if one matches. A stopped object's commits may
+   * still be in the log, so to any question it answers that the outcome is unknown.
+   */
+  public Optional<CompletableFuture<Answer>> replyTo(Predicate<Query> matches) {
+    if (stopped != null) {
+      return Optional.of(failedFuture(unknown(stopped)));
+    }
+    return requests.stream().filter(it -> matches.test(it.query)).findFirst().map(it -> it.reply);
+  }
+
   /** The oldest version that any stream is reading, or a number above every version. */
   public long oldestSnapshot() {
     long oldest = idleStreams.oldestSnapshot();
@@ -140,7 +153,7 @@ public final class DatabaseObject {
     if (!turn.commits().isEmpty()) {
       long first = turn.commits().getFirst().getRevision().getVersion();
       request.firstCommit = Math.min(request.firstCommit, first);
-      gate.submit(turn.commits());
+      gate.submit(Proposal.of(turn));
       if (turn.commits().size() > 1 || turn.commits().getFirst().getPagesCount() > FEW_PAGES) {
         gate.hold(turn.headVersion(), engine::poke);
       }

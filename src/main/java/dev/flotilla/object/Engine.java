@@ -186,7 +186,7 @@ final class Engine {
       request.stream.connection = connection;
     }
     connection.serve(request.stream);
-    boolean readOnly = request.query.getGrant().getReadOnly() || request.query.getOnlyIfReads();
+    boolean readOnly = request.query.getGrant().getReadOnly();
     request.run =
         connection.session.start(request.query.getRequestsList(), readOnly, request.deadlineNanos);
     return request.run;

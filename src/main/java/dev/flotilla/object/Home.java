@@ -3,13 +3,12 @@ package dev.flotilla.object;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.pages.Commit;
 import java.util.concurrent.CompletableFuture;
 
 /** What an object needs of the shard that holds it. It is called on the loop. */
 public interface Home {
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
-  CompletableFuture<Void> replicate(Commit commit);
+  CompletableFuture<Void> replicate(Proposal proposal);
 
   /** Completes once no other leader can have committed anything before this call. */
   CompletableFuture<Void> confirmLeadership();

@@ -51,7 +51,7 @@ final class OutputGate {
 
   private final Home home;
   private final Progress progress;
-  private final Deque<Commit> unsent = new ArrayDeque<>(1);
+  private final Deque<Proposal> unsent = new ArrayDeque<>(1);
   private final Deque<Held> held = new ArrayDeque<>(1);
   private long bytesInLog;
   private boolean closed;
@@ -66,10 +66,10 @@ final class OutputGate {
     return progress;
   }
 
-  void submit(List<Commit> commits) {
-    for (Commit commit : commits) {
-      progress.add(weight(commit));
-      unsent.addLast(commit);
+  void submit(List<Proposal> proposals) {
+    for (Proposal proposal : proposals) {
+      progress.add(weight(proposal.commit()));
+      unsent.addLast(proposal);
     }
     send();
   }
@@ -87,7 +87,7 @@ final class OutputGate {
   void close(Runnable whenDrained) {
     closed = true;
     held.clear();
-    unsent.forEach(commit -> progress.add(-weight(commit)));
+    unsent.forEach(proposal -> progress.add(-weight(proposal.commit())));
     unsent.clear();
     if (bytesInLog == 0) {
       whenDrained.run();
@@ -98,9 +98,10 @@ final class OutputGate {
 
   private void send() {
     while (!unsent.isEmpty() && bytesInLog < WINDOW_BYTES) {
-      Commit commit = unsent.removeFirst();
+      Proposal proposal = unsent.removeFirst();
+      Commit commit = proposal.commit();
       bytesInLog += commit.getSerializedSize();
-      home.replicate(commit).whenComplete((_, lost) -> onSettled(commit, lost == null));
+      home.replicate(proposal).whenComplete((_, lost) -> onSettled(commit, lost == null));
     }
   }
 

@@ -12,6 +12,8 @@ import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.shard.Incarnation;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Settle;
+import dev.flotilla.wire.shard.Settlement;
 
 /**
  * What a host serves. But for the two calls that found a shard, only its leader answers; another
@@ -46,6 +48,10 @@ public final class ShardCalls {
   public static final Method<FindByName, ObjectInfo> FIND_BY_NAME =
       new Method<>(
           305, "shard.find_by_name", Lane.REQUEST, FindByName.parser(), ObjectInfo.parser());
+
+  /** Bars an attempt at a query from starting, and says what became of it. It can be repeated. */
+  public static final Method<Settle, Settlement> SETTLE =
+      new Method<>(320, "shard.settle", Lane.REQUEST, Settle.parser(), Settlement.parser());
 
   private ShardCalls() {}
 }

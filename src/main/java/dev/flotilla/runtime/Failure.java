@@ -30,7 +30,9 @@ public final class Failure extends RuntimeException {
     /** The node does not lead that shard, or is not the active sequencer. See {@link #hint}. */
     NOT_LEADER(12, 503),
     OUTCOME_UNKNOWN(13, 504),
-    INTERNAL(14, 500);
+    INTERNAL(14, 500),
+    /** A later attempt of the same edge has been settled, so this one needs a new number. */
+    FENCED(20, 503);
 
     private final int number;
     private final int httpStatus;

@@ -1,0 +1,135 @@
+package dev.flotilla.edge;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Settle;
+import dev.flotilla.wire.shard.Settlement;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends a pipeline to its shard so that it is applied at most once, and usually answered even if
+ * the leader is lost.
+ *
+ * <p>An attempt whose outcome is unknown is never just repeated. The shard's leader is asked to
+ * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
+ * first answer comes back. If it did not, it never will, and a new attempt is safe.
+ */
+final class Attempts {
+  /** Added to a request's running time, for finding a leader and for replication. */
+  private static final Duration SLACK = Duration.ofSeconds(8);
+
+  /** The calls that one pipeline may make, attempts and settlements together. */
+  private static final int MAX_CALLS = 8;
+
+  /** Clocks are trusted to run at the same rate to within this share. */
+  private static final int DRIFT_DIVISOR = 10;
+
+  private final Loop loop;
+  private final ShardClient shards;
+  private final Duration timeout;
+  private final Counter settlements;
+  private final long edge;
+  private long lastNumber;
+
+  Attempts(NodeContext context, ShardClient shards) {
+    this.loop = context.loop();
+    this.shards = shards;
+    this.timeout = SLACK.plusMillis(context.limits().requestMillis());
+    this.settlements = context.metrics().counter("flotilla.edge.settlements");
+    this.edge = context.random().nextLong();
+  }
+
+  CompletableFuture<Answer> send(Query.Builder query) {
+    Delivery delivery = new Delivery(query);
+    delivery.attempt();
+    return delivery.result;
+  }
+
+  private final class Delivery {
+    private final CompletableFuture<Answer> result = new CompletableFuture<>();
+    private final Query.Builder query;
+    private final long deadlineNanos;
+    private long sentNanos;
+    private int calls;
+
+    Delivery(Query.Builder query) {
+      this.query = query;
+      this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
+    }
+
+    void attempt() {
+      calls++;
+      sentNanos = loop.nanoTime();
+      query.setAttempt(Attempt.newBuilder().setEdge(edge).setNumber(++lastNumber));
+      shards
+          .call(query.getRoute().getShard(), ShardCalls.QUERY, query.build(), timeLeft())
+          .whenComplete((answer, thrown) -> {
+            if (thrown == null) {
+              result.complete(answer);
+            } else {
+              onFailure(Failure.of(thrown));
+            }
+          });
+    }
+
+    private void onFailure(Failure failure) {
+      if (failure.code() == Code.OUTCOME_UNKNOWN && mayCall()) {
+        settle(failure);
+      } else if (failure.code() == Code.FENCED && mayCall()) {
+        attempt();
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    private void settle(Failure unknown) {
+      calls++;
+      settlements.increment();
+      Settle settle =
+          Settle.newBuilder().setRoute(query.getRoute()).setAttempt(query.getAttempt()).build();
+      shards
+          .call(query.getRoute().getShard(), ShardCalls.SETTLE, settle, timeLeft())
+          .whenComplete((settlement, thrown) -> {
+            if (thrown == null) {
+              onSettled(settlement, unknown);
+            } else if (Failure.of(thrown).code() == Code.OUTCOME_UNKNOWN) {
+              onFailure(unknown);
+            } else {
+              result.completeExceptionally(unknown);
+            }
+          });
+    }
+
+    private void onSettled(Settlement settlement, Failure unknown) {
+      long elapsed = loop.nanoTime() - sentNanos;
+      if (settlement.getApplied().hasAnswer()) {
+        result.complete(settlement.getApplied().getAnswer());
+      } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
+        result.completeExceptionally(unknown);
+      } else if (mayCall()) {
+        // With a baton, this runs only if the stream is still there and the baton was not used.
+        attempt();
+      } else {
+        result.completeExceptionally(
+            Code.UNAVAILABLE.because("the database's leader keeps being lost"));
+      }
+    }
+
+    private boolean mayCall() {
+      return calls < MAX_CALLS && timeLeft().toSeconds() > 0;
+    }
+
+    private Duration timeLeft() {
+      return Duration.ofNanos(deadlineNanos - loop.nanoTime());
+    }
+  }
+}

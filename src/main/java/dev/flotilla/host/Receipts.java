@@ -1,0 +1,107 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Receipt;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a data shard remembers for at least a day, so that a request is not applied twice.
+ *
+ * <pre>
+ * e                      the shard's age, in periods
+ * r day f edge           the edge's attempts up to this number may no longer start
+ * r day k sequence key   Receipt of the write that had this idempotency key
+ * </pre>
+ *
+ * <p>Days come from the shard's age, which its leaders count on their monotonic clocks, so a wall
+ * clock that jumps forgets nothing early. Today and yesterday are kept.
+ */
+final class Receipts {
+  static final Duration PERIOD = Duration.ofMinutes(10);
+  private static final long PERIODS_A_DAY = Duration.ofDays(1).dividedBy(PERIOD);
+
+  private final View store;
+  private final int shard;
+
+  /** The stored fences, by edge. Every query is checked against them. */
+  private final Map<Long, Long> fences = new HashMap<>();
+
+  private long age;
+
+  Receipts(View store, int shard) {
+    this.store = store;
+    this.shard = shard;
+    byte[] stored = store.get(STATE, Shard.key(shard, 'e').bytes());
+    this.age = stored == null ? PERIODS_A_DAY : Longs.fromByteArray(stored);
+    loadFences();
+  }
+
+  boolean isFenced(Attempt attempt) {
+    return !fences.isEmpty() && attempt.getNumber() <= fences.getOrDefault(attempt.getEdge(), -1L);
+  }
+
+  Optional<Receipt> find(long sequence, String key) {
+    return find(today(), sequence, key).or(() -> find(today() - 1, sequence, key));
+  }
+
+  void fence(Attempt attempt, Batch batch) {
+    long number = fences.merge(attempt.getEdge(), attempt.getNumber(), Math::max);
+    batch.put(
+        STATE, day(today()).tag('f').int64(attempt.getEdge()).bytes(), Longs.toByteArray(number));
+  }
+
+  void keep(long sequence, Receipt receipt, Batch batch) {
+    batch.put(STATE, key(today(), sequence, receipt.getKey()), receipt.toByteArray());
+  }
+
+  void growOlder(Batch batch) {
+    age++;
+    batch.put(STATE, Shard.key(shard, 'e').bytes(), Longs.toByteArray(age));
+    if (age % PERIODS_A_DAY == 0) {
+      batch.deleteRange(STATE, day(today() - 2).bytes(), day(today() - 1).bytes());
+      loadFences();
+    }
+  }
+
+  private void loadFences() {
+    fences.clear();
+    for (long day = today() - 1; day <= today(); day++) {
+      byte[] prefix = day(day).tag('f').bytes();
+      try (View.Scan scan = store.scanPrefix(STATE, prefix)) {
+        while (scan.next()) {
+          long edge = ByteBuffer.wrap(scan.key()).getLong(prefix.length);
+          fences.merge(edge, Longs.fromByteArray(scan.value()), Math::max);
+        }
+      }
+    }
+  }
+
+  private Optional<Receipt> find(long day, long sequence, String key) {
+    return Optional.ofNullable(
+        Records.get(store, STATE, key(day, sequence, key), Receipt.parser()));
+  }
+
+  private byte[] key(long day, long sequence, String key) {
+    return day(day).tag('k').int64(sequence).text(key).bytes();
+  }
+
+  private Key day(long day) {
+    return Shard.key(shard, 'r').int64(day);
+  }
+
+  private long today() {
+    return age / PERIODS_A_DAY;
+  }
+}
