@@ -81,6 +81,17 @@ final class Connection implements Backing {
     return engine.isOverLimit();
   }
 
+  @Override
+  public boolean areWritesBlocked() {
+    return engine.configuration().getBlockWrites();
+  }
+
+  @Override
+  public long sizeLimitBytes() {
+    long limit = engine.configuration().getSizeLimitBytes();
+    return limit > 0 ? limit : Long.MAX_VALUE;
+  }
+
   private void pin(long version) {
     if (stream != null) {
       stream.snapshotVersion = version;

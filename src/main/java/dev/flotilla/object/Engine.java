@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.object.Turn.After;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.session.Session;
+import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.pages.Commit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,6 +110,10 @@ final class Engine {
     }
     commits.addAll(parts);
     commitBytes += (long) written.size() * Connection.PAGE_BYTES;
+  }
+
+  Configuration configuration() {
+    return object.database().getConfiguration();
   }
 
   boolean isOverLimit() {

@@ -44,4 +44,10 @@ public interface Backing {
 
   /** Whether the account is over its storage limit, so that it may not grow. */
   boolean isOverLimit();
+
+  /** Whether the database's configuration refuses every write. */
+  boolean areWritesBlocked();
+
+  /** The most bytes in use that the database's configuration lets it grow to. */
+  long sizeLimitBytes();
 }

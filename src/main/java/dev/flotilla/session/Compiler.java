@@ -45,7 +45,9 @@ final class Compiler {
   /** The one statement of a text, to be run. */
   Prepared single(String sql) {
     Prepared cached = cache.get(sql);
-    if (cached != null) {
+    // An outdated statement compiles itself again, but only once it has taken its locks.
+    boolean locksMatter = cached != null && (cached.writes() || !connection.isAutocommit());
+    if (cached != null && !(locksMatter && refreshSchema())) {
       return cached;
     }
     Prepared prepared = inspect(sql);
@@ -138,12 +140,15 @@ final class Compiler {
    * SQLite compiles against the schema that it last read, and often does not check it: after
    * another stream's migration, an INSERT would be refused for its number of values. An unknown
    * table does make it check, and unlike a query that pins no snapshot in an open transaction.
+   *
+   * @return whether the schema had changed, which empties the cache
    */
-  private void refreshSchema() {
+  private boolean refreshSchema() {
     int current = file.schemaCookie();
     if (current == schemaCookie) {
-      return;
+      return false;
     }
+    cache.clear();
     try {
       connection.execute("SELECT 1 FROM main.sqlite_no_such_table");
     } catch (SqliteException e) {
@@ -152,6 +157,7 @@ final class Compiler {
       }
     }
     schemaCookie = current;
+    return true;
   }
 
   long heapBytes() {

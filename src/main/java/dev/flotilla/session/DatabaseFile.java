@@ -229,7 +229,11 @@ final class DatabaseFile implements VfsFile {
     }
     int before =
         backing.pageCount() == 0 ? 0 : backing.pageCount() - Header.freePages(backing.read(1));
-    return pageCount - Header.freePages(page(1)) > before;
+    return bytesInUse() > (long) before * PAGE_BYTES;
+  }
+
+  long bytesInUse() {
+    return (long) (pageCount - Header.freePages(page(1))) * PAGE_BYTES;
   }
 
   /** The schema's version in this transaction's snapshot, or else in the latest commit. */

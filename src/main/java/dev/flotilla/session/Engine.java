@@ -110,9 +110,10 @@ final class Engine {
         }
         terms.check();
       }
-      if (terms.isReadOnly() && prepared.writes()) {
+      SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal(terms) : null;
+      if (refusal != null) {
         if (prepared.kind() != Kind.BEGIN) {
-          throw SqlFailure.readOnly();
+          throw refusal;
         }
         // Clients begin with IMMEDIATE by habit, and a reader must not hold the write lock.
         prepared.release();

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.BLOCKED;
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_READONLY;
 
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Supervisor;
@@ -87,11 +88,36 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     checkProgress();
   }
 
+  /** Why nothing may be written now, or null. */
+  @Nullable SqlFailure writeRefusal(Terms terms) {
+    if (terms.isReadOnly()) {
+      return SQLITE_READONLY.because(
+          "attempt to write a readonly database: this request may only read");
+    }
+    return backing.areWritesBlocked()
+        ? BLOCKED.because("writes to this database are blocked by its block_writes setting")
+        : null;
+  }
+
   /** Catches the writes that hide in a query, such as those of a full-text {@code optimize()}. */
   @Override
   public void beforeWrite() {
-    if (terms != null && terms.isReadOnly()) {
-      throw SqlFailure.readOnly();
+    SqlFailure refusal = terms == null ? null : writeRefusal(terms);
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  private void checkGrowth(Tally.Effect effect) {
+    if (backing.isOverLimit() && (effect.adds() || file.raisesPagesInUse())) {
+      throw BLOCKED.because(
+          "the account is over its storage limit, so its databases cannot grow; "
+              + "delete some data or raise the limit");
+    }
+    long limitBytes = backing.sizeLimitBytes();
+    if (file.size() > limitBytes && file.bytesInUse() > limitBytes && file.raisesPagesInUse()) {
+      throw BLOCKED.because(
+          "the database would grow past its size_limit of " + SqlFailure.size(limitBytes));
     }
   }
 
@@ -102,10 +128,8 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     }
     beforeWrite();
     Tally.Effect effect = running.transactionEffect();
-    if (effect.mayGrow() && backing.isOverLimit() && (effect.adds() || file.raisesPagesInUse())) {
-      throw BLOCKED.because(
-          "the account is over its storage limit, so its databases cannot grow; "
-              + "delete some data or raise the limit");
+    if (effect.mayGrow()) {
+      checkGrowth(effect);
     }
     if (running.endsAtCommit()) {
       // SQLite checks progress once more on its way out, and must not call a commit interrupted.

@@ -82,11 +82,6 @@ final class SqlFailure extends RuntimeException {
     return Code.SQLITE_IOERR.because("disk I/O error");
   }
 
-  static SqlFailure readOnly() {
-    return Code.SQLITE_READONLY.because(
-        "attempt to write a readonly database: this request may only read");
-  }
-
   static String size(long bytes) {
     return bytes % (1 << 20) == 0 ? (bytes >> 20) + " MiB" : bytes + " bytes";
   }

@@ -1,0 +1,164 @@
+package dev.flotilla.session;
+
+import static dev.flotilla.session.Requests.execute;
+import static dev.flotilla.session.Requests.sequence;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.sqlite.Sqlite;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LimitsTest extends SessionFixture {
+  private static final int MIB = 1 << 20;
+  private static final Limits SMALL =
+      new Limits(MIB, 16 * MIB, 8 * MIB, MIB, 32_766, 2000, 30_000, 10_000, 300_000, 8 * MIB, 12 * MIB, 32 * MIB);
+
+  private static String repeat(int count, String separator, IntFunction<String> part) {
+    return IntStream.rangeClosed(1, count).mapToObj(part).collect(Collectors.joining(separator));
+  }
+
+  private static String fill(int megabytes) {
+    return NUMBERS.formatted(megabytes * 10) + "INSERT INTO t SELECT randomblob(100000) FROM n";
+  }
+
+  @Test
+  void sizeLimitsAreNamed() {
+    Client client = connect();
+    String longest = "SELECT '" + "x".repeat(MIB - 9) + "'";
+    client.run(longest);
+    assertThat(client.error(longest + " ")).contains("one statement is 1 MiB");
+    assertThat(client.send(sequence(("SELECT '" + "x".repeat(MIB / 2) + "';").repeat(5))).hasOk()).isTrue();
+    assertThat(client.error("SELECT ?", new byte[8 * MIB + 1])).contains("value or row is 8 MiB");
+    assertThat(client.error("SELECT zeroblob(9000000)")).contains("value or row is 8 MiB");
+    assertThat(client.error("SELECT " + repeat(2001, ",", _ -> "1"))).contains("2000 columns");
+    assertThat(client.error("SELECT 1 IN (" + repeat(32_767, ",", _ -> "?") + ")")).contains("32766 parameters");
+  }
+
+  @Test
+  void answerThatIsTooLargeChangesNothing() {
+    limits = SMALL;
+    Client client = connect("CREATE TABLE t (a)");
+    assertThat(client.error(fill(2) + " RETURNING a")).startsWith("RESPONSE_TOO_LARGE").contains("1 MiB");
+    client.run("BEGIN");
+    assertThat(client.error(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT i FROM n")).startsWith("RESPONSE_TOO_LARGE");
+    assertThat(client.error(fill(2) + " RETURNING a")).startsWith("RESPONSE_TOO_LARGE");
+    assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
+    assertThat(database.commits).isEmpty();
+  }
+
+  @Test
+  void answerLimitCoversTheWholePipeline() {
+    limits = SMALL;
+    String half = "SELECT zeroblob(600000)";
+    Session.Run run = connect().start(execute(half), execute(half), execute("SELECT 1"));
+    run.advance();
+    assertThat(run.results()).extracting(result -> result.getError().getCode()).containsExactly("", "RESPONSE_TOO_LARGE", "");
+  }
+
+  @Test
+  void transactionAndDatabaseAreBounded() {
+    limits = SMALL;
+    Client client = connect("CREATE TABLE t (a)");
+    assertThat(client.error(fill(9))).startsWith("SQLITE_FULL").contains("8 MiB", "transaction");
+    client.run(fill(7));
+    assertThat(client.error(fill(7))).startsWith("SQLITE_FULL").contains("12 MiB", "database");
+    assertThat(client.query("SELECT count(*), min(integrity_check) FROM t, pragma_integrity_check")).isEqualTo("70|ok");
+    assertThat(database.commits).hasSize(1);
+  }
+
+  @Test
+  void stagedPagesAreBoundedOverTheNode() {
+    limits = SMALL;
+    Client first = connect("CREATE TABLE t (a); BEGIN;" + fill(9));
+    database = new MemoryDatabase();
+    connect("CREATE TABLE t (a); BEGIN;" + fill(9));
+    database = new MemoryDatabase();
+    Client third = connect("CREATE TABLE t (a)");
+    assertThat(third.error(fill(7))).contains("shared limit");
+    third.run("INSERT INTO t VALUES ('a modest write still works')");
+    first.run("ROLLBACK");
+    third.run(fill(7));
+  }
+
+  @Test
+  void greedyQueryFailsAlone() {
+    limits = SMALL;
+    Client greedy = connect();
+    assertThat(greedy.error("SELECT " + repeat(100, ",", i -> "randomblob(4000000)")))
+        .startsWith("SQLITE_NOMEM")
+        .contains("32 MiB", "memory");
+    assertThat(greedy.session.memoryBytes()).isLessThan(MIB);
+    assertThat(greedy.query("SELECT length(randomblob(4000000))")).isEqualTo("4000000");
+  }
+
+  @Test
+  void sortsSpillToBoundedFiles() {
+    limits = SMALL;
+    Client client = connect();
+    String sort = "SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)";
+    assertThat(client.query(NUMBERS.formatted(2000) + sort)).isEqualTo("2000");
+    assertThat(client.error(NUMBERS.formatted(20_000) + sort)).contains("64 MiB", "temporary files");
+  }
+
+  @Test
+  void compilingIsBoundedInTime() {
+    Client client = connect();
+    nanosPerClockReading = REQUEST_NANOS / 100;
+    String doubling = repeat(40, ",", i -> "v%d AS (SELECT 1 FROM v%d a, v%<d b)".formatted(i, i - 1));
+    assertThat(client.error("WITH v0 AS (SELECT 1), " + doubling + " SELECT * FROM v40")).startsWith("SQLITE_INTERRUPT");
+  }
+
+  @Test
+  void interruptStopsARunFromAnotherThread() throws Exception {
+    Session.Run run =
+        connect().start(execute(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT max(i) FROM n"), execute("SELECT 1"));
+    FutureTask<Boolean> running = new FutureTask<>(run::advance);
+    Thread.ofPlatform().start(running);
+    Thread.sleep(50);
+    run.interrupt();
+    assertThat(running.get()).isTrue();
+    assertThat(run.results()).allMatch(result -> result.getError().getCode().equals("SQLITE_INTERRUPT"));
+  }
+
+  @Test
+  void writeIsNeverBothInterruptedAndCommitted() {
+    Client client = connect("CREATE TABLE t (a)");
+    long committed = 0;
+    for (int round = 0; round < 3000; round++) {
+      nanosPerClockReading = REQUEST_NANOS / (3 + round % 3);
+      committed += client.send(execute("INSERT INTO t VALUES (1), (2), (3)")).hasOk() ? 1 : 0;
+    }
+    nanosPerClockReading = 0;
+    assertThat(committed).isBetween(1L, 2999L);
+    assertThat(client.query("SELECT count(*) / 3 FROM t")).isEqualTo("" + committed);
+  }
+
+  @Test
+  void deepSqlFailsAndTheProcessLives() throws Exception {
+    Client client = connect("CREATE VIRTUAL TABLE f USING fts5 (a); INSERT INTO f VALUES ('a')");
+    Runnable deep =
+        () -> {
+          assertThat(client.query("SELECT " + repeat(990, "+", _ -> "1"))).isEqualTo("990");
+          String chain = repeat(25_000, ",", i -> "v%d AS (SELECT * FROM v%d)".formatted(i, i - 1));
+          String not = "'a' || replace(hex(zeroblob(50000)), '00', ' NOT b')";
+          for (String sql :
+              List.of(
+                  "WITH v0 AS (SELECT 1), " + chain + " SELECT * FROM v25000",
+                  "SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000),
+                  "SELECT json('" + "[".repeat(100_000) + "')")) {
+            assertThat(client.error(sql)).matches("SQLITE_(ERROR|NOMEM): .*");
+          }
+          // Later libraries refuse this one, and 3.40 recurses once for each NOT.
+          client.send(execute("SELECT * FROM f(" + not + ")"));
+          assertThat(client.query("SELECT 1")).isEqualTo("1");
+        };
+    FutureTask<Void> task = new FutureTask<>(deep, null);
+    Thread.ofPlatform().stackSize(Sqlite.STACK_BYTES).start(task);
+    task.get();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.flotilla.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A database on the heap. Its backings check that they are called in a legal order. */
+final class MemoryDatabase {
+  /** The rows written by each commit so far. */
+  final List<Long> commits = new ArrayList<>();
+
+  boolean overLimit;
+  boolean writesBlocked;
+  long sizeLimitBytes = Long.MAX_VALUE;
+  boolean unreadable;
+
+  /** Runs once, just before the next request for the write lock. */
+  Runnable beforeNextWrite;
+
+  private List<byte[]> head = List.of();
+  private Backing writer;
+  private int readers;
+
+  List<byte[]> pages() {
+    return head;
+  }
+
+  boolean isLockedBy(Backing backing) {
+    return writer == backing;
+  }
+
+  boolean isIdle() {
+    return writer == null && readers == 0;
+  }
+
+  Backing newBacking() {
+    return new View();
+  }
+
+  private final class View implements Backing {
+    private List<byte[]> snapshot;
+
+    @Override
+    public void beginRead() {
+      readers += snapshot == null ? 1 : 0;
+      snapshot = head;
+    }
+
+    @Override
+    public int pageCount() {
+      return snapshot.size();
+    }
+
+    @Override
+    public byte[] read(int page) {
+      if (unreadable && page > 1) {
+        throw new IllegalStateException("page " + page + " is damaged on purpose");
+      }
+      return snapshot.get(page - 1);
+    }
+
+    @Override
+    public void endRead() {
+      if (snapshot == null || writer == this) {
+        throw new AssertionError("endRead with no snapshot, or before endWrite");
+      }
+      readers--;
+      snapshot = null;
+    }
+
+    @Override
+    public Lock beginWrite() {
+      if (beforeNextWrite != null) {
+        Runnable task = beforeNextWrite;
+        beforeNextWrite = null;
+        // Another connection runs only on another thread while this one is inside SQLite.
+        CompletableFuture.runAsync(task).join();
+      }
+      if (snapshot != head) {
+        return Lock.STALE;
+      }
+      if (writer != null) {
+        return Lock.BUSY;
+      }
+      writer = this;
+      return Lock.GRANTED;
+    }
+
+    @Override
+    public void commit(SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten) {
+      checkState(writer == this);
+      List<byte[]> next = new ArrayList<>(head.subList(0, Math.min(pageCount, head.size())));
+      while (next.size() < pageCount) {
+        next.add(new byte[PAGE_BYTES]);
+      }
+      pages.forEach((number, page) -> next.set(number - 1, page));
+      if (!pages.isEmpty()) {
+        head = next;
+        snapshot = next;
+      }
+      commits.add(rowsWritten);
+    }
+
+    @Override
+    public void endWrite() {
+      checkState(writer == this);
+      writer = null;
+    }
+
+    @Override
+    public boolean isOverLimit() {
+      return overLimit;
+    }
+
+    @Override
+    public boolean areWritesBlocked() {
+      return writesBlocked;
+    }
+
+    @Override
+    public long sizeLimitBytes() {
+      return sizeLimitBytes;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.flotilla.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Streams on one database, with a clock that moves only when it is told to. */
+abstract class SessionFixture {
+  static final long REQUEST_NANOS = 30_000_000_000L;
+
+  /** The numbers from 1 to {@code %d}, as the table {@code n(i)}. */
+  static final String NUMBERS =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) ";
+
+  @TempDir Path tempDir;
+  MemoryDatabase database = new MemoryDatabase();
+  Limits limits = Limits.DEFAULT;
+  long nowNanos;
+  long nanosPerClockReading;
+
+  private final List<Client> clients = new ArrayList<>();
+  private Sessions sessions;
+
+  Client connect() {
+    if (sessions == null) {
+      sessions =
+          new Sessions(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, tempDir);
+    }
+    clients.add(new Client());
+    return clients.getLast();
+  }
+
+  /** Connects, and runs a script whose commits are then forgotten. */
+  Client connect(String script) {
+    Client client = connect();
+    assertThat(client.send(Requests.sequence(script)).getError().getMessage()).isEmpty();
+    database.commits.clear();
+    return client;
+  }
+
+  @AfterEach
+  void closingReleasesEverything() {
+    for (Client client : clients) {
+      client.session.close();
+      assertThat(client.session.memoryBytes()).isEqualTo(1024);
+    }
+    assertThat(database.isIdle()).isTrue();
+    assertThat(tempDir).isEmptyDirectory();
+  }
+
+  final class Client {
+    final Backing backing = database.newBacking();
+    final Session session = sessions.open(backing);
+    boolean readOnly;
+
+    Session.Run start(StreamRequest... requests) {
+      return session.start(List.of(requests), readOnly, nowNanos + REQUEST_NANOS);
+    }
+
+    StreamResult send(StreamRequest request) {
+      Session.Run run = start(request);
+      assertThat(run.advance()).as("finished without waiting").isTrue();
+      return run.results().getFirst();
+    }
+
+    StmtResult execute(String sql, Object... args) {
+      StreamResult result = send(Requests.execute(sql, args));
+      assertThat(result.getError().getMessage()).as("%.200s", sql).isEmpty();
+      return result.getOk().getExecute().getResult();
+    }
+
+    void run(String... statements) {
+      for (String sql : statements) {
+        execute(sql);
+      }
+    }
+
+    String query(String sql, Object... args) {
+      return Requests.text(execute(sql, args));
+    }
+
+    /** The code and the message of a statement that must fail. */
+    String error(String sql, Object... args) {
+      return error(Requests.execute(sql, args));
+    }
+
+    String error(StreamRequest request) {
+      StreamResult result = send(request);
+      assertThat(result.hasError()).as("%.200s fails", request).isTrue();
+      return result.getError().getCode() + ": " + result.getError().getMessage();
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.flotilla.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UsageTest extends SessionFixture {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t (id INTEGER PRIMARY KEY, a);
+      CREATE TABLE k (id PRIMARY KEY, a) WITHOUT ROWID;
+      CREATE TABLE log (id);
+      CREATE TRIGGER logged AFTER DELETE ON t BEGIN INSERT INTO log VALUES (zeroblob(9000)); END;
+      INSERT INTO t VALUES (1, 'a'), (2, 'b');
+      INSERT INTO k VALUES (1, 'a');
+      """;
+
+  @Test
+  void eachCommittedChangeIsOneWrite() {
+    Client client = connect(SCHEMA);
+    client.run("UPDATE t SET a = a");
+    client.run("BEGIN", "INSERT INTO t VALUES (3, 'c')", "DELETE FROM t WHERE id = 1", "COMMIT");
+    client.run("CREATE TABLE u (a)");
+    client.run("SAVEPOINT s", "INSERT INTO u VALUES (1)", "RELEASE s");
+    assertThat(database.commits).containsExactly(2L, 3L, 0L, 1L);
+  }
+
+  @Test
+  void whatChangesNothingIsNoWrite() {
+    Client client = connect(SCHEMA);
+    client.run("BEGIN", "DELETE FROM t", "ROLLBACK");
+    client.run("BEGIN IMMEDIATE", "SELECT * FROM t", "COMMIT");
+    client.run("UPDATE t SET a = 1 WHERE id = 9", "CREATE TABLE IF NOT EXISTS t (a)");
+    client.run("BEGIN", "SAVEPOINT s", "DELETE FROM t", "ROLLBACK TO s", "COMMIT");
+    client.run("BEGIN");
+    client.error("INSERT INTO t VALUES (3, 'c'), (1, 'taken')");
+    client.run("COMMIT");
+    client.run("CREATE TEMP TABLE x (a)", "BEGIN IMMEDIATE", "INSERT INTO x VALUES (1)", "COMMIT");
+    assertThat(database.commits).isEmpty();
+
+    // The dropped commits must not make this connection trust its cache after another's commit.
+    connect().run("UPDATE t SET a = 'z'");
+    assertThat(client.query("SELECT a FROM t")).isEqualTo("z,z");
+  }
+
+  @Test
+  void lockingAnEmptyDatabaseIsNoWrite() {
+    Client client = connect();
+    client.run("BEGIN IMMEDIATE", "COMMIT");
+    assertThat(database.commits).isEmpty();
+    connect().run("PRAGMA user_version = 7");
+    assertThat(client.query("PRAGMA user_version")).isEqualTo("7");
+  }
+
+  @Test
+  void rowsThatWereRolledBackDoNotCount() {
+    Client client = connect(SCHEMA);
+    client.run("BEGIN", "INSERT INTO t VALUES (3, 0)", "SAVEPOINT a", "INSERT INTO t VALUES (4, 0)");
+    client.run("SAVEPOINT b", "DELETE FROM t", "SAVEPOINT \"A\"", "RELEASE a", "ROLLBACK TO B");
+    client.error("INSERT INTO t VALUES (5, 0), (1, 0)");
+    client.error("INSERT OR FAIL INTO t VALUES (6, 0), (1, 0)");
+    client.run("COMMIT");
+    client.error("INSERT OR FAIL INTO t VALUES (7, 0), (8, 0), (1, 0)");
+    assertThat(client.query("SELECT id FROM t")).isEqualTo("1,2,3,4,6,7,8");
+    assertThat(database.commits).containsExactly(3L, 2L);
+  }
+
+  @Test
+  void overItsLimitADatabaseCannotGrow() {
+    Client client = connect(SCHEMA + "CREATE VIRTUAL TABLE r USING rtree (id, x0, x1)");
+    database.overLimit = true;
+    for (String growth :
+        List.of(
+            "INSERT INTO t VALUES (3, 'fits in the page')",
+            "INSERT INTO k VALUES (2, 0) ON CONFLICT DO UPDATE SET a = 0",
+            "INSERT INTO r VALUES (1, 0, 1)",
+            "UPDATE t SET a = zeroblob(9000)",
+            "CREATE TABLE u (a)",
+            "CREATE INDEX i ON t (a)")) {
+      assertThat(client.error(growth)).as(growth).startsWith("BLOCKED");
+    }
+    client.run("BEGIN", "DROP TABLE k", "CREATE TABLE u (a)");
+    assertThat(client.error("COMMIT")).startsWith("BLOCKED");
+    client.run("ROLLBACK");
+    assertThat(database.commits).isEmpty();
+    assertThat(client.query("SELECT * FROM t, k")).isEqualTo("1|a|1|a,2|b|1|a");
+    assertThat(client.error("SELECT * FROM u")).contains("no such table");
+  }
+
+  @Test
+  void overItsLimitADatabaseCanBeUpdatedAndEmptied() {
+    connect(SCHEMA + "CREATE VIRTUAL TABLE r USING rtree (id, x0, x1); INSERT INTO r VALUES (1, 0, 1)");
+    database.overLimit = true;
+    Client client = connect();
+    client.run(
+        "UPDATE t SET a = 'c'",
+        "INSERT INTO k VALUES (1, 0) ON CONFLICT DO UPDATE SET a = 0",
+        "INSERT OR IGNORE INTO t VALUES (1, 0)",
+        "REPLACE INTO t VALUES (1, 'd')",
+        "CREATE TABLE IF NOT EXISTS t (a)");
+    client.run("BEGIN", "SAVEPOINT s", "INSERT INTO t VALUES (3, 0)", "ROLLBACK TO s");
+    client.run("DROP TABLE IF EXISTS u", "DELETE FROM r", "DELETE FROM t", "COMMIT");
+    client.run("DROP TABLE log", "VACUUM");
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void limitThatArrivesDuringATransactionBlocksItsCommit() {
+    Client client = connect(SCHEMA);
+    client.run("BEGIN", "INSERT INTO t VALUES (3, 0)");
+    database.overLimit = true;
+    assertThat(client.error("COMMIT")).startsWith("BLOCKED");
+    assertThat(database.commits).isEmpty();
+  }
+
+  @Test
+  void configurationCanCapOrFreezeADatabase() {
+    Client client = connect(SCHEMA);
+    database.sizeLimitBytes = 64 << 10;
+    client.run("INSERT INTO t VALUES (3, zeroblob(30000))");
+    assertThat(client.error("INSERT INTO t VALUES (4, zeroblob(30000))")).startsWith("BLOCKED").contains("size_limit");
+    client.run("BEGIN", "DELETE FROM k");
+    database.writesBlocked = true;
+    assertThat(client.error("COMMIT")).startsWith("BLOCKED").contains("block_writes");
+    client.run("ROLLBACK", "BEGIN IMMEDIATE", "SELECT * FROM t", "COMMIT");
+    assertThat(client.error("DELETE FROM t")).startsWith("BLOCKED");
+    assertThat(database.commits).hasSize(1);
+  }
+}
