@@ -2,32 +2,24 @@ package dev.flotilla.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code flotilla bench}. It exits with 1 if any answer was wrong. */
 @Command(
     name = "bench",
     description = "Put a running cluster under load, check every answer, and report the waits.",
     showDefaultValues = true,
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = {ColdCaches.class, MassRestart.class, BigTenant.class, Failover.class})
 public final class BenchCommand implements Callable<Integer> {
-  @Spec CommandSpec spec = CommandSpec.create();
-
-  @Option(names = "--dir", description = "The cluster's folder, or its cluster.json.")
-  Path dir = Path.of(ClusterFile.DEFAULT_DIR);
+  @Mixin Terminal terminal = new Terminal();
 
   @Option(names = "--seconds", description = "How long to measure.")
   int seconds = 30;
@@ -48,20 +40,20 @@ public final class BenchCommand implements Callable<Integer> {
     workload.validate();
     checkArgument(seconds > 0, "--seconds must be at least 1");
     checkArgument(warmUpSeconds >= 0, "--warm-up must not be negative");
-    ClusterFile cluster = ClusterFile.read(dir);
+    ClusterFile cluster = terminal.cluster();
     try (Workers workers = new Workers(cluster.edges(), workload.threads, workload.timeout())) {
-      progress("Creating " + workload.databases + " databases");
+      terminal.progress("Creating " + workload.databases + " databases");
       long startNanos = System.nanoTime();
       Population population = new Population(workers, workload, cluster.adminToken());
       population.fill();
       Report report = measure(cluster, workers, population, secondsSince(startNanos));
       print(report);
       if (report.traffic().wrongAnswers() > 0) {
-        progress("The databases are left in place, as evidence");
+        terminal.progress("The databases are left in place, as evidence");
         return 1;
       }
       if (!keep) {
-        progress("Deleting the databases");
+        terminal.progress("Deleting the databases");
         population.clear();
       }
       return 0;
@@ -72,7 +64,8 @@ public final class BenchCommand implements Callable<Integer> {
       ClusterFile cluster, Workers workers, Population population, double setUpSeconds)
       throws InterruptedException {
     Tally tally = new Tally(workload.timeout());
-    progress("Warming up for " + warmUpSeconds + " s, then measuring for " + seconds + " s");
+    terminal.progress(
+        "Warming up for " + warmUpSeconds + " s, then measuring for " + seconds + " s");
     Load load = new Load(workers, workload, population, tally, tally::sentLate);
     Thread.sleep(Duration.ofSeconds(warmUpSeconds));
     try (Monitor monitor = new Monitor(cluster.nodes())) {
@@ -86,7 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
       Duration ownCpu = ownCpu().minus(startCpu);
       List<Monitor.Cost> nodes = monitor.finish();
 
-      progress("Reading the writes back, and comparing them with usage");
+      terminal.progress("Reading the writes back, and comparing them with usage");
       Audit.Writes writes = new Audit(workers, population, tally).run(Audit.USAGE_LAG);
       Tally.Summary traffic = tally.summary();
       double queries = Math.max(1, traffic.queries());
@@ -105,21 +98,11 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void print(Report report) throws IOException {
-    PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      out.println(
-          new ObjectMapper()
-              .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-              .writerWithDefaultPrettyPrinter()
-              .writeValueAsString(report));
+      terminal.printJson(report);
     } else {
-      report.print(out);
+      report.print(terminal.out());
     }
-    out.flush();
-  }
-
-  private void progress(String step) {
-    spec.commandLine().getErr().println(step);
   }
 
   private static double secondsSince(long nanos) {

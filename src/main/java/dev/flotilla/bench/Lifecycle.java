@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.bench.Sample.Kind;
 import dev.flotilla.client.AccountClient;
-import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
 import dev.flotilla.client.Sql;
@@ -96,15 +95,7 @@ final class Lifecycle {
     return database
         .at(entry)
         .execute(Sql.of("SELECT 1"))
-        .thenAccept(reply -> report(Kind.AFTER_DELETE, sentNanos, judgeAbsent(reply)));
-  }
-
-  /** Judges the reply to a query of a database that does not exist. */
-  static Verdict judgeAbsent(Reply<Answer> reply) {
-    if (reply.ok()) {
-      return new Verdict.Wrong("a database that does not exist gave " + reply.value());
-    }
-    return reply.status() == 404 ? Verdict.RIGHT : Verdict.ofStatus(reply);
+        .thenAccept(reply -> report(Kind.AFTER_DELETE, sentNanos, Verdict.ofAbsent(reply)));
   }
 
   private void report(Kind kind, long sinceNanos, Verdict verdict) {

@@ -1,6 +1,7 @@
 package dev.flotilla.bench;
 
 import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,10 +50,8 @@ final class Load {
     for (int thread = 0; thread < workers.count(); thread++) {
       Queries queries = new Queries(thread);
       pacers.add(new Pacer(workers.thread(thread).loop(), queries::advance, queries::send));
-      if (workload.lifecycles > 0) {
-        Lifecycles lifecycles = new Lifecycles(thread);
-        pacers.add(new Pacer(workers.thread(thread).loop(), lifecycles::advance, lifecycles::run));
-      }
+      addShare(thread, workload.lifecycles, this::runLifecycle);
+      addShare(thread, workload.missing, this::queryMissing);
     }
     pacers.forEach(Pacer::start);
   }
@@ -73,10 +72,6 @@ final class Load {
   private int entry(int home, RandomGenerator random) {
     int[] others = elsewhere.get(home % elsewhere.size());
     return random.nextDouble() < workload.remote ? others[random.nextInt(others.length)] : home;
-  }
-
-  private long nanosAt(double seconds) {
-    return startNanos + (long) (seconds * NANOS_PER_SECOND);
   }
 
   /**
@@ -103,7 +98,7 @@ final class Load {
         seconds += arrivals.nextExponential() / workload.rate;
         index = popularity.draw(arrivals, seconds);
       } while (index % workers.count() != thread);
-      return nanosAt(seconds);
+      return startNanos + (long) (seconds * NANOS_PER_SECOND);
     }
 
     CompletableFuture<?> send(long dueNanos) {
@@ -122,27 +117,42 @@ final class Load {
     }
   }
 
-  /** One thread's share of the short-lived databases. */
-  private final class Lifecycles {
-    private final RandomGenerator random;
-    private final int thread;
-    private double seconds;
-
-    Lifecycles(int thread) {
-      this.thread = thread;
-      this.random = new SplittableRandom(workload.seed - 1 - thread);
+  /** One thread's share of a stream of work that touches none of the population's databases. */
+  private void addShare(int thread, double perSecond, Errand errand) {
+    if (perSecond > 0) {
+      RandomGenerator random = new SplittableRandom(workload.seed - 1 - pacers.size());
+      pacers.add(
+          new Pacer(
+              workers.thread(thread).loop(),
+              Pacer.poisson(startNanos, perSecond / workers.count(), random),
+              dueNanos -> errand.run(thread, dueNanos, random)));
     }
+  }
 
-    long advance() {
-      seconds += random.nextExponential() * workers.count() / workload.lifecycles;
-      return nanosAt(seconds);
-    }
+  private interface Errand {
+    CompletableFuture<?> run(int thread, long dueNanos, RandomGenerator random);
+  }
 
-    CompletableFuture<?> run(long dueNanos) {
-      int home = random.nextInt(workers.edges().size());
-      String name = "preview-" + thread + "-" + Long.toUnsignedString(dueNanos, 36);
-      return new Lifecycle(population, name, dueNanos, random, samples)
-          .run(workers.edge(thread, home), workers.edge(thread, entry(home, random)));
-    }
+  private CompletableFuture<?> runLifecycle(int thread, long dueNanos, RandomGenerator random) {
+    int home = random.nextInt(workers.edges().size());
+    return new Lifecycle(
+            population, freshName("preview", thread, dueNanos), dueNanos, random, samples)
+        .run(workers.edge(thread, home), workers.edge(thread, entry(home, random)));
+  }
+
+  private CompletableFuture<?> queryMissing(int thread, long dueNanos, RandomGenerator random) {
+    Account account = population.anyAccount(random);
+    String name = freshName("missing", thread, dueNanos);
+    return workers
+        .edge(thread, random.nextInt(workers.edges().size()))
+        .database(account.slug(), name, account.groupToken())
+        .execute(Sql.of("SELECT 1"))
+        .thenApply(
+            reply -> new Sample(Sample.Kind.MISSING_NAME, name, dueNanos, Verdict.ofAbsent(reply)))
+        .thenAccept(samples);
+  }
+
+  private static String freshName(String prefix, int thread, long dueNanos) {
+    return prefix + "-" + thread + "-" + Long.toUnsignedString(dueNanos, 36);
   }
 }

@@ -5,8 +5,11 @@ import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** One node's metrics at one moment, as lines of Prometheus's text format. */
 record Metrics(List<String> lines) {
@@ -23,17 +26,24 @@ record Metrics(List<String> lines) {
 
   /** The sum of a metric over all its series. One that the node does not have is 0. */
   double sum(String name) {
-    return sum(name, "");
+    return series(name).mapToDouble(Metrics::value).sum();
   }
 
-  /** The sum over the series whose labels contain {@code label}, such as {@code area="heap"}. */
-  double sum(String name, String label) {
+  /** Each series of a metric: what it has for {@code label}, and its value. */
+  Stream<Map.Entry<String, Double>> byLabel(String name, String label) {
+    Pattern pattern = Pattern.compile("[{,]" + label + "=\"([^\"]*)\"");
+    return series(name)
+        .flatMap(
+            line -> pattern.matcher(line).results().map(m -> Map.entry(m.group(1), value(line))));
+  }
+
+  private Stream<String> series(String name) {
     String plain = name + " ";
     String labelled = name + "{";
-    return lines.stream()
-        .filter(
-            line -> (line.startsWith(plain) || line.startsWith(labelled)) && line.contains(label))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+    return lines.stream().filter(line -> line.startsWith(plain) || line.startsWith(labelled));
+  }
+
+  private static double value(String line) {
+    return Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,9 +69,14 @@ final class Monitor implements AutoCloseable {
     void add(Metrics now) {
       cpuNanos += increase(now, "process_cpu_time_ns_total");
       woken += increase(now, "flotilla_objects_woken_total");
-      heapBytes = Math.max(heapBytes, now.sum("jvm_memory_used_bytes", "area=\"heap\""));
+      double heap =
+          now.byLabel("jvm_memory_used_bytes", "area")
+              .filter(pool -> pool.getKey().equals("heap"))
+              .mapToDouble(Map.Entry::getValue)
+              .sum();
+      heapBytes = Math.max(heapBytes, heap);
       descriptors = Math.max(descriptors, now.sum("process_files_open_files"));
-      logEntries = Math.max(logEntries, now.sum("flotilla_log_entries"));
+      logEntries = Math.max(logEntries, now.sum("flotilla_raft_log_entries"));
       last = now;
     }
 

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts work when it is due, whether or not earlier work has ended. It lives on one loop. */
@@ -36,6 +38,12 @@ final class Pacer {
     this.work = work;
   }
 
+  /** A schedule of independent arrivals. */
+  static LongSupplier poisson(long startNanos, double perSecond, RandomGenerator random) {
+    AtomicLong nanos = new AtomicLong(startNanos);
+    return () -> nanos.addAndGet(1 + (long) (random.nextExponential() * 1e9 / perSecond));
+  }
+
   void start() {
     loop.execute(() -> {
       dueNanos = schedule.getAsLong();
@@ -58,7 +66,7 @@ final class Pacer {
     try {
       for (int i = 0; i < BURST && !settle() && dueNanos - System.nanoTime() <= 0; i++) {
         running++;
-        work.apply(dueNanos).whenComplete((_, thrown) -> onEnd(thrown));
+        work.apply(dueNanos).whenCompleteAsync((_, thrown) -> onEnd(thrown), loop);
         dueNanos = schedule.getAsLong();
       }
       if (!settle()) {

@@ -18,7 +18,9 @@ record Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict
     CREATE_TO_FIRST_ANSWER,
     DELETE,
     /** A query that follows a delete, and must be told 404. */
-    AFTER_DELETE;
+    AFTER_DELETE,
+    /** A query of a name that has never existed, which must be told 404. */
+    MISSING_NAME;
 
     /** Whether it is one of the queries that {@code --rate} counts. */
     boolean isQuery() {

@@ -43,6 +43,14 @@ sealed interface Verdict {
     return reply.value().failure().map(Verdict::ofSqlError).orElse(RIGHT);
   }
 
+  /** Judges the reply to a query of a database that does not exist. */
+  static Verdict ofAbsent(Reply<Answer> reply) {
+    if (reply.ok()) {
+      return new Wrong("a database that does not exist gave " + reply.value());
+    }
+    return reply.status() == 404 ? RIGHT : ofStatus(reply);
+  }
+
   private static Verdict ofSqlError(Result.Failed error) {
     return error.code().startsWith("SQLITE_") && !TRANSIENT.contains(error.code())
         ? new Wrong(error.code() + ": " + error.message())

@@ -32,10 +32,23 @@ final class Workers implements AutoCloseable {
   private final Duration timeout;
 
   Workers(List<ClusterFile.Edge> edges, int count, Duration timeout) {
+    this(edges, start(count, Math.max(1, CONNECTIONS / count / edges.size())), timeout);
+  }
+
+  private Workers(List<ClusterFile.Edge> edges, List<Http> threads, Duration timeout) {
     this.edges = edges;
+    this.threads = threads;
     this.timeout = timeout;
-    int perEdge = Math.max(1, CONNECTIONS / count / edges.size());
-    this.threads = Stream.generate(() -> new Http(perEdge)).limit(count).toList();
+  }
+
+  private static List<Http> start(int count, int connectionsPerEdge) {
+    return Stream.generate(() -> new Http(connectionsPerEdge)).limit(count).toList();
+  }
+
+  /** The same threads, kept away from one site's edges. */
+  Workers avoiding(String site) {
+    return new Workers(
+        edges.stream().filter(edge -> !edge.site().equals(site)).toList(), threads, timeout);
   }
 
   int count() {

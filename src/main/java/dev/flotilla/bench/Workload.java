@@ -21,6 +21,9 @@ final class Workload {
       description = "Databases a second to create, migrate, seed, query and delete.")
   double lifecycles = 20;
 
+  @Option(names = "--missing", description = "Queries a second to names that do not exist.")
+  double missing;
+
   @Option(names = "--writes", description = "The share of queries that write.")
   double writes = 0.1;
 
@@ -65,6 +68,7 @@ final class Workload {
     checkArgument(timeoutSeconds > 0, "--timeout must be at least 1");
     checkArgument(rate > 0 && rate <= 1e7, "--rate must be above 0, and at most 10000000");
     checkRange("--lifecycles", lifecycles, 1_000_000);
+    checkRange("--missing", missing, 1_000_000);
     checkRange("--writes", writes, 1);
     checkRange("--remote", remote, 1);
     checkRange("--group-tokens", groupTokens, 1);
