@@ -81,10 +81,7 @@ final class Follower implements Role {
           "waits for a leader that has entry %d of term %d, which this node may have acknowledged"
               .formatted(floor.getIndex(), floor.getTerm()));
     }
-    return Optional.of(
-        raft.condition() == Condition.SOUND
-            ? "has no leader"
-            : "has no leader, and this node has no sound copy of it");
+    return Optional.of("has no leader");
   }
 
   /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */

@@ -48,9 +48,10 @@ final class Handover {
     }
   }
 
-  void completeIfReady() {
+  void completeIfReady(boolean hasServed) {
     long last = raft.log.lastIndex();
-    if (successor != null && successor.match() == last && raft.log.applied() == last) {
+    boolean isDrained = !hasServed || raft.log.applied() == last;
+    if (successor != null && successor.match() == last && isDrained) {
       raft.become(new Follower(raft, successor.follower()));
       raft.send(successor.follower(), raft.message().setTakeOver(Empty.getDefaultInstance()));
     }

@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
@@ -27,6 +28,7 @@ final class Leader implements Role {
 
   private long syncedIndex;
   private long leaseEnd;
+  private int ticks;
 
   private Leader(Raft raft) {
     this.raft = raft;
@@ -112,7 +114,7 @@ final class Leader implements Role {
   /** Sends what the turn's proposals and replies have made possible. */
   void flush() {
     followers.values().forEach(Progress::replicate);
-    handover.completeIfReady();
+    handover.completeIfReady(isEstablished());
   }
 
   boolean canSendMore() {
@@ -127,7 +129,10 @@ final class Leader implements Role {
   @Override
   public void tick() {
     followers.values().forEach(Progress::tick);
-    if (reachedByQuorum(1, progress -> progress.isSilent() ? 0 : 1) == 0) {
+    boolean hasQuorum = reachedByQuorum(1, progress -> progress.isSilent() ? 0 : 1) == 1;
+    // A leader with no state cannot send one, so if nobody has taken over it lets another try.
+    boolean isInTheWay = ++ticks > Timing.STUCK_TICKS && raft.condition() == Condition.ABSENT;
+    if (!hasQuorum || isInTheWay) {
       raft.become(new Follower(raft, ""));
       return;
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
@@ -9,9 +10,11 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,6 +127,18 @@ final class Member implements Replica {
     return machine != null && raft.log.applied() < raft.log.commit();
   }
 
+  /** This copy's hash at a scrub entry, with no bytes while it is still to come. */
+  CompletableFuture<StateHash> hashAt(long index) {
+    boolean isToCome = machine != null && raft.log.applied() < index;
+    return (isToCome ? Optional.of(ByteString.EMPTY) : hashes.at(shard(), index))
+        .map(hash -> completedFuture(StateHash.newBuilder().setHash(hash).build()))
+        .orElseGet(() -> failedFuture(Code.NOT_FOUND.because("this copy missed that scrub")));
+  }
+
+  long logEntries() {
+    return raft.log.lastIndex() - raft.log.base().getIndex();
+  }
+
   void describe(NodeStatus.Builder status) {
     if (raft.role() instanceof Outsider) {
       return;
@@ -136,10 +151,13 @@ final class Member implements Replica {
             .setLeader(raft.role().leader())
             .addAllMembers(members())
             .setAppliedIndex(raft.log.applied())
-            .setLogEntries(raft.log.lastIndex() - raft.log.base().getIndex()));
+            .setLogEntries(logEntries()));
     raft.role().stuck().ifPresent(reason -> status.addStuck("shard " + shard() + " " + reason));
     if (raft.condition() == Condition.DAMAGED) {
       status.addStuck("shard " + shard() + " is damaged on this node, and waits for a sound copy");
+    } else if (raft.condition() == Condition.ABSENT && raft.role() instanceof Leader) {
+      status.addStuck(
+          "shard " + shard() + " has its latest log here, but no sound copy to go with it");
     }
   }
 
@@ -160,7 +178,7 @@ final class Member implements Replica {
 
   /** A damaged leader goes on until it has a successor, since most of its state is still good. */
   private boolean isStateUsable() {
-    return raft.condition() == Condition.SOUND || raft.role() instanceof Leader;
+    return raft.condition() == Condition.SOUND || currentTenure() != null;
   }
 
   private void align() {
@@ -189,10 +207,6 @@ final class Member implements Replica {
       machine.apply(index, entry.getCommand(), batch);
     }
     raft.log.markApplied(batch);
-    if (raft.condition() == Condition.DAMAGED) {
-      // The state machine may have found the damage just now, and left this entry half done.
-      raft.writeRecordTo(batch);
-    }
     context.store().write(batch);
     if (entry.hasScrub()) {
       hashes.start(shard(), index);

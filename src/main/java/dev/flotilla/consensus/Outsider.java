@@ -2,7 +2,6 @@ package dev.flotilla.consensus;
 
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.RaftMessage;
-import java.util.List;
 
 /**
  * A node that knows of no place of its own in the group: it never had one, its disk was emptied, or
@@ -31,7 +30,9 @@ final class Outsider implements Role {
       if (raft.log.membership().hasPosition()) {
         raft.pointToMembers(from);
       }
-      raft.become(new Recovering(raft, List.of(from)));
+      Recovering recovering = new Recovering(raft);
+      recovering.noteSender(from, message);
+      raft.become(recovering);
     }
   }
 

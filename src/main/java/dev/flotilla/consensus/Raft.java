@@ -66,7 +66,7 @@ final class Raft {
     } else if (record.getIncarnation() == node.incarnation()) {
       role = new Follower(this, "");
     } else {
-      role = new Recovering(this, List.of());
+      role = new Recovering(this);
     }
   }
 
@@ -155,21 +155,16 @@ final class Raft {
     }
     boolean baseMoved = log.writeTo(batch);
     if (baseMoved || conditionChanged || promises.isUnsaved()) {
-      writeRecordTo(batch);
+      conditionChanged = false;
+      ReplicaRecord.Builder record =
+          promises
+              .save()
+              .setFormat(FORMAT)
+              .setBase(log.base())
+              .setMembership(log.membershipAt(log.base().getIndex()))
+              .setCondition(condition);
+      batch.put(Space.LOG, Keys.record(shard), record.build().toByteArray());
     }
-  }
-
-  /** The log's base must not have moved since {@link #writeTo}. */
-  void writeRecordTo(Batch batch) {
-    conditionChanged = false;
-    ReplicaRecord.Builder record =
-        promises
-            .save()
-            .setFormat(FORMAT)
-            .setBase(log.base())
-            .setMembership(log.membershipAt(log.base().getIndex()))
-            .setCondition(condition);
-    batch.put(Space.LOG, Keys.record(shard), record.build().toByteArray());
   }
 
   // What the roles share.
@@ -220,8 +215,12 @@ final class Raft {
     return Positions.isBefore(log.last(), promises.floor());
   }
 
+  /**
+   * A replica with no sound state stands only as a last resort, since it may have the one log that
+   * the others would vote for. It then serves nothing: it spreads that log, and hands over.
+   */
   boolean isEligible() {
-    return condition == Condition.SOUND
+    return (condition == Condition.SOUND || (isLongLeaderless() && log.lastIndex() > 0))
         && !leaving
         && !isBelowFloor()
         && Memberships.isVoter(log.membership(), node.name());

@@ -6,10 +6,8 @@ import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.Standing;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,31 +31,32 @@ final class Recovering implements Role {
   private final Raft raft;
   private final long nonce;
 
-  /** Nodes to ask while no membership is known. */
-  private final Set<String> informants;
+  /** Nodes to ask besides the voters that this one knows of. */
+  private final Set<String> informants = new LinkedHashSet<>();
 
   private final Map<String, Standing> answers = new LinkedHashMap<>();
   private Membership committed;
   private long highestTerm;
   private int ticks;
-  private int overrideAtTick = Integer.MAX_VALUE;
+  private boolean overriding;
 
-  Recovering(Raft raft, Collection<String> informants) {
+  Recovering(Raft raft) {
     this.raft = raft;
     this.nonce = raft.node.random().nextLong() | 1;
-    this.informants = new LinkedHashSet<>(informants);
+
     this.committed = raft.log.committedMembership();
     this.highestTerm = raft.term();
   }
 
   /** The operator accepts the loss of whatever only the unreachable members hold. */
-  static void override(Raft raft) {
-    if (raft.role().leader().isEmpty()) {
-      Recovering fresh =
-          new Recovering(raft, raft.role() instanceof Recovering old ? old.informants : List.of());
-      fresh.overrideAtTick = OVERRIDE_TICKS;
-      raft.become(fresh);
+  static boolean tryOverride(Raft raft) {
+    if (raft.role() instanceof Outsider || !raft.role().leader().isEmpty()) {
+      return false;
     }
+    Recovering fresh = new Recovering(raft);
+    fresh.overriding = true;
+    raft.become(fresh);
+    return true;
   }
 
   @Override
@@ -67,7 +66,7 @@ final class Recovering implements Role {
       asked.addAll(informants);
       asked.forEach(this::probe);
     }
-    if (ticks >= overrideAtTick) {
+    if (overriding && ticks >= OVERRIDE_TICKS) {
       finishByOverride();
     } else {
       finishIfAllAnswered();
@@ -80,7 +79,7 @@ final class Recovering implements Role {
       onStanding(from, message.getTerm(), message.getStanding());
       return;
     }
-    informants.add(from);
+    noteSender(from, message);
     // "I have nothing" is no answer: this node may have held the only other copy of an entry.
     if (message.hasProbe() && !raft.promises.isBlank()) {
       raft.answerProbe(from, message.getProbe().getNonce());
@@ -97,6 +96,13 @@ final class Recovering implements Role {
             .formatted(
                 String.join(" and ", committed.hasPosition() ? awaited() : informants),
                 raft.promises.isBlank() ? "holds nothing of it" : "may have lost writes"));
+  }
+
+  /** Asking back everyone who asks would let two removed members wake each other for ever. */
+  void noteSender(String from, RaftMessage message) {
+    if (message.hasHeartbeat() || !committed.hasPosition()) {
+      informants.add(from);
+    }
   }
 
   private void probe(String node) {
@@ -122,28 +128,26 @@ final class Recovering implements Role {
   }
 
   private void finishIfAllAnswered() {
-    if (overrideAtTick == Integer.MAX_VALUE && committed.hasPosition() && awaited().isEmpty()) {
+    if (!overriding && committed.hasPosition() && awaited().isEmpty()) {
       finish(highestTerm, bestReach());
     }
   }
 
-  /** Settles for the best log that comes with a usable state. */
+  /** Settles for the best log that comes with a state. */
   private void finishByOverride() {
-    Optional<Position> bestSound =
+    Optional<Position> best =
         answers.values().stream()
-            .filter(answer -> answer.getCondition() == Condition.SOUND)
+            .filter(answer -> answer.getCondition() != Condition.ABSENT)
             .map(Standing::getLast)
             .reduce(Positions::later);
-    if (bestSound.isEmpty() && raft.condition() == Condition.DAMAGED) {
-      raft.setCondition(Condition.SOUND);
-    } else if (bestSound.isPresent() && raft.condition() != Condition.SOUND) {
-      // Its log would only make it refuse the one candidate that there is.
+    if (best.isPresent() && raft.condition() == Condition.ABSENT) {
+      // Its log would only make it refuse the candidates that can serve.
       raft.discardAll(committed);
     }
     if (committed.hasPosition()) {
-      finish(Promises.firstTermOfNextEra(highestTerm), bestSound.orElse(Positions.NONE));
+      finish(Promises.firstTermOfNextEra(highestTerm), best.orElse(Positions.NONE));
     } else {
-      overrideAtTick = Integer.MAX_VALUE;
+      overriding = false;
     }
   }
 

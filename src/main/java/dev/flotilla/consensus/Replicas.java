@@ -20,6 +20,7 @@ import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +46,13 @@ public final class Replicas {
   private final SnapshotSender sender;
   private final SnapshotReceiver receiver;
   private final StateHashes hashes;
+  private final Scrubber scrubber;
   private final Map<Integer, Member> members = new TreeMap<>();
+
+  /** Gauges are read on other threads, so each tick publishes them. */
+  private final AtomicLong logEntries = new AtomicLong();
+
+  private final AtomicLong cacheBytes = new AtomicLong();
 
   public Replicas(NodeContext context, StateMachine.Factory factory) {
     this(context, factory, Tuning.DEFAULT);
@@ -60,6 +68,7 @@ public final class Replicas {
     this.sender = new SnapshotSender(context, turns, tuning);
     this.receiver = new SnapshotReceiver(context);
     this.hashes = new StateHashes(context, turns, tuning);
+    this.scrubber = new Scrubber(context, turns, tuning);
   }
 
   /** Opens the state machines of the replicas that the store holds, and joins their groups. */
@@ -76,9 +85,12 @@ public final class Replicas {
     network.listen(PeerCalls.REPLICATE, this::receive);
     network.serve(
         PeerCalls.SNAPSHOT, (_, chunk) -> receiver.receive(member(chunk.getShard()), chunk));
+    network.serve(PeerCalls.HASH, (_, point) -> member(point.getShard()).hashAt(point.getIndex()));
+    network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
     network.serve(ReplicaCalls.OVERRIDE, (_, request) -> override(request.getShard()));
-    context.metrics().gauge("flotilla.raft.cache.bytes", cache, Entries.Budget::usedBytes);
+    context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
+    context.metrics().gauge("flotilla.raft.log.entries", logEntries);
     Duration phase = Duration.ofNanos(context.random().nextLong(Timing.TICK.toNanos()));
     context.loop().repeat(phase, Timing.TICK, this::tick);
   }
@@ -150,6 +162,7 @@ public final class Replicas {
 
   public void describe(NodeStatus.Builder status) {
     members.values().forEach(member -> member.describe(status));
+    scrubber.describe(status);
   }
 
   private Member member(int shard) {
@@ -165,11 +178,16 @@ public final class Replicas {
   /** All shards tick together, so their heartbeats to one peer share one envelope. */
   private void tick() {
     long now = turns.now();
+    long entries = 0;
     for (Member member : members.values()) {
       member.raft.tick(now);
       member.settle();
       sender.serve(member);
+      scrubber.consider(member, now);
+      entries += member.logEntries();
     }
+    logEntries.set(entries);
+    cacheBytes.set(cache.usedBytes());
   }
 
   private void receive(String from, Envelope envelope) {
@@ -178,6 +196,13 @@ public final class Replicas {
       Member member = member(message.getShard());
       member.raft.step(from, message, now);
       member.settle();
+    }
+  }
+
+  private void onDiverged(ScrubPoint point) {
+    // A copy that has been replaced since then has forgotten its hash.
+    if (hashes.at(point.getShard(), point.getIndex()).isPresent()) {
+      rebuild(point.getShard());
     }
   }
 
@@ -207,9 +232,8 @@ public final class Replicas {
 
   private CompletableFuture<Empty> override(int shard) {
     Member member = members.get(shard);
-    if (member != null) {
+    if (member != null && Recovering.tryOverride(member.raft)) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
-      Recovering.override(member.raft);
       member.settle();
     }
     return completedFuture(Empty.getDefaultInstance());

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.HashSet;
@@ -35,16 +36,23 @@ final class SnapshotSender {
   /** Starts the transfers that the member's followers need, as far as there is room. */
   void serve(Member member) {
     // A leader that is not established serves too: its quorum may depend on the follower.
-    if (member.raft.role() instanceof Leader leader) {
+    if (member.raft.role() instanceof Leader leader && isBestSource(member, leader)) {
       for (Progress progress : leader.followers()) {
         if (progress.needsSnapshot()
             && busy.size() < MAX_TRANSFERS
-            && !leader.isHandingOver()
             && busy.add(new Destination(member.shard(), progress.follower()))) {
           new Transfer(member, leader, progress.follower()).start();
         }
       }
     }
+  }
+
+  /** A damaged copy is passed on only when nobody has a better one. */
+  private static boolean isBestSource(Member member, Leader leader) {
+    Condition condition = member.raft.condition();
+    return condition == Condition.SOUND
+        || (condition == Condition.DAMAGED
+            && leader.followers().stream().allMatch(Progress::needsSnapshot));
   }
 
   private final class Transfer {

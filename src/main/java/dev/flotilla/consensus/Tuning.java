@@ -40,5 +40,5 @@ public record Tuning(
           /* absentSegments= */ 16,
           /* catchUpSegments= */ 256,
           /* chunkBytes= */ 512 * KIB,
-          /* scrubPeriod= */ Duration.ofHours(6));
+          /* scrubPeriod= */ Duration.ofHours(1));
 }

@@ -1,0 +1,137 @@
+package dev.flotilla.consensus;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.ScrubPoint;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the copies of the shards that this node leads, one shard at a time. Each voter hashes
+ * its state at the same log entry, and one that disagrees with the majority is rebuilt.
+ */
+final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeContext context;
+  private final Turns turns;
+  private final long periodNanos;
+  private final Map<Integer, Long> dueNanos = new HashMap<>();
+
+  /** Shards whose copies differed, with no majority, at their last scrub. */
+  private final SortedSet<Integer> disputed = new TreeSet<>();
+
+  private boolean busy;
+
+  Scrubber(NodeContext context, Turns turns, Tuning tuning) {
+    this.context = context;
+    this.turns = turns;
+    this.periodNanos = tuning.scrubPeriod().toNanos();
+  }
+
+  /** Starts a scrub of the member's shard, if one is due. */
+  void consider(Member member, long now) {
+    Leader leader = member.leader();
+    if (leader == null) {
+      disputed.remove(member.shard());
+    } else if (!busy
+        && now >= dueNanos.computeIfAbsent(member.shard(), _ -> now + drawWait())
+        && member.members().size() > 1
+        && !leader.isHandingOver()
+        && leader.followers().stream().allMatch(follower -> follower.fitTicks() > 0)) {
+      busy = true;
+      long index = leader.append(LogEntry.newBuilder().setScrub(Empty.getDefaultInstance()));
+      turns.wake(member);
+      new Round(member, leader, index).collect();
+    }
+  }
+
+  void describe(NodeStatus.Builder status) {
+    for (int shard : disputed) {
+      status.addStuck("shard " + shard + " has copies that differ, and no majority agrees");
+    }
+  }
+
+  private long drawWait() {
+    return context.random().nextLong(periodNanos / 2, periodNanos * 3 / 2);
+  }
+
+  private final class Round {
+    private final Member member;
+    private final Leader leader;
+    private final ScrubPoint point;
+    private final List<String> voters;
+    private final Map<String, ByteString> hashes = new LinkedHashMap<>();
+
+    Round(Member member, Leader leader, long index) {
+      this.member = member;
+      this.leader = leader;
+      this.point = ScrubPoint.newBuilder().setShard(member.shard()).setIndex(index).build();
+      this.voters = member.members();
+    }
+
+    /** Asks the voters in turn, each until it has its hash. */
+    void collect() {
+      String voter = voters.get(hashes.size());
+      turns.after(
+          context.network().call(voter, PeerCalls.HASH, point, TIMEOUT),
+          (answer, _) -> {
+            if (answer == null || member.leader() != leader) {
+              end();
+            } else if (answer.getHash().isEmpty()) {
+              context.loop().schedule(POLL, this::collect);
+            } else {
+              hashes.put(voter, answer.getHash());
+              if (hashes.size() < voters.size()) {
+                collect();
+              } else {
+                judge();
+                end();
+              }
+            }
+          });
+    }
+
+    private void judge() {
+      context.metrics().counter("flotilla.raft.scrubs").increment();
+      Optional<ByteString> majority =
+          hashes.values().stream().collect(groupingBy(hash -> hash, counting())).entrySet().stream()
+              .filter(votes -> 2 * votes.getValue() > voters.size())
+              .map(Map.Entry::getKey)
+              .findAny();
+      if (majority.isEmpty()) {
+        LOG.error("The copies of shard {} differ, and no majority agrees", member.shard());
+        disputed.add(member.shard());
+        return;
+      }
+      disputed.remove(member.shard());
+      hashes.forEach((voter, hash) -> {
+        if (!hash.equals(majority.get())) {
+          // If the message is lost, the next scrub finds the same.
+          context.network().send(voter, PeerCalls.DIVERGED, point);
+        }
+      });
+    }
+
+    private void end() {
+      busy = false;
+      dueNanos.put(member.shard(), turns.now() + drawWait());
+    }
+  }
+}

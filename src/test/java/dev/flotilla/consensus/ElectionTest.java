@@ -1,0 +1,179 @@
+package dev.flotilla.consensus;
+
+import static dev.flotilla.consensus.Rig.carries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.raft.RaftMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ElectionTest {
+  private final Rig rig = Rig.ofThree();
+
+  @Test
+  void thePreferredFounderLeadsWithoutWaitingForATimeOut() {
+    assertThat(rig.leader()).contains("a");
+    assertThat(rig.world.nanos()).isLessThan(Duration.ofMillis(400).toNanos());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostLeaderIsReplacedInAboutASecond(boolean paused) {
+    List<Long> millis = new ArrayList<>();
+    for (int seed = 0; seed < 100; seed++) {
+      Rig run = Rig.ofThree(seed, Rig.SMALL);
+      run.keepWriting(Duration.ofMillis(5), new CompletableFuture<>());
+      run.world.runFor(Duration.ofMillis(run.world.random().nextInt(200)));
+      long start = run.world.nanos();
+      if (paused) {
+        run.machine("a").pause();
+      } else {
+        run.machine("a").crash();
+      }
+      run.write(1);
+      millis.add((run.world.nanos() - start) / 1_000_000);
+    }
+    Collections.sort(millis);
+    assertThat(millis.get(50)).isLessThan(1_000);
+    assertThat(millis.getLast()).isLessThan(1_300);
+  }
+
+  @Test
+  void aFollowerThatWasCutOffDoesNotDisturbTheLeader() {
+    long term = rig.replica("a").getTerm();
+    rig.world.network().isolate("c");
+    rig.runSeconds(10);
+    rig.world.network().heal();
+    rig.write(1);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.replica("c").getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void aFollowerThatCannotHearTheLeaderGetsNoVoteFromOneThatCan() {
+    long term = rig.replica("a").getTerm();
+    rig.world.network().cut("a", "c");
+    rig.runSeconds(10);
+    assertThat(rig.leader()).contains("a");
+    assertThat(rig.replica("b").getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderThatHearsNobodyStepsDown() {
+    rig.world.network().dropIf(message -> message.to().equals("a"));
+    CompletableFuture<Void> write = rig.tally("a").write(rig.command());
+    assertThat(rig.world.awaitFailure(write).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(rig.world.awaitFailure(rig.tally("a").write(rig.command())).code())
+        .isEqualTo(Code.NOT_LEADER);
+    assertThat(rig.awaitLeader()).isNotEqualTo("a");
+  }
+
+  @Test
+  void slowDisksCauseNoElection() {
+    long term = rig.replica("a").getTerm();
+    rig.world.machines().forEach(machine -> machine.disk().setSyncTime(Duration.ofSeconds(4)));
+    rig.write(5);
+    assertThat(rig.replica("a").getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void anElectionEndsEvenIfEachSyncOutlastsTheTimeOut() {
+    rig.world.machines().forEach(machine -> machine.disk().setSyncTime(Duration.ofSeconds(2)));
+    rig.machine("a").crash();
+    assertThat(rig.awaitLeader()).isNotEqualTo("a");
+  }
+
+  @Test
+  void aStallOfTheWholeMachineCausesNoElection() {
+    long term = rig.replica("a").getTerm();
+    rig.world.machines().forEach(machine -> machine.pause());
+    rig.runSeconds(5);
+    rig.world.machines().reversed().forEach(machine -> machine.resume());
+    rig.runSeconds(3);
+    assertThat(rig.replica("a").getTerm()).isEqualTo(term);
+    assertThat(rig.leader()).contains("a");
+  }
+
+  @Test
+  void aPausedLeaderConfirmsNoReadWhenItWakes() {
+    Tally old = rig.tally("a");
+    rig.machine("a").pause();
+    rig.write(1);
+    rig.machine("a").resume();
+    assertThat(old.isLeading()).isTrue();
+    assertThat(rig.world.awaitFailure(old.read()).code()).isEqualTo(Code.NOT_LEADER);
+  }
+
+  @Test
+  void aReadIsImmediateUnderALeaseAndOtherwiseWaitsForAQuorum() {
+    assertThat(rig.tally("a").read()).isCompletedWithValue(3);
+    rig.world.network().dropIf(message -> carries(message, RaftMessage::hasHeartbeatReply));
+    rig.world.runFor(Duration.ofMillis(600));
+    CompletableFuture<Integer> read = rig.tally("a").read();
+    rig.world.runFor(Duration.ofMillis(100));
+    assertThat(read).isNotDone();
+    rig.loseNoMessages();
+    assertThat(rig.world.await(read)).isEqualTo(3);
+  }
+
+  /** Here c is ready to win at once, and only b's promise keeps a's lease true. */
+  @Test
+  void aRestartedFollowerHonoursTheLeaseThatItGave() {
+    rig.world.network().cut("a", "c");
+    rig.runSeconds(3);
+    rig.world.network().isolate("a");
+    rig.machine("b").restart();
+    rig.awaitLeaderOtherThan("a");
+    assertThat(rig.world.awaitFailure(rig.tally("a").read()).code()).isEqualTo(Code.NOT_LEADER);
+  }
+
+  @Test
+  void thePreferredLeaderTakesBackOverOnceStableAndLosesNoProposal() {
+    rig.machine("a").crash();
+    rig.write(1);
+    rig.machine("a").restart();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    List<CompletableFuture<Void>> writes = rig.keepWriting(Duration.ofMillis(1), end);
+    rig.runSeconds(8);
+    assertThat(rig.awaitLeader()).isNotEqualTo("a");
+    rig.runSeconds(4);
+    end.complete(null);
+    rig.runSeconds(1);
+    assertThat(rig.leader()).contains("a");
+    assertThat(writes)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allMatch(write -> Failure.of(write.exceptionNow()).code() == Code.NOT_LEADER);
+  }
+
+  @Test
+  void aNodeThatStopsCleanlyLeavesALeaderBehind() {
+    rig.runSeconds(1);
+    rig.world.await(rig.driver("a").handOver());
+    assertThat(rig.leader().orElseThrow()).isNotEqualTo("a");
+    rig.runSeconds(15);
+    assertThat(rig.leader().orElseThrow()).isNotEqualTo("a");
+  }
+
+  @Test
+  void aHandOverThatStallsReleasesTheProposalsThatItHeld() {
+    rig.runSeconds(1);
+    rig.world.network().dropIf(message -> carries(message, RaftMessage::hasAppend));
+    rig.tally("a").write(rig.command());
+    rig.driver("a").handOver();
+    rig.world.runUntil(() -> rig.tally("a").member.leader().isHandingOver());
+    CompletableFuture<Void> held = rig.tally("a").write(rig.command());
+    rig.runSeconds(1);
+    rig.loseNoMessages();
+    rig.world.await(held);
+    assertThat(rig.tally("a").count()).isEqualTo(5);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.flotilla.consensus;
+
+import static dev.flotilla.consensus.Rig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
+import dev.flotilla.wire.raft.SnapshotChunk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class HealingTest {
+  private final Rig rig = Rig.ofThree(1, Rig.small(Duration.ofSeconds(20)));
+
+  @Test
+  void aLostMemberIsReplacedWithNoFailedWrite() {
+    rig.machine("c").crash();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    List<CompletableFuture<Void>> writes = rig.keepWriting(Duration.ofMillis(5), end);
+    rig.runSeconds(3);
+    rig.moveTo(SHARD, List.of("a", "b", "d"));
+    end.complete(null);
+    assertThat(writes).noneMatch(CompletableFuture::isCompletedExceptionally);
+    rig.machine("a").crash();
+    rig.write(1);
+    rig.awaitAgreement("b", "d");
+  }
+
+  @Test
+  void aLearnerDoesNotCountTowardsAQuorum() {
+    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
+    rig.world.await(rig.changeMembers(SHARD, List.of("a", "b", "d")));
+    rig.runSeconds(2);
+    assertThat(rig.replica("d").getRole()).isEqualTo("learner");
+    rig.machine("b").crash();
+    rig.machine("c").crash();
+    assertThat(rig.world.awaitFailure(rig.tally("a").write(rig.command())).code())
+        .isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aRemovedMemberDropsItsStateAndPointsToItsSuccessors() {
+    rig.machine("c").crash();
+    rig.moveTo(SHARD, List.of("d", "e", "b"));
+    rig.machine("c").restart();
+    rig.runSeconds(5);
+    for (String removed : List.of("a", "c")) {
+      rig.world.await(rig.world.context(removed).store().sync());
+      rig.reboot(removed);
+      assertThat(rig.state(removed, SHARD)).isEmpty();
+      assertThat(rig.status(removed).getReplicasList()).isEmpty();
+      assertThat(rig.driver(removed).notLeader(SHARD).hint()).isEqualTo("d");
+    }
+  }
+
+  @Test
+  void aRemovedMemberCanJoinAgain() {
+    rig.moveTo(SHARD, List.of("a", "b", "d"));
+    rig.runSeconds(5);
+    rig.write(10);
+    rig.moveTo(SHARD, List.of("c", "a", "b"));
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.tally("c").count()).isEqualTo(13);
+  }
+
+  @Test
+  void aChangeGoesOnAfterAFailover() {
+    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
+    rig.world.await(rig.changeMembers(SHARD, List.of("b", "c", "d")));
+    rig.runSeconds(1);
+    rig.machine("a").crash();
+    rig.loseNoMessages();
+    rig.runSeconds(10);
+    assertThat(rig.replica("d").getMembersList()).containsExactly("b", "c", "d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aScrubFindsAndMendsADivergedCopy(String node) {
+    corrupt(node, 1);
+    rig.world.runUntil(() -> rig.counter(node, "snapshots.installed") == 1);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.counter("c", "rebuilds")).isZero();
+  }
+
+  @Test
+  void scrubsUnderLoadLeaveEqualCopiesAlone() {
+    rig.keepWriting(Duration.ofMillis(20), new CompletableFuture<>());
+    rig.world.runUntil(() -> rig.counter("a", "scrubs") == 1);
+    rig.runSeconds(1);
+    assertThat(List.of("a", "b", "c")).allMatch(node -> rig.counter(node, "rebuilds") == 0);
+  }
+
+  @Test
+  void aScrubWithNoMajorityDestroysNothingAndSaysSo() {
+    corrupt("b", 1);
+    corrupt("c", 2);
+    rig.world.runUntil(() -> rig.counter("a", "scrubs") == 1);
+    rig.runSeconds(1);
+    assertThat(List.of("a", "b", "c")).allMatch(node -> rig.counter(node, "rebuilds") == 0);
+    assertThat(rig.status("a").getStuck(0)).contains("copies that differ");
+  }
+
+  @Test
+  void aDamagedFollowerStillHelpsToCommit() {
+    rig.machine("c").crash();
+    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
+    rig.driver("b").rebuild(SHARD);
+    rig.write(5);
+    assertThat(rig.tally("b", SHARD)).isEmpty();
+    assertThat(rig.state("b", SHARD)).isNotEmpty();
+    rig.loseNoMessages();
+    rig.awaitAgreement("a", "b");
+  }
+
+  @Test
+  void damageOnEveryCopyDestroysNoState() {
+    List.of("a", "b", "c").forEach(node -> rig.driver(node).rebuild(SHARD));
+    List.of("a", "b", "c").forEach(node -> rig.world.await(rig.world.context(node).store().sync()));
+    List.of("a", "b", "c").forEach(rig::reboot);
+    rig.write(1);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.tally("a").count()).isEqualTo(4);
+  }
+
+  @Test
+  void aDamagedReplicaWithTheOnlyCurrentLogPassesItOnWithoutServing() {
+    rig.loseMessagesOf("c");
+    rig.write(5);
+    rig.machine("a").crash();
+    rig.driver("b").rebuild(SHARD);
+    rig.loseNoMessages();
+    assertThat(rig.awaitLeader()).isEqualTo("c");
+    assertThat(rig.tally("c").count()).isEqualTo(8);
+    rig.awaitAgreement("b", "c");
+  }
+
+  private void corrupt(String node, int value) {
+    rig.world
+        .context(node)
+        .store()
+        .write(new Batch().put(Space.STATE, Tally.slotKey(SHARD, 39), new byte[] {(byte) value}));
+  }
+}

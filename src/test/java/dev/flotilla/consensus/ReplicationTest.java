@@ -1,0 +1,144 @@
+package dev.flotilla.consensus;
+
+import static dev.flotilla.consensus.Rig.SHARD;
+import static dev.flotilla.consensus.Rig.carries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.sim.SimNetwork;
+import dev.flotilla.wire.raft.RaftMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ReplicationTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void groupsOfEachSizeKeepTheirWritesThroughAPowerLoss(int size) {
+    String[] nodes = List.of("a", "b", "c").subList(0, size).toArray(String[]::new);
+    Rig rig = new Rig(1, Rig.SMALL, nodes);
+    rig.found(SHARD, nodes);
+    rig.write(100);
+    List.of(nodes).forEach(rig::reboot);
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(100);
+  }
+
+  @Test
+  void aWriteWaitsForTwoDisksButNotForTheLeaders() {
+    Rig rig = Rig.ofThree();
+    rig.machine("a").disk().setSyncTime(Duration.ofSeconds(20));
+    CompletableFuture<Void> write = rig.tally("a").write(rig.command());
+    rig.runSeconds(1);
+    assertThat(write).isCompleted();
+    rig.machine("b").disk().setSyncTime(Duration.ofSeconds(20));
+    write = rig.tally("a").write(rig.command());
+    rig.runSeconds(5);
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void shardsShareMessagesAndSyncsAndNoMessageOnlyTellsTheCommit() {
+    Rig rig = new Rig(1, Tuning.DEFAULT, "a", "b", "c");
+    for (int shard = 1; shard <= 50; shard++) {
+      rig.found(shard, "a", "b", "c");
+    }
+    rig.runSeconds(2);
+    List<SimNetwork.Message> sent = new ArrayList<>();
+    rig.world.network().observe(sent::add);
+    long syncs = rig.machine("b").disk().syncs();
+
+    rig.runSeconds(1);
+    assertThat(sent).filteredOn(message -> message.to().equals("b")).hasSizeBetween(9, 11);
+    assertThat(rig.machine("b").disk().syncs()).isEqualTo(syncs);
+
+    for (int shard = 1; shard <= 50; shard++) {
+      rig.tally("a", shard).orElseThrow().write(rig.command());
+    }
+    rig.runSeconds(1);
+    assertThat(sent).filteredOn(message -> message.method() == PeerCalls.REPLICATE).hasSize(4);
+    assertThat(rig.machine("b").disk().syncs()).isEqualTo(syncs + 1);
+    assertThat(rig.tally("b", 50).orElseThrow().count()).isEqualTo(1);
+  }
+
+  @Test
+  void aFollowerThatDoesNotAnswerIsSentOnlyAWindow() {
+    Rig rig = Rig.ofThree();
+    List<SimNetwork.Message> sent = new ArrayList<>();
+    rig.world.network().observe(sent::add);
+    rig.machine("c").disk().setSyncTime(Duration.ofSeconds(20));
+    rig.write(200);
+    assertThat(sent)
+        .filteredOn(message -> message.to().equals("c") && carries(message, RaftMessage::hasAppend))
+        .hasSizeBetween(10, 20);
+  }
+
+  @Test
+  void theLogStaysBoundedWithAFollowerDownAndItReturnsByASnapshot() {
+    Rig rig = Rig.ofThree();
+    rig.machine("c").crash();
+    rig.runSeconds(2);
+    for (int i = 0; i < 50; i++) {
+      rig.write(20);
+      assertThat(rig.replica("a").getLogEntries()).isLessThan(200);
+      assertThat(rig.replica("b").getLogEntries()).isLessThan(200);
+    }
+    rig.machine("c").restart();
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.counter("c", "snapshots.installed")).isEqualTo(1);
+  }
+
+  @Test
+  void aShortAbsenceNeedsNoSnapshot() {
+    Rig rig = Rig.ofThree();
+    rig.machine("c").crash();
+    rig.write(50);
+    rig.runSeconds(3);
+    rig.machine("c").restart();
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.counter("c", "snapshots.installed")).isZero();
+  }
+
+  @Test
+  void oneSlowSnapshotIsEnoughUnderLoad() {
+    Rig rig = Rig.ofThree();
+    rig.write(50);
+    rig.keepWriting(Duration.ofMillis(10), new CompletableFuture<>());
+    rig.restartEmpty("c");
+    rig.machine("a").setBackgroundTime(Duration.ofSeconds(1));
+    rig.runSeconds(15);
+    assertThat(rig.counter("c", "snapshots.installed")).isEqualTo(1);
+    assertThat(rig.tally("c").count()).isGreaterThan(rig.tally("a").count() - 5);
+  }
+
+  @Test
+  void aCrashHalfWayThroughASnapshotLeavesNoStateThatCounts() {
+    Rig rig = Rig.ofThree();
+    rig.write(50);
+    rig.restartEmpty("c");
+    rig.world.runUntil(() -> rig.state("c", SHARD).size() > 10);
+    rig.world.await(rig.world.context("c").store().sync());
+    rig.machine("c").restart();
+    assertThat(rig.state("c", SHARD)).isNotEmpty();
+    assertThat(rig.tally("c", SHARD)).isEmpty();
+    rig.awaitAgreement("a", "b", "c");
+  }
+
+  @Test
+  void aDeposedLeadersUncommittedEntriesAreReplaced() {
+    Rig rig = Rig.ofThree();
+    rig.loseMessagesOf("a");
+    for (int i = 0; i < 30; i++) {
+      rig.tally("a").write(rig.command());
+    }
+    rig.awaitLeaderOtherThan("a");
+    rig.write(2);
+    rig.loseNoMessages();
+    rig.awaitAgreement("a", "b", "c");
+    rig.machine("a").restart();
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.tally("a").count()).isEqualTo(5);
+  }
+}

@@ -1,0 +1,196 @@
+package dev.flotilla.consensus;
+
+import static dev.flotilla.consensus.Rig.SHARD;
+import static dev.flotilla.consensus.Rig.carries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Image;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.shard.Found;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RestartRuleTest {
+  private final Rig rig = Rig.ofThree();
+
+  @Test
+  void aRestartedProcessVotesWithTheThirdMemberGone() {
+    rig.machine("a").crash();
+    rig.machine("b").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(3);
+  }
+
+  @Test
+  void aRebootedMachineWaitsForTheThirdMemberAndSaysSo() {
+    rig.machine("a").crash();
+    rig.reboot("b");
+    rig.runSeconds(10);
+    assertThat(rig.leader()).isEmpty();
+    assertThat(rig.status("b").getStuckList())
+        .containsExactly(
+            "shard 1000 waits to hear from a, because this node's disk may have lost writes");
+    rig.machine("a").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDiskAndALaggingPeerElectNobody(boolean empty) {
+    loseTheOnlySecondCopy(empty);
+    rig.machine("a").crash();
+    rig.loseNoMessages();
+    rig.runSeconds(5);
+    rig.machine("b").restart();
+    rig.runSeconds(5);
+    assertThat(rig.leader()).isEmpty();
+    rig.machine("a").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFloorOutlivesTheLeaderThatSetItAndASecondRestart(boolean reboot) {
+    loseTheOnlySecondCopy(false);
+    rig.world.network().dropIf(message -> carries(message, RaftMessage::hasAppend));
+    rig.runSeconds(1);
+    rig.machine("a").crash();
+    if (reboot) {
+      rig.reboot("b");
+    } else {
+      rig.world.await(rig.world.context("b").store().sync());
+      rig.machine("b").restart();
+    }
+    rig.loseNoMessages();
+    rig.runSeconds(10);
+    assertThat(rig.leader()).isEmpty();
+    assertThat(rig.status("b").getStuck(0))
+        .contains(reboot ? "waits to hear from a" : "waits for a leader that has entry");
+    rig.machine("a").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(8);
+  }
+
+  @Test
+  void aRecoveringReplicaNeitherAcknowledgesNorRenewsALease() {
+    rig.machine("c").crash();
+    rig.reboot("b");
+    CompletableFuture<Void> write = rig.tally("a").write(rig.command());
+    rig.world.runFor(Duration.ofMillis(700));
+    assertThat(rig.world.awaitFailure(rig.tally("a").read()).code()).isEqualTo(Code.NOT_LEADER);
+    assertThat(rig.world.awaitFailure(write).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void anIdleLeaderRefillsAFollowerThatComesBackOlder() {
+    Image old = rig.machine("b").disk().copy();
+    rig.write(5);
+    rig.awaitAgreement("a", "b", "c");
+    restore("b", old);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.tally("b").count()).isEqualTo(8);
+  }
+
+  @Test
+  void theLeaderForgetsWhatALostDiskHadAcknowledged() {
+    rig.world
+        .network()
+        .dropIf(message -> message.to().equals("c") && carries(message, RaftMessage::hasAppend));
+    Image old = rig.machine("b").disk().copy();
+    rig.machine("a").disk().setSyncTime(Duration.ofSeconds(2));
+    CompletableFuture<Void> write = rig.tally("a").write(rig.command());
+    rig.world.runFor(Duration.ofMillis(50));
+    rig.world.network().dropIf(message -> carries(message, RaftMessage::hasAppend));
+    restore("b", old);
+    rig.runSeconds(5);
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void twoEmptyDisksDoNotVouchForEachOther() {
+    rig.restartEmpty("b");
+    rig.restartEmpty("c");
+    rig.runSeconds(10);
+    assertThat(rig.leader()).isEmpty();
+    assertThat(rig.status("b").getStuck(0)).contains("waits to hear from c", "holds nothing");
+    rig.override(SHARD, List.of("a", "b", "c"));
+    rig.write(1);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.tally("c").count()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void afterAnOverrideTheMemberWithTheLostWritesGivesThemUp(int laterWrites) {
+    loseTheOnlySecondCopy(false);
+    rig.loseMessagesOf("a");
+    rig.runSeconds(5);
+    rig.override(SHARD, List.of("b", "c"));
+    rig.history(SHARD).forgetAfter(3);
+    rig.write(laterWrites);
+    rig.runSeconds(3);
+    rig.loseNoMessages();
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.tally("a").count()).isEqualTo(3 + laterWrites);
+  }
+
+  @Test
+  void anOverrideLeavesAWorkingShardAlone() {
+    long term = rig.replica("a").getTerm();
+    rig.override(SHARD, List.of("a", "b", "c", "d"));
+    rig.runSeconds(3);
+    assertThat(rig.replica("b").getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void aFounderWhoseDiskHasChangedRefuses() {
+    Found found = rig.founding(7, "c", "d", "e");
+    rig.reboot("d");
+    assertThat(rig.world.awaitFailure(rig.driver("d").found(found)).code())
+        .isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void foundingAgainChangesNothing() {
+    rig.found(SHARD, "a", "b", "c");
+    assertThat(rig.tally("a").read()).isCompletedWithValue(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void foundersThatFirstHearFromAPeerAreStillFounded(int early) {
+    List<String> founders = List.of("c", "d", "e");
+    Found found = rig.founding(7, "c", "d", "e");
+    for (int i = 0; i < founders.size(); i++) {
+      if (i == early) {
+        rig.runSeconds(2);
+      }
+      rig.world.await(rig.driver(founders.get(i)).found(found));
+    }
+    rig.world.runUntil(() -> rig.leader(7).isPresent());
+    rig.world.await(rig.tally(rig.leader(7).orElseThrow(), 7).orElseThrow().write(rig.command()));
+    rig.awaitAgreement(7, founders);
+    assertThat(rig.tally("e", 7).orElseThrow().count()).isEqualTo(1);
+  }
+
+  /** Five writes are acknowledged by a and b while c is cut off, and then b loses them. */
+  private void loseTheOnlySecondCopy(boolean empty) {
+    Image old = rig.machine("b").disk().copy();
+    rig.loseMessagesOf("c");
+    rig.write(5);
+    if (empty) {
+      rig.restartEmpty("b");
+    } else {
+      restore("b", old);
+    }
+  }
+
+  private void restore(String node, Image old) {
+    rig.machine(node).crash();
+    rig.machine(node).disk().restore(old);
+    rig.machine(node).restart();
+  }
+}

@@ -1,0 +1,298 @@
+package dev.flotilla.consensus;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.Members;
+import dev.flotilla.wire.raft.OverrideSafety;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.shard.Found;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Real drivers on simulated machines, with a {@link Tally} in each replica. */
+final class Rig {
+  /** The shard of the tests that need only one. */
+  static final int SHARD = 1_000;
+
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A few dozen commands fill a segment, and a snapshot takes several chunks. */
+  static final Tuning SMALL = small(Duration.ofHours(1));
+
+  final World world;
+  private final Map<String, Replicas> drivers = new HashMap<>();
+  private final Map<String, Map<Integer, Tally>> tallies = new TreeMap<>();
+  private final Map<Integer, History> histories = new HashMap<>();
+  private int commands;
+
+  Rig(long seed, Tuning tuning, String... nodes) {
+    world = new World(seed, Topologies.of(nodes));
+    world.boot(context -> boot(context, tuning));
+    world.checkAlways(this::noteLeaders);
+  }
+
+  static Tuning small(Duration scrubPeriod) {
+    return new Tuning(600, 2_000, 5_000, 800, 3_000, 3, 40, 1_000, scrubPeriod);
+  }
+
+  /** Nodes a to e, with one shard on a, b and c that a leads. */
+  static Rig ofThree() {
+    return ofThree(1, SMALL);
+  }
+
+  static Rig ofThree(long seed, Tuning tuning) {
+    Rig rig = new Rig(seed, tuning, "a", "b", "c", "d", "e");
+    rig.found(SHARD, "a", "b", "c");
+    rig.write(3);
+    rig.awaitAgreement("a", "b", "c");
+    return rig;
+  }
+
+  static boolean carries(SimNetwork.Message message, Predicate<RaftMessage> kind) {
+    return message.body() instanceof Envelope envelope
+        && envelope.getMessagesList().stream().anyMatch(kind);
+  }
+
+  Machine machine(String node) {
+    return world.machine(node);
+  }
+
+  Replicas driver(String node) {
+    return drivers.get(node);
+  }
+
+  History history(int shard) {
+    return histories.computeIfAbsent(shard, _ -> new History());
+  }
+
+  /** The first founder is the preferred leader. */
+  Found founding(int shard, String... founders) {
+    Found.Builder found = Found.newBuilder().setShard(shard).setPreferredLeader(founders[0]);
+    for (String node : founders) {
+      long incarnation = world.context(node).store().incarnation();
+      found.addFounders(Founder.newBuilder().setNode(node).setIncarnation(incarnation));
+    }
+    return found.build();
+  }
+
+  void found(int shard, String... founders) {
+    Found found = founding(shard, founders);
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+    for (String node : founders) {
+      confirmations.add(driver(node).found(found));
+    }
+    confirmations.forEach(world::await);
+  }
+
+  /** The open state machine on a node that is running. */
+  Optional<Tally> tally(String node, int shard) {
+    return Optional.ofNullable(tallies.get(node).get(shard))
+        .filter(tally -> !tally.isClosed() && machine(node).isUp() && !machine(node).isPaused());
+  }
+
+  Tally tally(String node) {
+    return tally(node, SHARD).orElseThrow();
+  }
+
+  /** The running node that leads the latest term. */
+  Optional<String> leader(int shard) {
+    return tallies.keySet().stream()
+        .filter(node -> tally(node, shard).filter(Tally::isLeading).isPresent())
+        .max(Comparator.comparingLong(node -> tally(node, shard).get().member.raft.term()));
+  }
+
+  Optional<String> leader() {
+    return leader(SHARD);
+  }
+
+  String awaitLeader() {
+    world.runUntil(() -> leader().isPresent());
+    return leader().orElseThrow();
+  }
+
+  String awaitLeaderOtherThan(String node) {
+    world.runUntil(() -> !leader().orElse(node).equals(node));
+    return leader().orElseThrow();
+  }
+
+  ByteString command() {
+    return ByteString.copyFromUtf8("command " + commands++);
+  }
+
+  /** Commits commands one after another. */
+  void write(int count) {
+    for (int i = 0; i < count; i++) {
+      world.await(tally(awaitLeader()).write(command()));
+    }
+  }
+
+  /** Proposes at whoever leads, now and after each period, until {@code until} is done. */
+  List<CompletableFuture<Void>> keepWriting(Duration period, CompletableFuture<?> until) {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    repeat(
+        period, until, () -> leader().ifPresent(node -> results.add(tally(node).write(command()))));
+    return results;
+  }
+
+  void repeat(Duration period, CompletableFuture<?> until, Runnable task) {
+    if (!until.isDone()) {
+      task.run();
+      world.after(period, () -> repeat(period, until, task));
+    }
+  }
+
+  void runSeconds(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** Waits until these nodes hold the same state, with every acknowledged write. */
+  void awaitAgreement(String... nodes) {
+    awaitAgreement(SHARD, List.of(nodes));
+  }
+
+  void awaitAgreement(int shard, List<String> nodes) {
+    int acknowledged = history(shard).acknowledged();
+    world.runUntil(() ->
+        nodes.stream()
+                .allMatch(node -> tally(node, shard).map(Tally::count).orElse(-1) >= acknowledged)
+            && nodes.stream().map(node -> state(node, shard)).distinct().count() == 1);
+  }
+
+  Map<ByteString, ByteString> state(String node, int shard) {
+    Map<ByteString, ByteString> state = new HashMap<>();
+    try (View.Scan scan = machine(node).disk().copy().scanPrefix(Space.STATE, Keys.state(shard))) {
+      while (scan.next()) {
+        state.put(ByteString.copyFrom(scan.key()), ByteString.copyFrom(scan.value()));
+      }
+    }
+    return state;
+  }
+
+  NodeStatus status(String node) {
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    driver(node).describe(status);
+    return status.build();
+  }
+
+  String describe() {
+    return tallies.keySet().stream()
+        .map(node -> "\n" + node + ": " + status(node).toString().replaceAll("\\s+", " "))
+        .collect(joining());
+  }
+
+  ReplicaStatus replica(String node) {
+    return status(node).getReplicas(0);
+  }
+
+  double counter(String node, String name) {
+    return world.context(node).metrics().counter("flotilla.raft." + name).count();
+  }
+
+  /** Loses the node's messages. A cut would only hold them, and deliver them when it heals. */
+  void loseMessagesOf(String node) {
+    world.network().dropIf(message -> message.from().equals(node) || message.to().equals(node));
+  }
+
+  void loseNoMessages() {
+    world.network().dropIf(_ -> false);
+  }
+
+  void restartEmpty(String node) {
+    machine(node).crash();
+    machine(node).disk().wipe();
+    machine(node).restart();
+  }
+
+  void reboot(String node) {
+    machine(node).powerLoss();
+    machine(node).restart();
+  }
+
+  /** The first member is the preferred leader. */
+  CompletableFuture<Members> changeMembers(int shard, List<String> members) {
+    ChangeMembers request =
+        ChangeMembers.newBuilder()
+            .setShard(shard)
+            .addAllMembers(members)
+            .setPreferredLeader(members.getFirst())
+            .build();
+    return leader(shard)
+        .map(node ->
+            world
+                .context(node)
+                .network()
+                .call(node, ReplicaCalls.CHANGE_MEMBERS, request, CALL_TIMEOUT))
+        .orElseGet(() -> failedFuture(Code.UNAVAILABLE.because("no leader")));
+  }
+
+  /** Repeats the request, as the placer does, until it has settled. */
+  void moveTo(int shard, List<String> members) {
+    CompletableFuture<Void> settled = new CompletableFuture<>();
+    repeat(
+        Duration.ofMillis(200),
+        settled,
+        () ->
+            changeMembers(shard, members)
+                .thenAccept(answer -> {
+                  if (answer.getSettled()) {
+                    settled.complete(null);
+                  }
+                }));
+    world.await(settled);
+  }
+
+  void override(int shard, List<String> nodes) {
+    OverrideSafety request = OverrideSafety.newBuilder().setShard(shard).build();
+    for (String node : nodes) {
+      world.await(
+          world.context(node).network().call(node, ReplicaCalls.OVERRIDE, request, CALL_TIMEOUT));
+    }
+  }
+
+  private void boot(NodeContext context, Tuning tuning) {
+    Map<Integer, Tally> open = new TreeMap<>();
+    tallies.put(context.name(), open);
+    StateMachine.Factory factory =
+        replica -> {
+          Tally tally = new Tally(replica, context.store(), history(replica.shard()));
+          open.put(replica.shard(), tally);
+          return tally;
+        };
+    drivers.put(context.name(), new Replicas(context, factory, tuning));
+    driver(context.name()).start();
+  }
+
+  private void noteLeaders() {
+    tallies.forEach((node, open) -> {
+      for (Tally tally : open.values()) {
+        if (tally.member.raft.role() instanceof Leader) {
+          history(tally.member.shard()).onElected(tally.member.raft.term(), node);
+        }
+      }
+    });
+  }
+}
