@@ -16,6 +16,9 @@ public interface Encoding {
 
   String contentType();
 
+  /** Whether a WebSocket carries it in text frames rather than binary ones. */
+  boolean isText();
+
   PipelineRequest readPipeline(ByteString body);
 
   CursorRequest readCursor(ByteString body);
@@ -26,4 +29,8 @@ public interface Encoding {
   byte[] writePipeline(String baton, List<StreamRequest> requests, List<StreamResult> results);
 
   byte[] writeCursor(String baton, Iterator<CursorEntry> entries);
+
+  ClientMessage readMessage(ByteString frame);
+
+  byte[] writeMessage(ServerMessage message);
 }

@@ -30,6 +30,11 @@ public final class JsonEncoding implements Encoding {
   }
 
   @Override
+  public boolean isText() {
+    return true;
+  }
+
+  @Override
   public PipelineRequest readPipeline(ByteString body) {
     return JsonInput.parse(body, JsonEncoding::pipeline);
   }
@@ -73,6 +78,16 @@ public final class JsonEncoding implements Encoding {
         out.writeRaw('\n');
       }
     });
+  }
+
+  @Override
+  public ClientMessage readMessage(ByteString frame) {
+    return JsonInput.parse(frame, JsonMessages::read);
+  }
+
+  @Override
+  public byte[] writeMessage(ServerMessage message) {
+    return write((out, json) -> JsonMessages.write(out, json, message));
   }
 
   private static PipelineRequest pipeline(JsonInput in) throws IOException {

@@ -20,6 +20,9 @@ final class JsonRequest {
   private @Nullable StepList batch;
   private @Nullable String sql;
   private @Nullable Integer sqlId;
+  private @Nullable Integer streamId;
+  private @Nullable Integer cursorId;
+  private @Nullable Integer maxCount;
 
   JsonRequest(JsonInput in) throws IOException {
     this.in = in;
@@ -30,11 +33,35 @@ final class JsonRequest {
         case "batch" -> batch = JsonStatements.batch(in);
         case "sql" -> sql = in.string();
         case "sql_id" -> sqlId = in.int32();
+        case "stream_id" -> streamId = in.int32();
+        case "cursor_id" -> cursorId = in.int32();
+        case "max_count" -> maxCount = in.uint32();
         default -> in.skip();
       }
     }
   }
 
+  /** Its meaning over a WebSocket. Call it at once, so that errors point at the request. */
+  Operation toOperation() {
+    return switch (type()) {
+      case "open_stream" -> new Operation.OpenStream(stream());
+      case "close_stream" -> new Operation.CloseStream(stream());
+      case "execute", "batch", "sequence", "describe", "get_autocommit" ->
+          new Operation.Run(stream(), toStreamRequest());
+      case "open_cursor" ->
+          new Operation.OpenCursor(stream(), cursor(), in.required(batch, "batch"));
+      case "fetch_cursor" ->
+          new Operation.FetchCursor(
+              cursor(), Integer.toUnsignedLong(in.required(maxCount, "max_count")));
+      case "close_cursor" -> new Operation.CloseCursor(cursor());
+      case "store_sql" ->
+          new Operation.StoreText(in.required(sqlId, "sql_id"), in.required(sql, "sql"));
+      case "close_sql" -> new Operation.CloseText(in.required(sqlId, "sql_id"));
+      default -> throw in.unknownType(type());
+    };
+  }
+
+  /** Its meaning in a pipeline. */
   StreamRequest toStreamRequest() {
     StreamRequest.Builder request = StreamRequest.newBuilder();
     switch (type()) {
@@ -59,6 +86,14 @@ final class JsonRequest {
 
   private String type() {
     return in.required(type, "type");
+  }
+
+  private int stream() {
+    return in.required(streamId, "stream_id");
+  }
+
+  private int cursor() {
+    return in.required(cursorId, "cursor_id");
   }
 
   private SqlText.Builder sqlText() {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
@@ -11,12 +12,14 @@ import dev.flotilla.fleet.NodeContext;
 
 /** Every URL that an edge serves. */
 public final class Api implements Service {
+  private final Budget budget;
   private final HranaEndpoints hrana;
   private final Routes routes = new Routes();
 
   public Api(NodeContext context, Edge edge) {
     Urls urls = new Urls(edge.settings());
-    this.hrana = new HranaEndpoints(context, edge.queries(), urls);
+    this.budget = new Budget(context);
+    this.hrana = new HranaEndpoints(context, edge.queries(), urls, budget);
     routes.add("GET /health", _ -> _ -> completedFuture(Response.json(Json.object("ok", true))));
     new OperatorApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
@@ -26,5 +29,10 @@ public final class Api implements Service {
   @Override
   public Handler accept(Request request) {
     return hrana.accept(request).orElseGet(() -> routes.accept(request));
+  }
+
+  @Override
+  public Budget budget() {
+    return budget;
   }
 }

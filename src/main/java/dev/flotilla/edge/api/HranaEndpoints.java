@@ -3,13 +3,16 @@ package dev.flotilla.edge.api;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.socket.SocketEndpoint;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.Cursors;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.JsonEncoding;
+import dev.flotilla.hrana.ProtobufEncoding;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Answer;
 import io.netty.util.AsciiString;
@@ -19,28 +22,38 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Hrana over HTTP. Below a database's URL, each version has a probe, a pipeline and a cursor. */
+/**
+ * Hrana's URLs. A database's own opens a WebSocket. Below it, each version over HTTP has a probe, a
+ * pipeline and a cursor.
+ */
 final class HranaEndpoints {
   private static final AsciiString DATABASE_ID = AsciiString.cached("Flotilla-Database-Id");
 
   private static final Encoding JSON = new JsonEncoding();
-  private static final Map<String, Encoding> VERSIONS = Map.of("v2", JSON, "v3", JSON);
+  private static final Map<String, Encoding> VERSIONS =
+      Map.of("v2", JSON, "v3", JSON, "v3-protobuf", new ProtobufEncoding());
 
   private final Queries queries;
   private final Urls urls;
-  private final Coder coder;
+  private final Budget budget;
+  private final SocketEndpoint sockets;
   private final int maxBodyBytes;
 
-  HranaEndpoints(NodeContext context, Queries queries, Urls urls) {
+  HranaEndpoints(NodeContext context, Queries queries, Urls urls, Budget budget) {
     this.queries = queries;
     this.urls = urls;
-    this.coder = new Coder(context);
+    this.budget = budget;
+    this.sockets = new SocketEndpoint(context, queries, budget);
     this.maxBodyBytes = context.limits().requestBytes();
   }
 
   /** Empty if the request is for no endpoint of Hrana's. */
   Optional<Service.Handler> accept(Request request) {
     List<String> path = request.path();
+    if (SocketEndpoint.isHandshake(request)) {
+      return urls.parse(request, path)
+          .map(address -> Service.Handler.of(sockets.accept(request, address)));
+    }
     boolean isProbe = !path.isEmpty() && VERSIONS.containsKey(path.getLast());
     int version = path.size() - (isProbe ? 1 : 2);
     Encoding encoding = version < 0 ? null : VERSIONS.get(path.get(version));
@@ -76,8 +89,8 @@ final class HranaEndpoints {
 
   private CompletableFuture<Response> pipeline(
       Queries.Access access, Encoding encoding, ByteString body) {
-    return coder
-        .run(body.size(), () -> encoding.readPipeline(body))
+    return budget
+        .decode(body.size(), () -> encoding.readPipeline(body))
         .thenCompose(pipeline -> {
           List<StreamRequest> requests = pipeline.getRequestsList();
           return respond(
@@ -90,8 +103,8 @@ final class HranaEndpoints {
 
   private CompletableFuture<Response> cursor(
       Queries.Access access, Encoding encoding, ByteString body) {
-    return coder
-        .run(body.size(), () -> encoding.readCursor(body))
+    return budget
+        .decode(body.size(), () -> encoding.readCursor(body))
         .thenCompose(cursor ->
             respond(
                 queries.run(access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch()))),
@@ -105,7 +118,7 @@ final class HranaEndpoints {
   private CompletableFuture<Response> respond(
       CompletableFuture<Queries.Result> query, Encoding encoding, Function<Answer, byte[]> write) {
     return query.thenCompose(result ->
-        coder.run(
+        budget.encode(
             result.answer().getSerializedSize(),
             () ->
                 Response.ok(encoding.contentType(), write.apply(result.answer()))

@@ -1,40 +1,84 @@
 package dev.flotilla.edge.http;
 
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
- * The bytes of requests and answers that a server holds. Large requests may fill only a part of it,
- * so that they cannot crowd out small ones. Use it on the loop only.
+ * What a server spends on requests and answers: the bytes that it holds, and the loop's time. Large
+ * requests may fill only a part of the bytes, so that they cannot crowd out small ones, and large
+ * messages are coded off the loop. Use it on the loop only.
  */
 public final class Budget {
-  /** Most requests and answers are no larger. Work on one that is does not belong on the loop. */
+  /** Most requests and answers are no larger. */
   public static final int SMALL_BYTES = 64 << 10;
 
+  /** The capacity, in answers of the largest size. */
+  private static final int ANSWERS = 8;
+
+  private static final long MIN_CAPACITY_BYTES = 64L << 20;
+
+  private final NodeContext context;
   private final long capacityBytes;
   private long heldBytes;
 
-  Budget(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  public Budget(NodeContext context) {
+    Limits limits = context.limits();
+    this.context = context;
+    this.capacityBytes =
+        Math.max(
+            MIN_CAPACITY_BYTES,
+            (long) ANSWERS * Math.max(limits.requestBytes(), limits.answerBytes()));
   }
 
   /** Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. */
-  void checkRoom(long sizeBytes, long more) {
+  public void checkRoom(long sizeBytes, long more) {
     long limit = sizeBytes <= SMALL_BYTES ? capacityBytes : capacityBytes / 2;
     if (heldBytes + more > limit) {
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
   }
 
-  /** An answer is held even past the capacity, because its request has already been applied. */
-  void hold(long bytes) {
+  public void hold(long bytes) {
     heldBytes += bytes;
   }
 
-  void release(long bytes) {
+  public void release(long bytes) {
     heldBytes -= bytes;
   }
 
-  long heldBytes() {
+  public long heldBytes() {
     return heldBytes;
+  }
+
+  /** Decodes a request whose bytes are already held. */
+  public <T> CompletableFuture<T> decode(int sizeBytes, Supplier<T> work) {
+    return sizeBytes <= SMALL_BYTES ? now(work) : context.offload(work);
+  }
+
+  /**
+   * An answer's size was not known when its request was let in, so a large one may find no room.
+   */
+  public void checkRoomForAnswer(int sizeBytes) {
+    if (sizeBytes > SMALL_BYTES && heldBytes + sizeBytes > capacityBytes) {
+      throw Code.OUTCOME_UNKNOWN.because(
+          "the statements ran, but this edge holds too many large answers to send their results");
+    }
+  }
+
+  /** Encodes an answer, or throws if it has no room. */
+  public <T> CompletableFuture<T> encode(int sizeBytes, Supplier<T> work) {
+    if (sizeBytes <= SMALL_BYTES) {
+      return now(work);
+    }
+    checkRoomForAnswer(sizeBytes);
+    hold(sizeBytes);
+    return context.offload(work).whenComplete((_, _) -> release(sizeBytes));
+  }
+
+  private static <T> CompletableFuture<T> now(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Runnable::run);
   }
 }

@@ -53,8 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    backlog.forEach(ReferenceCountUtil::release);
-    backlog.clear();
+    dropBacklog();
     if (current != null) {
       current.onDisconnect();
     }
@@ -93,6 +92,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     drain();
   }
 
+  /** Leaves the channel to another protocol. */
+  void stepAside() {
+    dropBacklog();
+    channel.pipeline().remove(this);
+  }
+
   void closeIfOverdue(long nowNanos) {
     if (awaitingClient && nowNanos - deadlineNanos > 0) {
       channel.close();
@@ -102,6 +107,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void awaitClient(Duration patience) {
     awaitingClient = true;
     deadlineNanos = server.loop().nanoTime() + patience.toNanos();
+  }
+
+  private void dropBacklog() {
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
   }
 
   private void drain() {

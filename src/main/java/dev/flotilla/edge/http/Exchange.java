@@ -10,9 +10,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -181,6 +183,15 @@ final class Exchange {
   private void send(Response response) {
     responding = true;
     server.countResponse(response.head().status().code());
+    Response.Upgrade upgrade = response.upgrade();
+    if (upgrade != null) {
+      connection.stepAside();
+      FullHttpRequest handshake =
+          new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
+      handshake.headers().set(head.headers());
+      upgrade.take(channel, handshake);
+      return;
+    }
     Cors.allow(head, response);
     HttpResponse start = response.head();
     Response.Pieces rest = response.rest();

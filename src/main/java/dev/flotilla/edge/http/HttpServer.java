@@ -23,10 +23,6 @@ public final class HttpServer {
   /** Past this, a connection's first request is refused. Past twice this, it is not even read. */
   private static final int MAX_CONNECTIONS = 20_000;
 
-  /** The budget, in requests of the largest size. */
-  private static final int BUDGET_REQUESTS = 16;
-
-  private static final long MIN_BUDGET_BYTES = 64L << 20;
   private static final Duration SWEEP = Duration.ofSeconds(5);
 
   private final NodeContext context;
@@ -38,9 +34,7 @@ public final class HttpServer {
   public HttpServer(NodeContext context, Service service) {
     this.context = context;
     this.service = service;
-    this.budget =
-        new Budget(
-            Math.max(MIN_BUDGET_BYTES, (long) BUDGET_REQUESTS * context.limits().requestBytes()));
+    this.budget = service.budget();
     context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
     context.metrics().gauge("flotilla.edge.held.bytes", budget, Budget::heldBytes);
     context.loop().repeat(SWEEP, SWEEP, this::closeOverdue);

@@ -3,7 +3,9 @@ package dev.flotilla.edge.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,9 +23,15 @@ public final class Response {
     CompletableFuture<byte[]> next();
   }
 
+  /** Answers a handshake, and takes the connection over for another protocol. */
+  public interface Upgrade {
+    void take(Channel channel, FullHttpRequest handshake);
+  }
+
   private final HttpResponse head;
   private final byte[] body;
   private final @Nullable Pieces rest;
+  private @Nullable Upgrade upgrade;
 
   private Response(int status, byte[] body, @Nullable Pieces rest) {
     this.head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
@@ -45,6 +53,12 @@ public final class Response {
 
   public static Response streamed(String contentType, byte[] start, Pieces rest) {
     return new Response(200, start, rest).with(HttpHeaderNames.CONTENT_TYPE, contentType);
+  }
+
+  public static Response upgrade(Upgrade upgrade) {
+    Response response = empty(101);
+    response.upgrade = upgrade;
+    return response;
   }
 
   public static Response of(Failure failure) {
@@ -81,5 +95,9 @@ public final class Response {
 
   @Nullable Pieces rest() {
     return rest;
+  }
+
+  @Nullable Upgrade upgrade() {
+    return upgrade;
   }
 }

@@ -14,6 +14,9 @@ public interface Service {
    */
   Handler accept(Request request);
 
+  /** What the server and the service both draw on. */
+  Budget budget();
+
   /**
    * Answers one request.
    *

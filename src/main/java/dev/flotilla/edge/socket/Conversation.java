@@ -1,0 +1,190 @@
+package dev.flotilla.edge.socket;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.edge.Address;
+import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.hrana.ClientMessage;
+import dev.flotilla.hrana.Cursors;
+import dev.flotilla.hrana.Operation;
+import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.StepList;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What one WebSocket has open: its token, streams, cursors and stored SQL. It knows no frames. */
+final class Conversation {
+  private static final int MAX_STREAMS = 1_024;
+
+  private final Queries queries;
+  private final Budget budget;
+  private final Address address;
+  private final int maxPipelineBytes;
+  private final StoredSql storedSql;
+  private final Map<Integer, SocketStream> streams = new LinkedHashMap<>();
+  private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
+
+  /** The streams that got requests since the last {@link #dispatch}. */
+  private final Set<SocketStream> touched = new LinkedHashSet<>();
+
+  private String token = "";
+
+  Conversation(Limits limits, Queries queries, Budget budget, Address address) {
+    this.queries = queries;
+    this.budget = budget;
+    this.address = address;
+    this.maxPipelineBytes = limits.requestBytes();
+    this.storedSql = new StoredSql(budget, limits.requestBytes());
+  }
+
+  boolean isGreeted() {
+    return !token.isEmpty();
+  }
+
+  /**
+   * Gives the reply, which never fails. Throws a failure if the message breaks the protocol.
+   * Nothing goes to a host until {@link #dispatch}.
+   */
+  CompletableFuture<ServerMessage> receive(ClientMessage message) {
+    return switch (message) {
+      case ClientMessage.Hello(String offered) -> completedFuture(greet(offered));
+      case ClientMessage.Request(int id, Operation operation) -> {
+        if (!isGreeted()) {
+          throw Code.BAD_REQUEST.because("the first message must be a hello");
+        }
+        yield perform(id, operation)
+            .exceptionally(thrown -> new ServerMessage.Failed(id, error(Failure.of(thrown))));
+      }
+    };
+  }
+
+  void dispatch() {
+    List<SocketStream> ready = List.copyOf(touched);
+    touched.clear();
+    ready.forEach(SocketStream::dispatch);
+  }
+
+  /** Drops what has not been sent, and rolls back what is open. It can be repeated. */
+  void end() {
+    List.copyOf(streams.values()).forEach(SocketStream::abandon);
+    streams.clear();
+    dispatch();
+    cursors.values().forEach(Cursor::close);
+    cursors.clear();
+    storedSql.clear();
+  }
+
+  private ServerMessage greet(String offered) {
+    try {
+      queries.authorize(offered, address);
+    } catch (Failure failure) {
+      return new ServerMessage.HelloError(error(failure));
+    }
+    token = offered;
+    return new ServerMessage.HelloOk();
+  }
+
+  private CompletableFuture<ServerMessage> perform(int id, Operation operation) {
+    return switch (operation) {
+      case Operation.Run(int stream, StreamRequest request) ->
+          submit(stream, request)
+              .thenApply(result ->
+                  result.hasOk()
+                      ? new ServerMessage.Ran(id, request, result.getOk())
+                      : new ServerMessage.Failed(id, result.getError()));
+      case Operation.FetchCursor(int cursor, long maxCount) ->
+          find(cursors, "cursor", cursor).fetch(id, maxCount);
+      case Operation.Plain plain ->
+          perform(plain).thenApply(_ -> new ServerMessage.Done(id, plain));
+    };
+  }
+
+  private CompletableFuture<?> perform(Operation.Plain operation) {
+    CompletableFuture<?> done = completedFuture(null);
+    switch (operation) {
+      case Operation.OpenStream(int stream) -> {
+        checkFree(streams, "stream", stream);
+        // The token is checked for each pipeline, since it can expire or be replaced.
+        streams.put(
+            stream,
+            new SocketStream(queries, () -> queries.authorize(token, address), maxPipelineBytes));
+      }
+      case Operation.CloseStream(int stream) -> done = closeStream(stream);
+      case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {
+        checkFree(cursors, "cursor", cursor);
+        CompletableFuture<StreamResult> result = submit(stream, Cursors.request(batch));
+        cursors.put(cursor, new Cursor(budget, stream, batch, result));
+        done = result;
+      }
+      case Operation.CloseCursor(int cursor) -> {
+        // It may have been closed with its stream.
+        Optional.ofNullable(cursors.remove(cursor)).ifPresent(Cursor::close);
+      }
+      case Operation.StoreText(int id, String sql) -> storedSql.store(id, sql);
+      case Operation.CloseText(int id) -> storedSql.remove(id);
+    }
+    return done;
+  }
+
+  private CompletableFuture<StreamResult> submit(int id, StreamRequest request) {
+    SocketStream stream = find(streams, "stream", id);
+    touched.add(stream);
+    try {
+      return stream.submit(storedSql.expand(request));
+    } catch (Failure tooLarge) {
+      return failedFuture(tooLarge);
+    }
+  }
+
+  private CompletableFuture<?> closeStream(int id) {
+    SocketStream stream = find(streams, "stream", id);
+    streams.remove(id);
+    touched.add(stream);
+    for (Iterator<Cursor> open = cursors.values().iterator(); open.hasNext(); ) {
+      Cursor cursor = open.next();
+      if (cursor.stream() == id) {
+        cursor.close();
+        open.remove();
+      }
+    }
+    return stream.close();
+  }
+
+  private static <T> T find(Map<Integer, T> open, String kind, int id) {
+    T found = open.get(id);
+    if (found == null) {
+      throw Code.BAD_REQUEST.because(kind + " " + id + " is not open");
+    }
+    return found;
+  }
+
+  private static void checkFree(Map<Integer, ?> open, String kind, int id) {
+    if (open.containsKey(id)) {
+      throw Code.BAD_REQUEST.because(kind + " " + id + " is already open");
+    }
+    if (open.size() >= MAX_STREAMS) {
+      throw Code.OVERLOADED.because("a connection can have " + MAX_STREAMS + " open " + kind + "s");
+    }
+  }
+
+  private static SqlError error(Failure failure) {
+    return SqlError.newBuilder()
+        .setMessage(failure.getMessage())
+        .setCode(failure.code().name())
+        .build();
+  }
+}

@@ -1,0 +1,291 @@
+package dev.flotilla.edge.socket;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.hrana.ClientMessage;
+import dev.flotilla.hrana.Encoding;
+import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One WebSocket's frames, to and from messages. Both directions keep their order although large
+ * messages are coded off the loop. It stops reading while too much is unanswered.
+ */
+final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
+  private static final Logger LOG = LoggerFactory.getLogger(Socket.class);
+
+  private static final int MAX_UNANSWERED = 1_024;
+  private static final int CONTROL_HEADER_BYTES = 6;
+  private static final int MAX_CLOSE_REASON_LENGTH = 123;
+
+  /**
+   * The time for a hello, and for the client to take any frame. Pings make sure that there is one.
+   */
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** How long a closing socket waits for the client to take the last frames. */
+  private static final Duration LINGER = Duration.ofSeconds(5);
+
+  private final NodeContext context;
+  private final Budget budget;
+  private final Channel channel;
+  private final Encoding encoding;
+  private final Conversation conversation;
+
+  /** Each completes once all messages so far have been handed on. Neither fails. */
+  private CompletableFuture<?> inbound = completedFuture(null);
+
+  private CompletableFuture<?> outbound = completedFuture(null);
+
+  /** Bytes read since the last whole message. */
+  private long partialBytes;
+
+  private int unanswered;
+  private long unansweredBytes;
+  private boolean progressed = true;
+  private boolean closing;
+  private Loop.Timer watchdog;
+
+  Socket(
+      NodeContext context,
+      Budget budget,
+      Channel channel,
+      Encoding encoding,
+      Conversation conversation) {
+    this.context = context;
+    this.budget = budget;
+    this.channel = channel;
+    this.encoding = encoding;
+    this.conversation = conversation;
+    this.watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
+  }
+
+  void start() {
+    channel
+        .pipeline()
+        .addFirst(new ByteCounter())
+        .addLast(new WebSocketFrameAggregator(context.limits().requestBytes()), this);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext ignored, WebSocketFrame frame) {
+    boolean isMessage =
+        frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame;
+    // A control frame can come between the fragments of a message.
+    releasePartial(
+        isMessage ? partialBytes : CONTROL_HEADER_BYTES + frame.content().readableBytes());
+    switch (frame) {
+      case CloseWebSocketFrame _ ->
+          channel
+              .writeAndFlush(closing ? Unpooled.EMPTY_BUFFER : frame.retain())
+              .addListener(ChannelFutureListener.CLOSE);
+      case PingWebSocketFrame _ when channel.isWritable() ->
+          write(new PongWebSocketFrame(frame.content().retain()));
+      case TextWebSocketFrame _ -> onMessage(frame, true);
+      case BinaryWebSocketFrame _ -> onMessage(frame, false);
+      default -> {}
+    }
+  }
+
+  /** What arrived together goes to the host together: often a statement and its stream's close. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext ignored) {
+    inbound = inbound.thenRun(conversation::dispatch).exceptionally(this::onFailure);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext ignored) {
+    closing = true;
+    watchdog.cancel();
+    releasePartial(partialBytes);
+    conversation.end();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext ignored, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      close(
+          WebSocketCloseStatus.MESSAGE_TOO_BIG,
+          "the message is larger than the limit of " + context.limits().requestBytes() + " bytes");
+      return;
+    }
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Closing a client's WebSocket after an unexpected exception", cause);
+    }
+    channel.close();
+  }
+
+  private void releasePartial(long bytes) {
+    long released = Math.min(bytes, partialBytes);
+    partialBytes -= released;
+    budget.release(released);
+  }
+
+  private void onMessage(WebSocketFrame frame, boolean isText) {
+    if (isText != encoding.isText()) {
+      close(
+          WebSocketCloseStatus.INVALID_MESSAGE_TYPE,
+          "the frame's type does not fit the subprotocol");
+      return;
+    }
+    ByteString bytes = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));
+    int size = bytes.size();
+    countUnanswered(1, size);
+    CompletableFuture<CompletableFuture<ServerMessage>> received =
+        inbound
+            .thenCompose(_ -> budget.decode(size, () -> encoding.readMessage(bytes)))
+            .thenApply(this::receive);
+    inbound = received.thenRun(() -> {}).exceptionally(this::onFailure);
+    received
+        .thenCompose(reply -> reply)
+        .thenCompose(this::send)
+        .exceptionally(this::onFailure)
+        .thenRun(() -> countUnanswered(-1, -size));
+  }
+
+  private CompletableFuture<ServerMessage> receive(ClientMessage message) {
+    if (closing) {
+      throw Code.UNAVAILABLE.because("the socket is closing");
+    }
+    return conversation.receive(message);
+  }
+
+  /** Completes once the client has taken the message, or never will. */
+  private CompletableFuture<Void> send(ServerMessage message) {
+    if (closing) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> taken = new CompletableFuture<>();
+    CompletableFuture<byte[]> encoded =
+        budget.encode(message.sizeBytes(), () -> encoding.writeMessage(message));
+    outbound =
+        outbound
+            .thenCompose(_ -> encoded)
+            .thenAccept(bytes -> write(frame(bytes)).addListener(_ -> taken.complete(null)))
+            .exceptionally(thrown -> {
+              taken.completeExceptionally(thrown);
+              return null;
+            });
+    if (message instanceof ServerMessage.HelloError rejection) {
+      close(WebSocketCloseStatus.POLICY_VIOLATION, rejection.error().getMessage());
+    }
+    return taken;
+  }
+
+  private WebSocketFrame frame(byte[] bytes) {
+    ByteBuf content = Unpooled.wrappedBuffer(bytes);
+    return encoding.isText() ? new TextWebSocketFrame(content) : new BinaryWebSocketFrame(content);
+  }
+
+  private ChannelFuture write(WebSocketFrame frame) {
+    int size = frame.content().readableBytes();
+    budget.hold(size);
+    return channel
+        .writeAndFlush(frame)
+        .addListener(_ -> {
+          budget.release(size);
+          progressed = true;
+        });
+  }
+
+  private void countUnanswered(int messages, long bytes) {
+    unanswered += messages;
+    unansweredBytes += bytes;
+    budget.hold(bytes);
+    channel
+        .config()
+        .setAutoRead(
+            unanswered < MAX_UNANSWERED && unansweredBytes < context.limits().requestBytes());
+  }
+
+  private @Nullable Void onFailure(Throwable thrown) {
+    Failure failure = Failure.of(thrown);
+    WebSocketCloseStatus status =
+        switch (failure.code()) {
+          case BAD_REQUEST -> WebSocketCloseStatus.PROTOCOL_ERROR;
+          case TOO_LARGE -> WebSocketCloseStatus.MESSAGE_TOO_BIG;
+          case OVERLOADED, OUTCOME_UNKNOWN -> WebSocketCloseStatus.TRY_AGAIN_LATER;
+          default -> WebSocketCloseStatus.INTERNAL_SERVER_ERROR;
+        };
+    close(status, failure.getMessage());
+    return null;
+  }
+
+  /** Sends the reason after the messages that are on their way, and runs nothing more. */
+  private void close(WebSocketCloseStatus status, String reason) {
+    if (closing) {
+      return;
+    }
+    closing = true;
+    String ascii = CharMatcher.ascii().negate().replaceFrom(reason, '?');
+    String brief = Ascii.truncate(ascii, MAX_CLOSE_REASON_LENGTH, "...");
+    outbound = outbound.thenRun(() -> write(new CloseWebSocketFrame(status, brief)));
+    context.loop().schedule(LINGER, channel::close);
+    conversation.end();
+  }
+
+  private void checkProgress() {
+    if (!progressed || !conversation.isGreeted()) {
+      channel.close();
+      return;
+    }
+    progressed = false;
+    write(new PingWebSocketFrame());
+    watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
+  }
+
+  /** Charges the budget for a message while it is still arriving, which the decoder would not. */
+  private final class ByteCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext next, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      try {
+        if (partialBytes > Budget.SMALL_BYTES && !conversation.isGreeted()) {
+          throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
+        }
+        budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
+      } catch (Failure failure) {
+        bytes.release();
+        onFailure(failure);
+        channel.close();
+        return;
+      }
+      partialBytes += bytes.readableBytes();
+      budget.hold(bytes.readableBytes());
+      next.fireChannelRead(bytes);
+    }
+  }
+}

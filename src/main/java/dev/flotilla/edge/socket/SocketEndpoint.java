@@ -1,0 +1,76 @@
+package dev.flotilla.edge.socket;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import dev.flotilla.edge.Address;
+import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.hrana.Encoding;
+import dev.flotilla.hrana.JsonEncoding;
+import dev.flotilla.hrana.ProtobufEncoding;
+import dev.flotilla.runtime.Failure.Code;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The opening handshake, which chooses the encoding. The token comes later, in a hello. */
+public final class SocketEndpoint {
+  private static final String PROTOBUF = "hrana3-protobuf";
+  private static final String VERSION = "13";
+
+  /** Best first. Each version is a superset of those before it, so one server speaks them all. */
+  private static final List<String> SUBPROTOCOLS = List.of(PROTOBUF, "hrana3", "hrana2", "hrana1");
+
+  private final NodeContext context;
+  private final Queries queries;
+  private final Budget budget;
+
+  public SocketEndpoint(NodeContext context, Queries queries, Budget budget) {
+    this.context = context;
+    this.queries = queries;
+    this.budget = budget;
+  }
+
+  public static boolean isHandshake(Request request) {
+    return request.method().equals("GET")
+        && Ascii.equalsIgnoreCase(request.header(HttpHeaderNames.UPGRADE), "websocket");
+  }
+
+  public Response accept(Request request, Address address) {
+    if (request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY).isEmpty()
+        || !Ascii.toLowerCase(request.header(HttpHeaderNames.CONNECTION)).contains("upgrade")
+        || !request.header(HttpHeaderNames.SEC_WEBSOCKET_VERSION).equals(VERSION)) {
+      throw Code.BAD_REQUEST.because(
+          "a WebSocket handshake needs Connection: Upgrade, a key, and version " + VERSION);
+    }
+    String subprotocol = choose(request.header(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
+    Encoding encoding = PROTOBUF.equals(subprotocol) ? new ProtobufEncoding() : new JsonEncoding();
+    int maxBytes = context.limits().requestBytes();
+    return Response.upgrade((channel, head) -> {
+      WebSocketDecoderConfig frames =
+          WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(maxBytes).build();
+      new WebSocketServerHandshaker13("", subprotocol, frames).handshake(channel, head);
+      Conversation conversation = new Conversation(context.limits(), queries, budget, address);
+      new Socket(context, budget, channel, encoding, conversation).start();
+    });
+  }
+
+  /** Null for a client that offers none, which speaks version 1. */
+  private static @Nullable String choose(String header) {
+    if (header.isEmpty()) {
+      return null;
+    }
+    List<String> offered = Splitter.on(',').trimResults().splitToList(header);
+    return SUBPROTOCOLS.stream()
+        .filter(offered::contains)
+        .findFirst()
+        .orElseThrow(() ->
+            Code.BAD_REQUEST.because(
+                "the subprotocol must be one of " + String.join(", ", SUBPROTOCOLS)));
+  }
+}

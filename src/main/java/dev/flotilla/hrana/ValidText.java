@@ -1,0 +1,67 @@
+package dev.flotilla.hrana;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.wire.hrana.BatchResult;
+import dev.flotilla.wire.hrana.CursorEntry;
+import dev.flotilla.wire.hrana.Row;
+import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.hrana.StreamResponse;
+import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.hrana.Value;
+import java.util.List;
+
+/**
+ * SQLite can store text that is not UTF-8, and a protobuf client would refuse the whole answer for
+ * it. Bad bytes become U+FFFD, as they do in JSON. A result with none is not copied.
+ */
+final class ValidText {
+  private ValidText() {}
+
+  static StreamResult in(StreamResult result) {
+    return result.hasOk() ? result.toBuilder().setOk(in(result.getOk())).build() : result;
+  }
+
+  static StreamResponse in(StreamResponse response) {
+    StreamResponse.Builder valid = response.toBuilder();
+    if (response.hasExecute()) {
+      valid.getExecuteBuilder().setResult(in(response.getExecute().getResult()));
+    } else if (response.hasBatch()) {
+      BatchResult.Builder steps = valid.getBatchBuilder().getResultBuilder();
+      response
+          .getBatch()
+          .getResult()
+          .getStepResultsMap()
+          .forEach((step, result) -> steps.putStepResults(step, in(result)));
+    }
+    return valid.build();
+  }
+
+  static CursorEntry in(CursorEntry entry) {
+    return isValid(entry.getRow()) ? entry : entry.toBuilder().setRow(in(entry.getRow())).build();
+  }
+
+  private static StmtResult in(StmtResult result) {
+    if (result.getRowsList().stream().allMatch(ValidText::isValid)) {
+      return result;
+    }
+    List<Row> rows = result.getRowsList().stream().map(ValidText::in).toList();
+    return result.toBuilder().clearRows().addAllRows(rows).build();
+  }
+
+  private static Row in(Row row) {
+    Row.Builder valid = Row.newBuilder();
+    for (Value value : row.getValuesList()) {
+      valid.addValues(
+          value.hasText()
+              ? value.toBuilder()
+                  .setText(ByteString.copyFromUtf8(value.getText().toStringUtf8()))
+                  .build()
+              : value);
+    }
+    return valid.build();
+  }
+
+  private static boolean isValid(Row row) {
+    return row.getValuesList().stream().allMatch(value -> value.getText().isValidUtf8());
+  }
+}
