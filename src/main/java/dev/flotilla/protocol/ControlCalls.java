@@ -5,10 +5,12 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 
 /**
@@ -40,6 +42,14 @@ public final class ControlCalls {
   /** Refused while the group has databases. */
   public static final Method<DeleteGroup, Group> DELETE_GROUP =
       new Method<>(105, "control.delete_group", Lane.REQUEST, DeleteGroup.parser(), Group.parser());
+
+  public static final Method<ChangeDatabase, Database> CHANGE_DATABASE =
+      new Method<>(
+          120, "control.change_database", Lane.REQUEST, ChangeDatabase.parser(), Database.parser());
+
+  /** Raises the group's token generation by one. */
+  public static final Method<RotateGroup, Group> ROTATE_GROUP =
+      new Method<>(121, "control.rotate_group", Lane.REQUEST, RotateGroup.parser(), Group.parser());
 
   private ControlCalls() {}
 }
