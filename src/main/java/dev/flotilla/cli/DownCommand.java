@@ -1,28 +1,22 @@
 package dev.flotilla.cli;
 
-import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "down",
     description = "Stop a local cluster. Its data is kept.",
+    footerHeading = Main.EXAMPLES,
     footer = "  flotilla down --dir /tmp/demo")
 final class DownCommand implements Callable<Integer> {
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      defaultValue = "${env:FLOTILLA_DIR:-" + ClusterFile.DEFAULT_DIR + "}",
-      description = "The cluster's folder (default: ${DEFAULT-VALUE}).")
-  private Path dir;
+  @Mixin private DirOption dir;
 
   @Override
   public Integer call() throws IOException {
-    ClusterFolder folder = ClusterFolder.at(dir);
+    ClusterFolder folder = ClusterFolder.at(dir.path());
     int stopped = folder.stopNodes();
     if (stopped == 0 && Files.notExists(folder.fleetFile())) {
       throw new IOException(folder.path() + " holds no cluster");

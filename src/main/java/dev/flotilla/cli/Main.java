@@ -14,6 +14,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The program's entry. It exits with 0, with 1 if the command failed, or with 2 on bad usage. */
@@ -31,15 +32,24 @@ import picocli.CommandLine.UnmatchedArgumentException;
     parameterListHeading = "%nArguments:%n",
     optionListHeading = "%nOptions:%n",
     commandListHeading = "%nCommands:%n",
-    footerHeading = "%nExamples:%n",
     subcommands = {
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
+      OrgCommand.class,
+      GroupCommand.class,
+      DbCommand.class,
+      ShellCommand.class,
+      TokenCommand.class,
+      UsageCommand.class,
+      StatusCommand.class,
+      ShardCommand.class,
       BenchCommand.class,
       CheckCommand.class,
     })
 public final class Main {
+  static final String EXAMPLES = "%nExamples:%n";
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -75,15 +85,25 @@ public final class Main {
       case NoSuchFileException e -> report(command, e.getFile() + " does not exist");
       case AccessDeniedException e -> report(command, "no permission to use " + e.getFile());
       case FileAlreadyExistsException e -> report(command, e.getFile() + " is not a folder");
+      case Reply.FailedException e -> report(command, explain(e.reply()));
       case IOException _,
           IllegalArgumentException _,
           IllegalStateException _,
           StoreFailure _,
-          Reply.FailedException _ ->
+          TypeConversionException _ ->
           report(command, String.valueOf(error.getMessage()));
       default -> error.printStackTrace(command.getErr());
     }
     return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** A failed call's message, and what it means for trying again. */
+  static String explain(Reply<?> reply) {
+    if (reply.unknown()) {
+      return reply.message() + "\nThe outcome is unknown: it may have been applied.";
+    }
+    boolean busy = reply.status() == 429 || reply.status() == 503;
+    return reply.message() + (busy ? "\nNothing was applied, so it is safe to try again." : "");
   }
 
   private static void report(CommandLine command, String message) {

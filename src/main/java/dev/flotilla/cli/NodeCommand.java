@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "node",
     description = "Run one node of a fleet, until it gets SIGTERM or Ctrl-C.",
+    footerHeading = Main.EXAMPLES,
     footer =
         "  flotilla node --fleet /etc/flotilla/fleet.json --name ams-a --dir /var/lib/flotilla")
 final class NodeCommand implements Callable<Integer> {

@@ -12,12 +12,12 @@ import dev.flotilla.node.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -26,14 +26,10 @@ import picocli.CommandLine.Option;
       "Start a local cluster. Ctrl-C stops it.",
       "Run again on the same folder, it has all its data and remembers its options."
     },
+    footerHeading = Main.EXAMPLES,
     footer = {"  flotilla up", "  flotilla up --dir /tmp/demo --sites 5 --port 9001 --detach"})
 final class UpCommand implements Callable<Integer> {
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      defaultValue = "${env:FLOTILLA_DIR:-" + ClusterFile.DEFAULT_DIR + "}",
-      description = "The cluster's folder (default: ${DEFAULT-VALUE}).")
-  private Path dir;
+  @Mixin private DirOption dir;
 
   @Option(names = "--sites", paramLabel = "N", description = "How many sites (default: 3).")
   private @Nullable Integer sites;
@@ -64,7 +60,8 @@ final class UpCommand implements Callable<Integer> {
 
   @Option(
       names = "--object-memory",
-      paramLabel = "BYTES",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
       description = "A node's memory for open databases (default: 1 GiB).")
   private @Nullable Long objectMemoryBytes;
 
@@ -75,7 +72,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterFolder folder = ClusterFolder.at(PrivateFiles.createFolder(dir));
+    ClusterFolder folder = ClusterFolder.at(PrivateFiles.createFolder(dir.path()));
     LocalCluster nodes;
     ClusterFile cluster;
     Thread stopper = new Thread(folder::stopNodes, "stop");
@@ -83,7 +80,7 @@ final class UpCommand implements Callable<Integer> {
       if (lock.tryLock() == null || !folder.runningNodes().isEmpty()) {
         throw new IOException(
             "a cluster is already running in %s; stop it with `flotilla down --dir %s`"
-                .formatted(folder.path(), dir));
+                .formatted(folder.path(), dir.path()));
       }
       FleetFile fleet = configure(folder);
       nodes = new LocalCluster(folder, fleet);
@@ -135,7 +132,7 @@ final class UpCommand implements Callable<Integer> {
         asked.sites() == before.sites() && asked.nodesPerSite() == before.nodesPerSite(),
         "the cluster in %s was made with --sites %s --nodes-per-site %s, which cannot change;"
             + " leave those options out, or use another --dir",
-        dir,
+        dir.path(),
         before.sites(),
         before.nodesPerSite());
     return asked.equals(before) ? fleet : fleet.withNodes(asked.nodes());
@@ -150,7 +147,7 @@ final class UpCommand implements Callable<Integer> {
 
   private void announce(ClusterFolder folder, ClusterFile cluster) {
     String program = System.getProperty("flotilla.command", "flotilla");
-    String where = dir.toString().equals(ClusterFile.DEFAULT_DIR) ? "" : " --dir " + quote(dir);
+    String where = dir.asArguments();
     System.out.printf(
         "Flotilla is up, with %d nodes in %s.%n%n", cluster.nodes().size(), folder.path());
     cluster.edges().forEach(edge -> System.out.printf("  %-8s %s%n", edge.site(), edge.url()));
@@ -170,10 +167,5 @@ final class UpCommand implements Callable<Integer> {
         ClusterFile.NAME,
         detach ? "" : " into another terminal",
         detach ? "Stop it with: " + program + " down" + where : "Ctrl-C stops the cluster.");
-  }
-
-  private static String quote(Path path) {
-    String text = path.toString();
-    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 }

@@ -41,7 +41,8 @@ public record EdgeClient(Http http, URI url, Duration timeout) {
     return call(HttpMethod.valueOf(method), path, token, Map.of(), body, json -> json);
   }
 
-  <T> CompletableFuture<Reply<T>> call(
+  /** The same, with headers, and with the answer decoded. */
+  public <T> CompletableFuture<Reply<T>> call(
       HttpMethod method,
       String path,
       String token,
@@ -56,7 +57,8 @@ public record EdgeClient(Http http, URI url, Duration timeout) {
         .thenApply(reply -> reply.map(bytes -> decoder.apply(Json.read(bytes))));
   }
 
-  static String segment(String name) {
+  /** Escapes one part of a path. */
+  public static String segment(String name) {
     return UrlEscapers.urlPathSegmentEscaper().escape(name);
   }
 }

@@ -1,0 +1,66 @@
+package dev.flotilla.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Reply;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The management calls below one path, with one token. Each blocks, and gives the answer as it
+ * came, which is what {@code --json} prints. A failure throws {@link Reply.FailedException}.
+ */
+record Api(EdgeClient edge, String path, String token) {
+  private static final int ATTEMPTS = 3;
+
+  static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+
+  /** The calls below more parts of the path, which are escaped here. */
+  Api at(String... parts) {
+    StringBuilder longer = new StringBuilder(path);
+    for (String part : parts) {
+      longer.append('/').append(EdgeClient.segment(part));
+    }
+    return new Api(edge, longer.toString(), token);
+  }
+
+  JsonNode get() {
+    return send(HttpMethod.GET, Map.of(), null).value();
+  }
+
+  JsonNode post(JsonNode body) {
+    return send(HttpMethod.POST, Map.of(), body).value();
+  }
+
+  JsonNode patch(JsonNode body) {
+    return send(HttpMethod.PATCH, Map.of(), body).value();
+  }
+
+  JsonNode delete() {
+    return send(HttpMethod.DELETE, Map.of(), null).value();
+  }
+
+  /** Creates or deletes a database. An unknown outcome is settled by asking again with one key. */
+  JsonNode idempotent(HttpMethod method, @Nullable JsonNode body) {
+    Map<String, String> key = Map.of("Idempotency-Key", UUID.randomUUID().toString());
+    Reply<JsonNode> first = send(method, key, body);
+    for (int attempt = 1; attempt < ATTEMPTS && first.unknown(); attempt++) {
+      Reply<JsonNode> again = send(method, key, body);
+      if (again.ok()) {
+        return again.value();
+      }
+    }
+    return first.value(); // That a repeat was refused says nothing of the first attempt.
+  }
+
+  private Reply<JsonNode> send(
+      HttpMethod method, Map<String, String> headers, @Nullable JsonNode body) {
+    return edge.call(method, path, token, headers, body, json -> json).join();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "db",
+    description = "Manage databases.",
+    footerHeading = Main.EXAMPLES,
+    footer = {
+      "  flotilla db create shop",
+      "  flotilla db create shop-preview --from shop",
+      "  flotilla db create shop-restored --from shop --at 2027-01-05T09:30:00Z",
+      "  flotilla db list --json"
+    })
+final class DbCommand {
+  @Command(name = "create", description = "Create a database, empty or as a branch of another.")
+  void create(
+      @Parameters(paramLabel = "NAME", description = "Lower-case letters, digits and dashes.")
+          String name,
+      @Option(names = "--group", paramLabel = "GROUP", description = "Its group.")
+          @Nullable String group,
+      @Option(names = "--from", paramLabel = "DB", description = "Branch this database.")
+          @Nullable String source,
+      @Option(
+              names = "--at",
+              paramLabel = "TIME",
+              description = "Branch it as it was at this RFC 3339 time.")
+          @Nullable String time,
+      @Mixin Target target)
+      throws IOException {
+    checkArgument(time == null || source != null, "--at needs --from, the database to branch");
+    ObjectNode body = Api.object().put("name", name).put("group", group);
+    if (source != null) {
+      body.putObject("seed").put("type", "database").put("name", source).put("timestamp", time);
+    }
+    JsonNode created = target.account().at("databases").idempotent(HttpMethod.POST, body);
+    target.print(
+        created, "Created database " + name + " at " + created.at("/database/Url").asText());
+  }
+
+  @Command(name = "list", description = "List the databases.")
+  void list(@Mixin Target target) throws IOException {
+    JsonNode answer = target.account().at("databases").get();
+    Table table = new Table().row("NAME", "GROUP", "URL");
+    for (JsonNode database : answer.path("databases")) {
+      table.row(text(database, "Name"), text(database, "group"), text(database, "Url"));
+    }
+    target.print(answer, answer.path("databases").isEmpty() ? "There are no databases." : table);
+  }
+
+  @Command(name = "show", description = "Show a database, and to an operator where it lives.")
+  void show(
+      @Parameters(paramLabel = "NAME", description = "The database.") String name,
+      @Mixin Target target)
+      throws IOException {
+    ObjectNode answer = (ObjectNode) target.account().at("databases", name).get();
+    JsonNode database = answer.path("database");
+    Table table =
+        new Table()
+            .row("Name", name)
+            .row("URL", text(database, "Url"))
+            .row("ID", text(database, "DbId"))
+            .row("Group", text(database, "group"))
+            .row("Created", text(database, "created_at"));
+    if (database.hasNonNull("parent")) {
+      table.row("Branch of", text(database.path("parent"), "name"));
+    }
+    if (target.isOperator()) {
+      String slug = target.organization().slug();
+      JsonNode place = target.admin().at("organizations", slug, "databases", name).get();
+      answer.set("placement", place);
+      table.row("Shard", text(place, "shard")).row("Leader", text(place, "leader"));
+      table.row("Replicas", Table.list(place.path("replicas")));
+    }
+    target.print(answer, table);
+  }
+
+  @Command(name = "config", description = "Show a database's settings, or change them.")
+  void config(
+      @Parameters(paramLabel = "NAME", description = "The database.") String name,
+      @Option(
+              names = "--size-limit",
+              paramLabel = "SIZE",
+              description = "The most that it may hold, such as 500MB, or none.")
+          @Nullable String sizeLimit,
+      @Option(names = "--block-reads", negatable = true, description = "Refuse every query.")
+          @Nullable Boolean blockReads,
+      @Option(names = "--block-writes", negatable = true, description = "Refuse writes.")
+          @Nullable Boolean blockWrites,
+      @Option(names = "--delete-protection", negatable = true, description = "Refuse to delete it.")
+          @Nullable Boolean deleteProtection,
+      @Mixin Target target)
+      throws IOException {
+    ObjectNode changes =
+        Api.object()
+            .put("block_reads", blockReads)
+            .put("block_writes", blockWrites)
+            .put("delete_protection", deleteProtection)
+            .removeNulls();
+    if (sizeLimit != null) {
+      Long bytes = Sizes.parseLimit(sizeLimit);
+      changes.put("size_limit", bytes == null ? "0" : bytes.toString());
+    }
+    Api configuration = target.account().at("databases", name, "configuration");
+    JsonNode answer = changes.isEmpty() ? configuration.get() : configuration.patch(changes);
+    long limit = answer.path("size_limit").asLong();
+    target.print(
+        answer,
+        new Table()
+            .row("Size limit", limit == 0 ? "none" : Sizes.format(limit))
+            .row("Block reads", text(answer, "block_reads"))
+            .row("Block writes", text(answer, "block_writes"))
+            .row("Delete protection", text(answer, "delete_protection")));
+  }
+
+  @Command(name = "delete", description = "Delete a database and its history, for good.")
+  void delete(
+      @Parameters(paramLabel = "NAME", description = "The database.") String name,
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Don't ask first.")
+          boolean yes,
+      @Mixin Target target)
+      throws IOException {
+    Api database = target.account().at("databases", name);
+    if (!yes) {
+      Prompt.confirm("This deletes " + name + " and all its data, for good.", name);
+    }
+    target.print(database.idempotent(HttpMethod.DELETE, null), "Deleted database " + name + ".");
+  }
+
+  private static String text(JsonNode json, String field) {
+    return json.path(field).asText();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "org",
+    description = "Manage organizations, the accounts that own databases.",
+    footerHeading = Main.EXAMPLES,
+    footer = {
+      "  flotilla org create acme --storage-limit 10GB",
+      "  flotilla org update acme --storage-limit none"
+    })
+final class OrgCommand {
+  /** What an operator can set on an organization. */
+  static final class Settings {
+    @Option(
+        names = "--storage-limit",
+        paramLabel = "SIZE",
+        description = "The most that its databases may hold, such as 10GB, or none.")
+    private @Nullable String storageLimit;
+
+    @Option(
+        names = "--history-seconds",
+        paramLabel = "N",
+        description = "How far back its databases can be restored.")
+    private @Nullable Long historySeconds;
+
+    ObjectNode toJson() {
+      ObjectNode body = Api.object();
+      if (storageLimit != null) {
+        body.put("storage_limit_bytes", Sizes.parseLimit(storageLimit));
+      }
+      return historySeconds == null ? body : body.put("history_seconds", historySeconds);
+    }
+  }
+
+  @Command(name = "create", description = "Create an organization, and use it from now on.")
+  void create(
+      @Parameters(paramLabel = "SLUG", description = "Lower-case letters, digits and dashes.")
+          String slug,
+      @Mixin Settings settings,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode created = target.admin().at("organizations").post(settings.toJson().put("slug", slug));
+    String next =
+        target.use(slug)
+            ? "It is now the one in use; `flotilla token api` prints a token for it."
+            : "Its API token:\n" + created.path("api_token").asText();
+    target.print(created, "Created organization " + slug + ". " + next);
+  }
+
+  @Command(name = "show", description = "Show the organization in use.")
+  void show(@Mixin Target target) throws IOException {
+    print(target, target.account().get().path("organization"));
+  }
+
+  @Command(name = "update", description = "Change an organization's settings.")
+  void update(
+      @Parameters(paramLabel = "SLUG", description = "The organization.") String slug,
+      @Mixin Settings settings,
+      @Mixin Target target)
+      throws IOException {
+    checkArgument(
+        !settings.toJson().isEmpty(), "name a setting to change, such as --storage-limit");
+    print(target, target.admin().at("organizations", slug).patch(settings.toJson()));
+  }
+
+  @Command(name = "use", description = "Choose the organization that later commands act on.")
+  void use(
+      @Parameters(paramLabel = "SLUG", description = "The organization.") String slug,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode organization = target.admin().at("organizations", slug).get();
+    checkArgument(target.use(slug), "only a local cluster remembers this; set FLOTILLA_ORG");
+    target.print(organization, "Now using organization " + slug + ".");
+  }
+
+  private static void print(Target target, JsonNode organization) {
+    target.print(
+        organization,
+        new Table()
+            .row("Organization", organization.path("slug").asText())
+            .row("Storage limit", Sizes.formatLimit(organization.path("storage_limit_bytes")))
+            .row("History", organization.path("history_seconds").asText() + " s"));
+  }
+}

@@ -1,0 +1,18 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.Console;
+
+/** Asks before something that cannot be undone. */
+final class Prompt {
+  private Prompt() {}
+
+  /** Throws unless a person at a terminal types {@code word}. */
+  static void confirm(String warning, String word) {
+    Console console = System.console();
+    checkArgument(console != null, "%s Pass --yes to go ahead.", warning);
+    String typed = console.readLine("%s%nType %s to go ahead: ", warning, word);
+    checkArgument(typed != null && typed.strip().equals(word), "nothing was changed");
+  }
+}

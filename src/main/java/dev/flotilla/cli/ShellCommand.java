@@ -1,0 +1,128 @@
+package dev.flotilla.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.flotilla.node.PrivateFiles;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jline.reader.EOFError;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.ParsedLine;
+import org.jline.reader.Parser;
+import org.jline.reader.UserInterruptException;
+import org.jline.reader.impl.DefaultParser;
+import org.jline.reader.impl.completer.StringsCompleter;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "shell",
+    description = {
+      "Run SQL on a database: at a prompt, from an argument, or from standard input.",
+      "A script stops at its first error, and its open transaction is rolled back."
+    },
+    footerHeading = Main.EXAMPLES,
+    footer = {
+      "  flotilla shell shop",
+      "  flotilla shell shop \"select count(*) from orders\" --json",
+      "  flotilla shell shop < migration.sql"
+    })
+final class ShellCommand implements Callable<Integer> {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  @Parameters(index = "0", paramLabel = "DB", description = "The database.")
+  private String database;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "SQL", description = "Run this and exit.")
+  private @Nullable String sql;
+
+  @Mixin private Target target;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Shell shell = new Shell(target.database(database), target.isJson())) {
+      if (sql != null) {
+        runScript(shell, new StringReader(sql));
+      } else if (System.console() == null) {
+        runScript(shell, new InputStreamReader(System.in, UTF_8.newDecoder()));
+      } else {
+        converse(shell);
+      }
+    }
+    return 0;
+  }
+
+  private static void runScript(Shell shell, Reader script) throws IOException {
+    BufferedReader lines = new BufferedReader(script);
+    int number = 0;
+    try {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        boolean marked = ++number == 1 && line.startsWith(BYTE_ORDER_MARK);
+        if (!shell.feed(marked ? line.substring(1) : line)) {
+          return;
+        }
+      }
+      shell.finish();
+    } catch (Shell.FailedException e) {
+      throw new IOException((number > 1 ? "line " + number + ": " : "") + e.getMessage(), e);
+    } catch (CharacterCodingException e) {
+      throw new IOException("the input is not UTF-8 text; the first " + number + " lines ran", e);
+    }
+  }
+
+  private void converse(Shell shell) throws IOException {
+    Path state = Path.of(System.getProperty("user.home"), ".local", "state", "flotilla");
+    try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
+      LineReader reader =
+          LineReaderBuilder.builder()
+              .terminal(terminal)
+              .parser(ShellCommand::parse)
+              .completer(new StringsCompleter(Shell.COMMANDS))
+              .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+              .variable(
+                  LineReader.HISTORY_FILE, PrivateFiles.createFolder(state).resolve("history"))
+              .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P.> ")
+              .build();
+      System.out.println("Connected to " + database + ". Type .help for help.");
+      while (answer(shell, reader)) {}
+    }
+  }
+
+  /** Reads one entry, of one line or many, and runs it. False means: leave. */
+  private boolean answer(Shell shell, LineReader reader) {
+    try {
+      return shell.feed(reader.readLine(database + "> "));
+    } catch (Shell.FailedException e) {
+      System.err.println("error: " + e.getMessage());
+      return true;
+    } catch (UserInterruptException _) {
+      return true;
+    } catch (EndOfFileException _) {
+      return false;
+    }
+  }
+
+  /** Has the reader ask for more lines until the last statement is whole. */
+  private static ParsedLine parse(String entry, int cursor, Parser.ParseContext context) {
+    SqlSplitter splitter = new SqlSplitter();
+    splitter.feed(entry);
+    if (context == Parser.ParseContext.ACCEPT_LINE
+        && !Shell.isCommand(entry)
+        && splitter.isMidStatement()) {
+      throw new EOFError(-1, cursor, "the statement has not ended");
+    }
+    return new DefaultParser().escapeChars(null).parse(entry, cursor, context);
+  }
+}

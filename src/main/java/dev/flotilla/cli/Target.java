@@ -1,0 +1,181 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
+import dev.flotilla.client.AccountClient;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.DatabaseClient;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Http;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * The options that say which fleet and organization a command acts on, and the clients that follow
+ * from them. A local cluster's folder stands in for the URL and the tokens.
+ */
+final class Target {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** An organization, and its API token. */
+  record Organization(String slug, String token) {}
+
+  @Option(names = "--json", order = 10, description = "Print JSON, for scripts.")
+  private boolean json;
+
+  @Option(
+      names = "--org",
+      order = 11,
+      paramLabel = "SLUG",
+      defaultValue = "${env:FLOTILLA_ORG}",
+      description = "The organization (default: the one in use) [FLOTILLA_ORG].")
+  private @Nullable String slug;
+
+  @Mixin private DirOption dir;
+
+  @Option(
+      names = "--url",
+      order = 13,
+      paramLabel = "URL",
+      defaultValue = "${env:FLOTILLA_URL}",
+      description = "An edge of a fleet, in place of --dir [FLOTILLA_URL].")
+  private @Nullable String url;
+
+  @Option(
+      names = "--token",
+      order = 14,
+      paramLabel = "TOKEN",
+      description = "An organization's API token [FLOTILLA_TOKEN].")
+  private @Nullable String apiToken = System.getenv("FLOTILLA_TOKEN");
+
+  @Option(
+      names = "--admin-token",
+      order = 15,
+      paramLabel = "TOKEN",
+      description = "The fleet's admin token [FLOTILLA_ADMIN_TOKEN].")
+  private @Nullable String adminToken = System.getenv("FLOTILLA_ADMIN_TOKEN");
+
+  private @Nullable EdgeClient edge;
+  private @Nullable Organization organization;
+
+  boolean isJson() {
+    return json;
+  }
+
+  /** Prints the API's answer with {@code --json}, and otherwise the text for people. */
+  void print(JsonNode answer, Object text) {
+    System.out.println(json ? answer.toPrettyString() : text);
+  }
+
+  EdgeClient edge() throws IOException {
+    if (edge == null) {
+      Http http = new Http();
+      edge = new EdgeClient(http, url == null ? firstLiveEdge(http) : parse(url), TIMEOUT);
+    }
+    return edge;
+  }
+
+  boolean isOperator() {
+    return adminToken != null || url == null;
+  }
+
+  /** The calls below {@code /admin/v1}. */
+  Api admin() throws IOException {
+    checkArgument(isOperator(), "this needs the admin token; set FLOTILLA_ADMIN_TOKEN");
+    String token = adminToken != null ? checked(adminToken) : cluster().adminToken();
+    return new Api(edge(), "/admin/v1", token);
+  }
+
+  /** The calls below {@code /v1/organizations/{org}}. */
+  Api account() throws IOException {
+    return new Api(edge(), "/v1/organizations", organization().token()).at(organization().slug());
+  }
+
+  Organization organization() throws IOException {
+    if (organization == null) {
+      organization = apiToken == null ? mint() : identify(checked(apiToken));
+    }
+    return organization;
+  }
+
+  DatabaseClient database(String name) throws IOException {
+    return edge().database(organization().slug(), name, databaseToken(name));
+  }
+
+  /** A token with full access, for this command's own use. */
+  String databaseToken(String name) throws IOException {
+    AccountClient account = edge().account(organization().slug(), organization().token());
+    return account.mintDatabaseToken(name, AccountClient.Grant.FULL).join().value();
+  }
+
+  /** Makes an organization the default of a local cluster. False if the target is not one. */
+  boolean use(String newSlug) throws IOException {
+    if (url == null) {
+      Files.writeString(slugFile(), newSlug + "\n");
+    }
+    return url == null;
+  }
+
+  private Organization mint() throws IOException {
+    checkArgument(isOperator(), "this needs an organization's API token; set FLOTILLA_TOKEN");
+    Api admin = admin();
+    checkArgument(
+        slug != null || (url == null && Files.exists(slugFile())),
+        "no organization is in use; name one with --org, or make one with `flotilla org create`");
+    String chosen = slug != null ? slug : Files.readString(slugFile()).strip();
+    JsonNode minted = admin.at("organizations", chosen, "auth", "tokens").post(Api.object());
+    return new Organization(chosen, minted.path("api_token").asText());
+  }
+
+  private Organization identify(String token) throws IOException {
+    if (slug != null) {
+      return new Organization(slug, token);
+    }
+    JsonNode own = new Api(edge(), "/v1/organizations", token).get();
+    return new Organization(own.at("/organizations/0/slug").asText(), token);
+  }
+
+  private URI firstLiveEdge(Http http) throws IOException {
+    for (ClusterFile.Edge candidate : cluster().edges()) {
+      if (http.getText(candidate.url().resolve("/health"), PROBE_TIMEOUT).join().ok()) {
+        return candidate.url();
+      }
+    }
+    throw new IOException(
+        "no edge of the cluster answers; start it with `flotilla up" + dir.asArguments() + "`");
+  }
+
+  private ClusterFile cluster() throws IOException {
+    return ClusterFile.read(dir.path().resolve(ClusterFile.NAME));
+  }
+
+  private Path slugFile() {
+    return dir.path().resolve("current-org");
+  }
+
+  private static URI parse(String url) {
+    URI parsed = URI.create(CharMatcher.is('/').trimTrailingFrom(url.strip()));
+    checkArgument(
+        parsed.getHost() != null
+            && Set.of("http", "https").contains(String.valueOf(parsed.getScheme()))
+            && parsed.getPath().isEmpty(),
+        "'%s' is not an edge's URL, such as http://127.0.0.1:7001",
+        url);
+    return parsed;
+  }
+
+  private static String checked(String token) {
+    checkArgument(token.strip().matches("[!-~]+"), "the token is empty, or is not plain text");
+    return token.strip();
+  }
+}
