@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.control.JdbcCatalogStore;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.HttpServer;
@@ -49,6 +50,7 @@ public final class Node {
   /** With fewer hosts than this, the others cannot rebuild one. */
   private static final int REPLICAS = 3;
 
+  private final Path fleetPath;
   private final FleetFile fleet;
   private final NodeEntry self;
   private final Path tempDir;
@@ -68,6 +70,7 @@ public final class Node {
   }
 
   private Node(Path fleetPath, String name, Path dataDir) throws IOException {
+    this.fleetPath = fleetPath;
     this.fleet = FleetFile.read(fleetPath);
     this.self = fleet.node(name);
     LOG.info("Starting {} with the roles {} in {}", fleet.identity(name), self.roles(), dataDir);
@@ -125,10 +128,12 @@ public final class Node {
   }
 
   private Roles.Services services() {
+    String embedded = "jdbc:sqlite:" + fleetPath.toAbsolutePath().resolveSibling("catalog.db");
     return new Roles.Services(
         () -> new Sessions(loadSqlite(), context.limits(), loop::nanoTime, tempDir),
         new SqlWorkers(SQL_THREADS, Sqlite.STACK_BYTES),
         fleet.objectMemoryBytes(),
+        () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded)),
         fleet.catalogOperationsPerSecond(),
         new EdgeSettings(
             fleet.secrets().adminToken(),

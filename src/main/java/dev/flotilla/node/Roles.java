@@ -1,5 +1,7 @@
 package dev.flotilla.node;
 
+import dev.flotilla.control.CatalogStore;
+import dev.flotilla.control.Control;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
@@ -7,6 +9,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.session.Session;
 import dev.flotilla.shard.ShardClient;
@@ -29,6 +32,7 @@ public final class Roles {
       Supplier<Session.Factory> sessions,
       Executor sqlWorkers,
       long objectMemoryBytes,
+      Supplier<CatalogStore> catalog,
       int catalogOperationsPerSecond,
       EdgeSettings edge) {}
 
@@ -46,6 +50,12 @@ public final class Roles {
   /** Starts every role that the node has in the topology. Call it on the loop. */
   public static Roles start(NodeContext context, Services services) {
     Roles roles = new Roles(context, services);
+    if (context.self().has(Role.ROUTING)) {
+      roles.startRouting();
+    }
+    if (context.self().has(Role.CONTROL)) {
+      roles.startControl();
+    }
     if (context.self().has(Role.HOST) || context.self().has(Role.EDGE)) {
       roles.startDataPlane();
     }
@@ -68,6 +78,19 @@ public final class Roles {
   /** Passes the leadership of this node's shards to others, so that a planned stop goes unseen. */
   public CompletableFuture<Void> handOver() {
     return host == null ? CompletableFuture.completedFuture(null) : host.replicas().handOver();
+  }
+
+  private void startRouting() {
+    RoutingReplica replica = new RoutingReplica(context);
+    replica.start();
+    describers.add(replica::describe);
+  }
+
+  private void startControl() {
+    Control control =
+        new Control(context, services.catalog().get(), services.catalogOperationsPerSecond());
+    control.start();
+    describers.add(control::describe);
   }
 
   /** A host and an edge on one node share their clients, and what those have learned. */
