@@ -55,7 +55,7 @@ final class ShellCommand implements Callable<Integer> {
     try (Shell shell = new Shell(target.database(database), target.isJson())) {
       if (sql != null) {
         runScript(shell, new StringReader(sql));
-      } else if (!Prompt.isInteractive()) {
+      } else if (Prompt.terminal().isEmpty()) {
         runScript(shell, new InputStreamReader(System.in, UTF_8.newDecoder()));
       } else {
         converse(shell);
