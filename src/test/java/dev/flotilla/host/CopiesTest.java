@@ -1,0 +1,127 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.GRANT;
+import static dev.flotilla.host.HostRig.HISTORY;
+import static dev.flotilla.host.HostRig.OTHER_SHARD;
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.CopyTemplate;
+import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.copy.UploadPart;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CopiesTest extends OneDatabase {
+  @Test
+  void aBranchOutlivesItsSourceAndAllSpaceComesBack() {
+    rig.run(database, fill(50));
+    Database branch = rig.branch(rig.snapshot(database));
+    rig.run(database, "DELETE FROM t");
+    rig.run(branch, INSERT);
+    rig.delete(database);
+    world.runFor(Duration.ofSeconds(5));
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(rig.number(branch, COUNT)).isEqualTo(51);
+    rig.delete(branch);
+    world.runUntil(() -> rig.pageRecords("b", SHARD) == 0);
+  }
+
+  @Test
+  void aPastMomentCanBeBranchedUntilItsHistoryExpires() {
+    rig.run(database, INSERT);
+    var then =
+        TakeSnapshot.newBuilder().setAtMillis(rig.snapshot(database).getRevision().getTimeMillis());
+    world.runFor(Duration.ofSeconds(1));
+    for (int i = 0; i < 100; i++) {
+      rig.run(database, INSERT);
+    }
+    Snapshot past = world.await(rig.snapshot(database, then));
+    Database restored = rig.branch(past);
+    world.runFor(HISTORY.multipliedBy(2));
+
+    assertThat(rig.pageRecords("b", SHARD)).isLessThan(40);
+    assertThat(rig.number(restored, COUNT)).isEqualTo(1);
+    assertThat(world.awaitFailure(rig.snapshot(database, then))).hasMessageContaining("history");
+
+    Database unborn = rig.branch(past);
+    assertThat(world.awaitFailure(rig.send(rig.query(unborn, COUNT))).code())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(rig.delete(restored).getUnbornList()).containsExactly(unborn);
+    assertThat(rig.delete(unborn).getUnbornList()).isEmpty();
+  }
+
+  @Test
+  void anOpenTransactionKeepsItsHistory() {
+    rig.run(database, fill(100));
+    String baton = rig.run(rig.open(database, "BEGIN", "SELECT * FROM sqlite_schema")).getBaton();
+    rig.run(database, "DELETE FROM t", "VACUUM");
+    for (int i = 0; i < 40; i++) {
+      world.runFor(Duration.ofSeconds(5));
+      baton = rig.run(rig.open(database, "SELECT 1").setBaton(baton)).getBaton();
+    }
+
+    assertThat(HostRig.number(rig.run(rig.query(database, COUNT).setBaton(baton)))).isEqualTo(100);
+  }
+
+  @Test
+  void aTemplatesBranchesAreBornOnAnotherShardAndOutliveTheCopy() {
+    rig.run(database, fill(300));
+    var copy = CopyTemplate.newBuilder().setShard(OTHER_SHARD).setSnapshot(rig.snapshot(database));
+    Seed seed = world.await(rig.call(OTHER_SHARD, CopyCalls.TEMPLATE, copy.build()));
+    Database first = rig.branch(seed);
+    Database second = rig.branch(seed);
+    rig.run(first, INSERT);
+    world.runFor(Duration.ofMinutes(3));
+
+    assertThat(rig.number(first, COUNT)).isEqualTo(301);
+    assertThat(rig.number(second, COUNT)).isEqualTo(300);
+    rig.delete(first);
+    rig.delete(second);
+    world.runUntil(() -> rig.pageRecords("b", OTHER_SHARD) == 0);
+  }
+
+  @Test
+  void anUploadShowsOnlyWhenWholeAndOnlyInAnEmptyDatabase() {
+    rig.run(database, fill(200));
+    Snapshot file = rig.snapshot(database);
+    Database target = rig.create();
+
+    world.await(upload(file, target, 1));
+    assertThat(world.awaitFailure(rig.send(rig.query(target, COUNT))).code())
+        .isEqualTo(Code.UNAVAILABLE);
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(rig.number(target, "SELECT count(*) FROM sqlite_schema")).isZero();
+    assertThat(world.awaitFailure(upload(file, target, 129)).code()).isEqualTo(Code.UNAVAILABLE);
+
+    world.await(upload(file, target, 1));
+    world.await(upload(file, target, 129));
+    assertThat(rig.number(target, COUNT)).isEqualTo(200);
+    assertThat(rig.describe(target).getUsage().getStorageBytes())
+        .isEqualTo(rig.describe(database).getUsage().getStorageBytes());
+    assertThat(world.awaitFailure(upload(file, target, 1)).code()).isEqualTo(Code.CONFLICT);
+  }
+
+  private CompletableFuture<Empty> upload(Snapshot file, Database target, int first) {
+    int pageCount = file.getRevision().getPageCount();
+    int count = Math.min(CopyCalls.MAX_PAGES, pageCount - first + 1);
+    var read = ReadPages.newBuilder().setSnapshot(file).setFirst(first).setCount(count);
+    ByteString pages = world.await(rig.call(SHARD, CopyCalls.READ, read.build())).getBytes();
+    var part = UploadPart.newBuilder().setRoute(target.getRoute()).setGrant(GRANT).setUpload(1);
+    return rig.call(
+        SHARD,
+        CopyCalls.UPLOAD,
+        part.setFirst(first).setPages(pages).setPageCount(pageCount).build());
+  }
+}

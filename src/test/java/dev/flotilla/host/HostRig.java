@@ -1,0 +1,264 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.session.Sessions;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.World;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.hrana.Nothing;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.routing.AccountView;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Cursor;
+import dev.flotilla.wire.shard.Follow;
+import dev.flotilla.wire.shard.Found;
+import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.ObjectInfo;
+import dev.flotilla.wire.shard.Query;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Three real hosts with two data shards. The test plays the sequencer and the edge. */
+final class HostRig {
+  static final int SHARD = 1000;
+  static final int OTHER_SHARD = 1001;
+  static final List<String> HOSTS = List.of("a", "b", "c");
+  static final Grant GRANT = Grant.newBuilder().setAccount(1).build();
+  static final Duration HISTORY = Duration.ofSeconds(100);
+
+  final World world;
+
+  private final ShardClient client;
+  private final Map<Integer, Long> cursors = new HashMap<>();
+  private long sequence;
+  private long attempts;
+
+  HostRig(Path temporary, long objectMemoryBytes) {
+    Stream<Topology.Node> hosts = HOSTS.stream().map(name -> node(name, Role.HOST));
+    world =
+        new World(
+            1, new Topology(Stream.concat(hosts, Stream.of(node("test", Role.ROUTING))).toList()));
+    for (String name : HOSTS) {
+      world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
+    }
+    NodeContext test = world.context("test");
+    Account account = Account.newBuilder().setId(1).setHistorySeconds(HISTORY.toSeconds()).build();
+    test.network()
+        .serve(
+            RoutingCalls.ACCOUNT,
+            (_, _) -> completedFuture(AccountView.newBuilder().setAccount(account).build()));
+    test.network()
+        .serve(
+            RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
+    client = new ShardClient(test, new Everywhere());
+    found(SHARD);
+    found(OTHER_SHARD);
+  }
+
+  Database create() {
+    return create(Database.newBuilder(), SHARD);
+  }
+
+  Database branch(Snapshot snapshot) {
+    Route source = snapshot.getRoute();
+    return branch(
+        Seed.newBuilder()
+            .setShard(source.getShard())
+            .setLayer(source.getSequence())
+            .setRevision(snapshot.getRevision())
+            .build());
+  }
+
+  Database branch(Seed seed) {
+    return create(Database.newBuilder().setSeed(seed), seed.getShard());
+  }
+
+  Cursor delete(Database database) {
+    return feed(database.getRoute().getShard(), Entry.newBuilder().setDatabaseDeleted(database));
+  }
+
+  Cursor feed(int shard, Entry.Builder entry) {
+    entry
+        .setSequence(++sequence)
+        .setShard(shard)
+        .setPreviousInShard(cursors.getOrDefault(shard, 0L));
+    cursors.put(shard, sequence);
+    return world.await(
+        call(
+            shard,
+            ShardCalls.FOLLOW,
+            Follow.newBuilder().setShard(shard).addEntries(entry).build()));
+  }
+
+  Snapshot snapshot(Database database) {
+    return world.await(snapshot(database, TakeSnapshot.newBuilder()));
+  }
+
+  CompletableFuture<Snapshot> snapshot(Database database, TakeSnapshot.Builder take) {
+    return call(
+        database.getRoute().getShard(),
+        CopyCalls.SNAPSHOT,
+        take.setRoute(database.getRoute()).setGrant(GRANT).build());
+  }
+
+  ObjectInfo describe(Database database) {
+    return world.await(
+        call(database.getRoute().getShard(), ShardCalls.DESCRIBE, database.getRoute()));
+  }
+
+  /** A pipeline that leaves its stream open. */
+  Query.Builder open(Database database, String... statements) {
+    Query.Builder query = Query.newBuilder().setRoute(database.getRoute()).setGrant(GRANT);
+    for (String sql : statements) {
+      query.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSql(sql);
+    }
+    return query.setAttempt(Attempt.newBuilder().setEdge(1).setNumber(++attempts));
+  }
+
+  Query.Builder query(Database database, String... statements) {
+    return open(database, statements)
+        .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()));
+  }
+
+  CompletableFuture<Answer> send(Query.Builder query) {
+    return call(query.getRoute().getShard(), ShardCalls.QUERY, query.build());
+  }
+
+  /** Runs statements that must all succeed. */
+  Answer run(Query.Builder query) {
+    Answer answer = world.await(send(query));
+    assertThat(answer.getResultsList()).filteredOn(StreamResult::hasError).isEmpty();
+    return answer;
+  }
+
+  void run(Database database, String... statements) {
+    run(query(database, statements));
+  }
+
+  long number(Database database, String select) {
+    return number(run(query(database, select)));
+  }
+
+  static long number(Answer answer) {
+    return answer
+        .getResults(0)
+        .getOk()
+        .getExecute()
+        .getResult()
+        .getRows(0)
+        .getValues(0)
+        .getInteger();
+  }
+
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      int shard, Method<Q, A> method, Q request) {
+    return client.call(shard, method, request, Duration.ofSeconds(40));
+  }
+
+  /** How many page records a host has of a shard. */
+  int pageRecords(String host, int shard) {
+    int count = 0;
+    try (View.Scan scan =
+        world
+            .context(host)
+            .store()
+            .scanPrefix(Space.STATE, new Key().int32(shard).tag('p').bytes())) {
+      while (scan.next()) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private Database create(Database.Builder database, int shard) {
+    long number = sequence + 1;
+    database.setAccount(1).setLedgerShard(1).setName("db-" + number);
+    database.setCreatedAtMillis(world.context("a").loop().wallMillis());
+    database.getRouteBuilder().setId("id-" + number).setSequence(number).setShard(shard);
+    feed(shard, Entry.newBuilder().setDatabaseCreated(database));
+    return database.build();
+  }
+
+  private void found(int shard) {
+    Found.Builder found = Found.newBuilder().setShard(shard).setPreferredLeader("a");
+    for (String host : HOSTS) {
+      found.addFounders(
+          Founder.newBuilder()
+              .setNode(host)
+              .setIncarnation(world.context(host).store().incarnation()));
+    }
+    for (String host : HOSTS) {
+      world.await(
+          world
+              .context("test")
+              .network()
+              .call(host, ShardCalls.FOUND, found.build(), Duration.ofSeconds(5)));
+    }
+    world.runFor(Duration.ofSeconds(5));
+  }
+
+  private static void startHost(NodeContext context, Path temporary, long memoryBytes) {
+    Sessions sessions =
+        new Sessions(Sqlite.load(), Limits.DEFAULT, context.loop()::nanoTime, temporary);
+    ShardClient shards = new ShardClient(context, new Everywhere());
+    new Host(
+            context,
+            sessions,
+            context.background(),
+            memoryBytes,
+            new RoutingClient(context),
+            shards,
+            _ -> {},
+            _ -> false)
+        .start();
+  }
+
+  private static Topology.Node node(String name, Role role) {
+    return new Topology.Node(name, name, "region", Set.of(role));
+  }
+
+  private static final class Everywhere implements ShardClient.Directory {
+    @Override
+    public CompletableFuture<Placement> placement(int shard) {
+      return completedFuture(Placement.newBuilder().setShard(shard).addAllMembers(HOSTS).build());
+    }
+
+    @Override
+    public List<Placement> known() {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.GRANT;
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Answer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ObjectTest extends OneDatabase {
+  @Test
+  void aReadThatSawAnUnreplicatedWriteNeverLeaves() {
+    cutLeaderFromFollowers();
+    CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(50));
+    CompletableFuture<Answer> read = rig.send(rig.query(database, COUNT));
+
+    assertThat(world.awaitFailure(write).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(HostRig.number(world.await(read))).isZero();
+  }
+
+  @Test
+  void writersQueueBehindATransactionWhileReadersGoOn() {
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    CompletableFuture<Answer> queued = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(queued).isNotDone();
+    assertThat(rig.number(database, COUNT)).isZero();
+
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+    world.await(queued);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void anIdleTransactionIsRolledBackAndItsBatonIsDead() {
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    rig.run(database, INSERT);
+
+    var late = rig.send(rig.query(database, "COMMIT").setBaton(baton));
+    assertThat(world.awaitFailure(late).code()).isEqualTo(Code.STREAM_EXPIRED);
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void aDeleteEndsOpenTransactionsAndQueuedWrites() {
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    CompletableFuture<Answer> queued = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(100));
+    rig.delete(database);
+
+    assertThat(world.awaitFailure(queued).code()).isEqualTo(Code.NOT_FOUND);
+    var commit = rig.send(rig.query(database, "COMMIT").setBaton(baton));
+    assertThat(world.awaitFailure(commit).code()).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  void objectsSleepPastTheBudgetAndWakeWithTheirData() {
+    List<Database> many = Stream.generate(rig::create).limit(200).toList();
+    many.forEach(
+        each -> rig.run(each, "CREATE TABLE t AS SELECT " + each.getRoute().getSequence()));
+
+    assertThat(world.context("a").metrics().get("flotilla.objects.awake").gauge().value())
+        .isLessThan(100);
+    for (Database each : many) {
+      assertThat(rig.number(each, "SELECT * FROM t")).isEqualTo(each.getRoute().getSequence());
+    }
+  }
+
+  @Test
+  void aLargeCommitThatLosesItsLeaderHalfWayLeavesNoTrace() {
+    rig.send(rig.query(database, fill(5000)));
+    world.runUntil(() -> rig.pageRecords("b", SHARD) > 100);
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    rig.run(database, INSERT);
+    assertThat(rig.pageRecords("b", SHARD)).isLessThan(10);
+    rig.run(database, fill(5000));
+    assertThat(rig.number(database, COUNT)).isEqualTo(5001);
+    assertThat(rig.describe(database).getUsage().getWrites()).isEqualTo(3);
+  }
+
+  @Test
+  void aDamagedPageIsAnsweredFromAnotherReplicaAndMended() {
+    rig.run(database, INSERT);
+    world.machine("a").crash();
+    world.machine("a").restart();
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 0);
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(rig.describe(database).getLeader()).isEqualTo("a");
+    var store = world.context("a").store();
+    int records = rig.pageRecords("a", SHARD);
+    try (View.Scan scan = store.scanPrefix(Space.STATE, new Key().int32(SHARD).tag('p').bytes())) {
+      while (scan.next()) {
+        store.write(new Batch().delete(Space.STATE, scan.key()));
+      }
+    }
+
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
+    world.runUntil(() -> rig.pageRecords("a", SHARD) == records);
+  }
+
+  @Test
+  void rotationEndsTheOldTokensAtOnce() {
+    var old = GRANT.toBuilder().setTokenGeneration(0);
+    rig.run(rig.query(database, COUNT).setGrant(old));
+    rig.feed(
+        SHARD, Entry.newBuilder().setDatabaseChanged(database.toBuilder().setTokenGeneration(1)));
+
+    var refused = rig.send(rig.query(database, COUNT).setGrant(old));
+    assertThat(world.awaitFailure(refused).code()).isEqualTo(Code.UNAUTHORIZED);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.flotilla.host;
+
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts each test with a database that has the table {@code t(v)}, led by host {@code a}. */
+abstract class OneDatabase {
+  static final String COUNT = "SELECT count(*) FROM t";
+  static final String INSERT = "INSERT INTO t VALUES (1)";
+
+  HostRig rig;
+  World world;
+  Database database;
+
+  @BeforeEach
+  void start(@TempDir Path temporary) {
+    rig = new HostRig(temporary, 1 << 20);
+    world = rig.world;
+    database = rig.create();
+    rig.run(database, "CREATE TABLE t(v)");
+  }
+
+  /** One statement that inserts rows of about a page each. */
+  static String fill(int rows) {
+    return "INSERT INTO t WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) SELECT printf('%%.*c', 4000, 'x') FROM n"
+        .formatted(rows);
+  }
+
+  /** The leader keeps hearing the test, but reaches no follower. */
+  void cutLeaderFromFollowers() {
+    for (String follower : new String[] {"b", "c"}) {
+      world.network().cut("a", follower);
+      world.network().cut(follower, "a");
+    }
+  }
+}

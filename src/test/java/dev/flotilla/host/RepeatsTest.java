@@ -1,0 +1,94 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Settle;
+import dev.flotilla.wire.shard.Settlement;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RepeatsTest extends OneDatabase {
+  @Test
+  void theNextLeaderGivesTheFirstAnswer() {
+    Query.Builder write = rig.query(database, INSERT + " RETURNING 7");
+    Answer first = rig.run(write);
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(settle(write).getApplied().getAnswer()).isEqualTo(first);
+  }
+
+  @Test
+  void anAttemptThatWasSettledCannotStartLateEvenAfterRestarts() {
+    Query.Builder late = rig.query(database, INSERT);
+    assertThat(settle(late).getNotAppliedWithinNanos()).isPositive();
+    restartAll();
+
+    assertThat(world.awaitFailure(rig.send(late)).code()).isEqualTo(Code.FENCED);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
+  void anAttemptThatIsStillRunningIsWaitedFor() {
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    Query.Builder queued = rig.query(database, INSERT);
+    rig.send(queued);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(settle(queued).getApplied().hasAnswer()).isTrue();
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void aRestartedReplicaDoesNotVouchForWhatCameBeforeIt() {
+    long sent = world.nanos();
+    Query.Builder write = rig.query(database, INSERT);
+    rig.run(write);
+    world.runFor(Duration.ofSeconds(5));
+    rig.run(database, INSERT);
+    restartAll();
+
+    Settlement settlement = settle(write);
+    assertThat(settlement.hasApplied()).isFalse();
+    assertThat(settlement.getNotAppliedWithinNanos()).isLessThan(world.nanos() - sent);
+  }
+
+  @Test
+  void aRecordedAnswerNeverResumesItsStream() {
+    Query.Builder write = rig.open(database, INSERT, "BEGIN");
+    rig.run(write);
+
+    String baton = settle(write).getApplied().getAnswer().getBaton();
+    var next = rig.send(rig.query(database, INSERT).setBaton(baton));
+    assertThat(world.awaitFailure(next).code()).isEqualTo(Code.STREAM_EXPIRED);
+  }
+
+  @Test
+  void anIdempotencyKeyHoldsAtOnceAndAcrossRestarts() {
+    var first = rig.send(rig.query(database, INSERT).setIdempotencyKey("key"));
+    var twin = rig.send(rig.query(database, INSERT).setIdempotencyKey("key"));
+    assertThat(world.await(twin)).isEqualTo(world.await(first));
+    restartAll();
+
+    assertThat(rig.run(rig.query(database, INSERT).setIdempotencyKey("key")))
+        .isEqualTo(first.join());
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
+  }
+
+  private Settlement settle(Query.Builder query) {
+    Settle settle =
+        Settle.newBuilder().setRoute(query.getRoute()).setAttempt(query.getAttempt()).build();
+    return world.await(rig.call(SHARD, ShardCalls.SETTLE, settle));
+  }
+
+  private void restartAll() {
+    HostRig.HOSTS.forEach(host -> world.machine(host).crash());
+    HostRig.HOSTS.forEach(host -> world.machine(host).restart());
+    world.runFor(Duration.ofSeconds(4));
+  }
+}
