@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.object.Turn.After;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.pages.Commit;
@@ -120,9 +121,9 @@ final class Engine {
     return node.quotas.isOverLimit(object.database().getAccount());
   }
 
-  DamagedPageException noteDamage(DamagedPageException found) {
+  Failure noteDamage(DamagedPageException found) {
     damage = found;
-    return found;
+    return Failure.Code.UNAVAILABLE.because("a page is damaged");
   }
 
   // The work itself.

@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.wire.hrana.SqlError;
@@ -78,7 +79,9 @@ final class SqlFailure extends RuntimeException {
   }
 
   static SqlFailure unreadable(RuntimeException cause) {
-    LOG.error("A page could not be read", cause);
+    if (!(cause instanceof Failure)) {
+      LOG.error("A page could not be read", cause);
+    }
     return Code.SQLITE_IOERR.because("disk I/O error");
   }
 

@@ -86,6 +86,7 @@ class ObjectTest extends OneDatabase {
     world.runFor(Duration.ofSeconds(3));
 
     rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(1));
     assertThat(rig.pageRecords("b", SHARD)).isLessThan(10);
     rig.run(database, fill(5000));
     assertThat(rig.number(database, COUNT)).isEqualTo(5001);
