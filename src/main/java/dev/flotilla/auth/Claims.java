@@ -2,7 +2,7 @@ package dev.flotilla.auth;
 
 import dev.flotilla.wire.catalog.Route;
 
-/** What a token says of its bearer. */
+/** What a token says of its bearer. A rotation raises a generation, which voids earlier tokens. */
 public sealed interface Claims {
   long account();
 
@@ -12,10 +12,12 @@ public sealed interface Claims {
   record Api(long account, String slug, int ledgerShard) implements Claims {}
 
   /** Runs SQL in one database, and never in a later one of the same name. */
-  record ForDatabase(long account, String slug, String name, Route route, boolean readOnly)
+  record ForDatabase(
+      long account, String slug, String name, Route route, int generation, boolean readOnly)
       implements Claims {}
 
   /** Runs SQL in the databases of one group, and never in those of a later one of its name. */
-  record ForGroup(long account, String slug, String group, String groupId, boolean readOnly)
+  record ForGroup(
+      long account, String slug, String group, String groupId, int generation, boolean readOnly)
       implements Claims {}
 }

@@ -62,11 +62,13 @@ public final class Tokens {
               .withClaim("id", database.route().getId())
               .withClaim("seq", database.route().getSequence())
               .withClaim("shard", database.route().getShard())
+              .withClaim("gen", database.generation())
               .withClaim("ro", database.readOnly());
       case Claims.ForGroup group ->
           jwt.withClaim("kind", "group")
               .withClaim("name", group.group())
               .withClaim("id", group.groupId())
+              .withClaim("gen", group.generation())
               .withClaim("ro", group.readOnly());
     }
     // Rounded up, so that a token lasts at least as long as was asked.
@@ -120,6 +122,7 @@ public final class Tokens {
                   .setSequence(jwt.getClaim("seq").asLong())
                   .setShard(jwt.getClaim("shard").asInt())
                   .build(),
+              jwt.getClaim("gen").asInt(),
               jwt.getClaim("ro").asBoolean());
       case "group" ->
           new Claims.ForGroup(
@@ -127,6 +130,7 @@ public final class Tokens {
               slug,
               jwt.getClaim("name").asString(),
               jwt.getClaim("id").asString(),
+              jwt.getClaim("gen").asInt(),
               jwt.getClaim("ro").asBoolean());
       default -> throw Code.UNAUTHORIZED.because("the token is of a kind that this edge lacks");
     };

@@ -2,6 +2,7 @@ package dev.flotilla.edge;
 
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.GroupCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.edge.manage.Management;
@@ -25,11 +26,12 @@ public final class Edge {
     Tokens tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
     Reads reads = new Reads(routing, shards);
     Locator locator = new Locator(context, reads);
+    GroupCache groups = new GroupCache(context.loop(), reads);
     this.settings = settings;
-    this.queries = new Queries(context, tokens, locator, shards);
+    this.queries = new Queries(context, tokens, locator, groups, shards);
     this.management =
         new Management(
-            context, new AdminToken(settings.adminToken()), tokens, reads, locator, quotas);
+            context, new AdminToken(settings.adminToken()), tokens, reads, locator, groups, quotas);
   }
 
   public EdgeSettings settings() {

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.locate.GroupCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
@@ -19,6 +20,7 @@ import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.Query;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes pipelines to their databases. Nothing here calls the central region. */
@@ -27,20 +29,25 @@ public final class Queries {
   /**
    * Leave to query one database.
    *
-   * @param route known if the token carries it; otherwise the name is looked up
+   * @param route carried by a database token; with a group token the name is looked up
+   * @param groupGeneration of a group token
    */
-  public record Access(DatabaseName name, Grant grant, @Nullable Route route) {}
+  public record Access(
+      DatabaseName name, Grant grant, @Nullable Route route, int groupGeneration) {}
 
   /** An object's answer, and the id of the database that gave it. */
   public record Result(String databaseId, Answer answer) {}
 
   private final Tokens tokens;
   private final Locator locator;
+  private final GroupCache groups;
   private final Attempts attempts;
 
-  Queries(NodeContext context, Tokens tokens, Locator locator, ShardClient shards) {
+  Queries(
+      NodeContext context, Tokens tokens, Locator locator, GroupCache groups, ShardClient shards) {
     this.tokens = tokens;
     this.locator = locator;
+    this.groups = groups;
     this.attempts = new Attempts(context, shards);
   }
 
@@ -58,8 +65,12 @@ public final class Queries {
         }
         yield new Access(
             new DatabaseName(claims.account(), database.name()),
-            grant.setReadOnly(database.readOnly()).build(),
-            database.route());
+            grant
+                .setReadOnly(database.readOnly())
+                .setTokenGeneration(database.generation())
+                .build(),
+            database.route(),
+            0);
       }
       case Claims.ForGroup group -> {
         if (address.name().isEmpty()) {
@@ -68,7 +79,11 @@ public final class Queries {
                   .formatted(claims.slug()));
         }
         grant.setGroup(group.group()).setGroupId(group.groupId()).setReadOnly(group.readOnly());
-        yield new Access(new DatabaseName(claims.account(), address.name()), grant.build(), null);
+        yield new Access(
+            new DatabaseName(claims.account(), address.name()),
+            grant.build(),
+            null,
+            group.generation());
       }
       case Claims.Api _ ->
           throw Code.FORBIDDEN.because(
@@ -92,13 +107,33 @@ public final class Queries {
             .setBaton(baton)
             .addAllRequests(requests)
             .setIdempotencyKey(fingerprint(idempotencyKey, requests));
+    return onObject(access, route -> send(query.setRoute(route)));
+  }
+
+  /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
+  public <T> CompletableFuture<T> onObject(
+      Access access, Function<Route, CompletableFuture<T>> attempt) {
     Route route = access.route();
     if (route == null) {
-      return locator.call(access.name(), found -> send(query.setRoute(found)));
+      return checkGroup(access).thenCompose(_ -> locator.call(access.name(), attempt));
     }
-    return send(query.setRoute(route))
+    return attempt
+        .apply(route)
         .exceptionallyCompose(
             thrown -> failedFuture(explain(Failure.of(thrown), access.name(), route)));
+  }
+
+  /** An object knows when its own tokens are rotated, but not when its group's are. */
+  private CompletableFuture<Void> checkGroup(Access access) {
+    Grant grant = access.grant();
+    return groups
+        .get(grant.getAccount(), grant.getGroup())
+        .thenAccept(group -> {
+          if (group.getId().equals(grant.getGroupId())
+              && group.getTokenGeneration() > access.groupGeneration()) {
+            throw Code.UNAUTHORIZED.because("the group's tokens have been rotated; mint a new one");
+          }
+        });
   }
 
   private Failure explain(Failure failure, DatabaseName name, Route route) {

@@ -48,6 +48,12 @@ final class AccountApi {
         "POST",
         "/groups/{group}/auth/tokens",
         (account, call, _) -> mint(account, call));
+    routes.addForAccount(
+        management,
+        "POST",
+        "/groups/{group}/auth/rotate",
+        (account, call, _) ->
+            groups.rotate(account, call.get("group")).thenApply(_ -> Json.object()));
   }
 
   private void addForAnyAccount(

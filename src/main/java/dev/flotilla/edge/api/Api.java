@@ -14,12 +14,13 @@ import dev.flotilla.fleet.NodeContext;
 public final class Api implements Service {
   private final Budget budget;
   private final HranaEndpoints hrana;
-  private final Routes routes = new Routes();
+  private final Routes routes;
 
   public Api(NodeContext context, Edge edge) {
     Urls urls = new Urls(edge.settings());
     this.budget = new Budget(context);
     this.hrana = new HranaEndpoints(context, edge.queries(), urls, budget);
+    this.routes = new Routes(budget);
     routes.add("GET /health", _ -> _ -> completedFuture(Response.json(Json.object("ok", true))));
     new OperatorApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.runtime.Failure.Code;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 
@@ -16,11 +19,14 @@ final class Body {
   private final JsonNode fields;
 
   Body(ByteString bytes) {
-    JsonNode parsed = Json.parse(bytes);
-    if (!parsed.isObject() && !parsed.isMissingNode()) {
+    this(Json.parse(bytes));
+  }
+
+  private Body(JsonNode fields) {
+    if (!fields.isObject() && !fields.isMissingNode()) {
       throw Code.BAD_REQUEST.because("the body must be a JSON object");
     }
-    this.fields = parsed;
+    this.fields = fields;
   }
 
   boolean has(String field) {
@@ -43,8 +49,30 @@ final class Body {
     return has(field) ? string(field) : fallback;
   }
 
-  boolean flag(String field) {
-    return has(field) && expect(field, JsonNode::isBoolean, "true or false").booleanValue();
+  Optional<Boolean> flag(String field) {
+    return optional(field, JsonNode::isBoolean, "true or false").map(JsonNode::booleanValue);
+  }
+
+  Optional<Body> object(String field) {
+    return optional(field, JsonNode::isObject, "an object").map(Body::new);
+  }
+
+  Optional<Long> size(String field) {
+    return optional(
+            field,
+            value -> Sizes.parse(value.asText()).isPresent(),
+            "a number of bytes, or a size such as 256mb")
+        .map(value -> Sizes.parse(value.asText()).orElseThrow());
+  }
+
+  Optional<Instant> time(String field) {
+    try {
+      return optional(field, JsonNode::isTextual, "a string")
+          .map(value -> Instant.parse(value.textValue()));
+    } catch (DateTimeParseException e) {
+      throw Code.BAD_REQUEST.because(
+          "\"" + field + "\" must be a time such as 2027-01-05T09:30:00Z");
+    }
   }
 
   OptionalLong count(String field) {
@@ -58,6 +86,10 @@ final class Body {
     if (has(field) && !fields.get(field).equals(BooleanNode.FALSE)) {
       throw Code.BAD_REQUEST.because("\"" + field + "\" is not supported");
     }
+  }
+
+  private Optional<JsonNode> optional(String field, Predicate<JsonNode> valid, String expected) {
+    return has(field) ? Optional.of(expect(field, valid, expected)) : Optional.empty();
   }
 
   private JsonNode expect(String field, Predicate<JsonNode> valid, String expected) {

@@ -10,19 +10,26 @@ import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.manage.NewDatabase;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.ChangeDatabase;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** An account's calls about its databases. */
 final class DatabaseApi {
-  private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
   /** What Turso's create takes, and this one does not. */
   private static final List<String> UNSUPPORTED =
-      List.of("seed", "size_limit", "schema", "is_schema", "remote_encryption", "group_id");
+      List.of("schema", "is_schema", "remote_encryption", "group_id");
+
+  private static final List<String> UNSUPPORTED_SETTINGS =
+      List.of("allow_attach", "allowed_ips", "allowed_aws_vpc_ids");
 
   private final Management management;
   private final Databases databases;
@@ -40,6 +47,9 @@ final class DatabaseApi {
     add(routes, "GET", "/{name}", (account, call, _) -> get(account, call));
     add(routes, "DELETE", "/{name}", (account, call, _) -> delete(account, call));
     add(routes, "POST", "/{name}/auth/tokens", (account, call, _) -> mint(account, call));
+    add(routes, "POST", "/{name}/auth/rotate", (account, call, _) -> rotate(account, call));
+    add(routes, "GET", "/{name}/configuration", (account, call, _) -> configuration(account, call));
+    add(routes, "PATCH", "/{name}/configuration", this::configure);
     add(routes, "GET", "/{name}/usage", (account, call, _) -> usage(account, call));
   }
 
@@ -49,13 +59,18 @@ final class DatabaseApi {
 
   private CompletableFuture<?> create(Claims.Api account, Routes.Call call, Body body) {
     UNSUPPORTED.forEach(body::refuse);
-    boolean wantsToken = body.flag("token");
-    return databases
-        .create(
-            account,
+    boolean wantsToken = body.flag("token").orElse(false);
+    NewDatabase wanted =
+        new NewDatabase(
             body.string("name"),
             body.string("group", Groups.DEFAULT),
-            call.request().header(IDEMPOTENCY_KEY))
+            call.request().idempotencyKey(),
+            Configuration.newBuilder()
+                .setSizeLimitBytes(body.size("size_limit").orElse(0L))
+                .build(),
+            body.object("seed").flatMap(DatabaseApi::source));
+    return databases
+        .create(account, wanted)
         .thenApply(database -> {
           ObjectNode answer = Json.object("database", view(account, call.request(), database));
           return wantsToken
@@ -64,11 +79,22 @@ final class DatabaseApi {
         });
   }
 
+  private static Optional<NewDatabase.Source> source(Body seed) {
+    return switch (seed.string("type")) {
+      case "database" ->
+          Optional.of(new NewDatabase.Source(seed.string("name"), seed.time("timestamp")));
+      // Any empty database takes an upload.
+      case "database_upload" -> Optional.empty();
+      default ->
+          throw Code.BAD_REQUEST.because("a seed's type must be database or database_upload");
+    };
+  }
+
   private CompletableFuture<Response> list(Claims.Api account, Request request) {
     DatabaseList list =
         new DatabaseList(
             (after, limit) -> databases.list(account, after, limit),
-            request.parameter("group"),
+            filter(request),
             database -> view(account, request, database));
     Optional<String> limit = request.parameter("limit");
     Optional<String> cursor = request.parameter("cursor");
@@ -82,16 +108,28 @@ final class DatabaseApi {
     return list.page(cursor.orElse(""), size);
   }
 
+  private static Predicate<Database> filter(Request request) {
+    if (request.parameter("parent").isPresent()) {
+      throw Code.BAD_REQUEST.because(
+          "the filter parent is not supported; each branch names its parent");
+    }
+    Optional<String> group = request.parameter("group");
+    return database -> group.map(database.getGroup()::equals).orElse(true);
+  }
+
   private CompletableFuture<?> get(Claims.Api account, Routes.Call call) {
     return databases
         .describe(account, call.get("name"))
-        .thenApply(
-            object -> Json.object("database", view(account, call.request(), object.getDatabase())));
+        .thenApply(object ->
+            Json.object(
+                "database",
+                view(account, call.request(), object.getDatabase())
+                    .put("history_from", Views.time(object.getHistoryFromMillis()))));
   }
 
   private CompletableFuture<?> delete(Claims.Api account, Routes.Call call) {
     return databases
-        .delete(account, call.get("name"), call.request().header(IDEMPOTENCY_KEY))
+        .delete(account, call.get("name"), call.request().idempotencyKey())
         .thenApply(_ -> Json.object("database", call.get("name")));
   }
 
@@ -101,6 +139,28 @@ final class DatabaseApi {
         .describe(account, call.get("name"))
         .thenApply(
             object -> Json.object("jwt", databases.token(account, object.getDatabase(), terms)));
+  }
+
+  private CompletableFuture<?> rotate(Claims.Api account, Routes.Call call) {
+    return databases
+        .change(account, call.get("name"), ChangeDatabase.newBuilder().setRotateTokens(true))
+        .thenApply(_ -> Json.object());
+  }
+
+  private CompletableFuture<?> configuration(Claims.Api account, Routes.Call call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(object -> Views.configuration(object.getDatabase()));
+  }
+
+  private CompletableFuture<?> configure(Claims.Api account, Routes.Call call, Body body) {
+    UNSUPPORTED_SETTINGS.forEach(body::refuse);
+    ChangeDatabase.Builder change = ChangeDatabase.newBuilder();
+    body.size("size_limit").ifPresent(change::setSizeLimitBytes);
+    body.flag("block_reads").ifPresent(change::setBlockReads);
+    body.flag("block_writes").ifPresent(change::setBlockWrites);
+    body.flag("delete_protection").ifPresent(change::setDeleteProtection);
+    return databases.change(account, call.get("name"), change).thenApply(Views::configuration);
   }
 
   /** Turso's client reads {@code usage}, and its OpenAPI file says {@code total}. */

@@ -9,9 +9,9 @@ import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.routing.DatabasePage;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** One answer to a list call: a page, or all pages as one streamed body, held one at a time. */
 final class DatabaseList implements Response.Pieces {
@@ -21,16 +21,16 @@ final class DatabaseList implements Response.Pieces {
   }
 
   private final Source source;
-  private final Optional<String> group;
+  private final Predicate<Database> filter;
   private final Function<Database, ObjectNode> view;
 
   private String lastName = "";
   private boolean more = true;
   private boolean anyWritten;
 
-  DatabaseList(Source source, Optional<String> group, Function<Database, ObjectNode> view) {
+  DatabaseList(Source source, Predicate<Database> filter, Function<Database, ObjectNode> view) {
     this.source = source;
-    this.group = group;
+    this.filter = filter;
     this.view = view;
   }
 
@@ -81,10 +81,7 @@ final class DatabaseList implements Response.Pieces {
           if (page.getDatabasesCount() > 0) {
             lastName = page.getDatabasesList().getLast().getName();
           }
-          return page.getDatabasesList().stream()
-              .filter(database -> group.map(database.getGroup()::equals).orElse(true))
-              .map(view)
-              .toList();
+          return page.getDatabasesList().stream().filter(filter).map(view).toList();
         });
   }
 }

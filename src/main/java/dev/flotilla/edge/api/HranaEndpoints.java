@@ -81,20 +81,25 @@ final class HranaEndpoints {
       return Optional.of(Routes.wrongMethod(request, "POST"));
     }
     Queries.Access access = queries.authorize(request.bearerToken(), address);
+    String key = request.idempotencyKey();
     return Optional.of(
-        new Service.Handler(
+        Service.Handler.whole(
+            budget,
             maxBodyBytes,
-            body -> isCursor ? cursor(access, encoding, body) : pipeline(access, encoding, body)));
+            body ->
+                isCursor
+                    ? cursor(access, key, encoding, body)
+                    : pipeline(access, key, encoding, body)));
   }
 
   private CompletableFuture<Response> pipeline(
-      Queries.Access access, Encoding encoding, ByteString body) {
+      Queries.Access access, String key, Encoding encoding, ByteString body) {
     return budget
         .decode(body.size(), () -> encoding.readPipeline(body))
         .thenCompose(pipeline -> {
           List<StreamRequest> requests = pipeline.getRequestsList();
           return respond(
-              queries.run(access, pipeline.getBaton(), requests),
+              queries.run(access, pipeline.getBaton(), requests, key),
               encoding,
               answer ->
                   encoding.writePipeline(answer.getBaton(), requests, answer.getResultsList()));
@@ -102,12 +107,13 @@ final class HranaEndpoints {
   }
 
   private CompletableFuture<Response> cursor(
-      Queries.Access access, Encoding encoding, ByteString body) {
+      Queries.Access access, String key, Encoding encoding, ByteString body) {
     return budget
         .decode(body.size(), () -> encoding.readCursor(body))
         .thenCompose(cursor ->
             respond(
-                queries.run(access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch()))),
+                queries.run(
+                    access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), key),
                 encoding,
                 answer ->
                     encoding.writeCursor(

@@ -1,11 +1,14 @@
 package dev.flotilla.edge.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.Accounts;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.control.UpdateAccount;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +17,8 @@ import java.util.function.BiFunction;
 /** The calls below {@code /admin/v1}, which take the admin token. */
 final class OperatorApi {
   private static final String LIMIT = "storage_limit_bytes";
+  private static final String HISTORY = "history_seconds";
+  private static final Duration MAX_HISTORY = Duration.ofDays(3_650);
 
   private final Management management;
   private final Accounts accounts;
@@ -26,10 +31,11 @@ final class OperatorApi {
   void addTo(Routes routes) {
     add(routes, "POST", "/organizations", (_, body) -> create(body));
     add(routes, "GET", "/organizations/{org}", (call, _) -> get(call));
-    add(routes, "PATCH", "/organizations/{org}", this::setLimit);
+    add(routes, "PATCH", "/organizations/{org}", this::update);
     add(routes, "POST", "/organizations/{org}/auth/tokens", (call, _) -> mint(call));
     add(routes, "GET", "/organizations/{org}/databases/{name}", (call, _) -> locate(call));
     add(routes, "GET", "/status", (_, _) -> management.fleet().status());
+    add(routes, "POST", "/shards/{shard}/override", this::override);
   }
 
   private void add(
@@ -46,23 +52,52 @@ final class OperatorApi {
   }
 
   private CompletableFuture<?> create(Body body) {
-    return accounts.create(body.string("slug"), body.count(LIMIT)).thenApply(this::withToken);
+    return accounts
+        .create(body.string("slug"), body.count(LIMIT), history(body))
+        .thenApply(this::withToken);
   }
 
   private CompletableFuture<?> get(Routes.Call call) {
     return accounts.get(call.get("org")).thenApply(Views::account);
   }
 
-  private CompletableFuture<?> setLimit(Routes.Call call, Body body) {
-    if (!body.mentions(LIMIT)) {
-      throw Code.BAD_REQUEST.because(
-          "the body needs \"" + LIMIT + "\": a number, or null for none");
+  private CompletableFuture<?> update(Routes.Call call, Body body) {
+    if (!body.mentions(LIMIT) && !body.has(HISTORY)) {
+      throw Code.BAD_REQUEST.because("the body needs \"" + LIMIT + "\" or \"" + HISTORY + "\"");
     }
-    OptionalLong limit = body.count(LIMIT);
+    UpdateAccount.Builder change =
+        UpdateAccount.newBuilder().setKeepStorageLimit(!body.mentions(LIMIT));
+    body.count(LIMIT).ifPresent(change::setStorageLimitBytes);
+    history(body).ifPresent(change::setHistorySeconds);
     return accounts
         .identify(call.get("org"))
-        .thenCompose(account -> accounts.setLimit(account.account(), limit))
+        .thenCompose(account -> accounts.update(change.setAccount(account.account()).build()))
         .thenApply(Views::account);
+  }
+
+  private static OptionalLong history(Body body) {
+    OptionalLong seconds = body.count(HISTORY);
+    if (seconds.orElse(1) < 1 || seconds.orElse(1) > MAX_HISTORY.toSeconds()) {
+      throw Code.BAD_REQUEST.because(
+          "\"" + HISTORY + "\" must be from 1 to " + MAX_HISTORY.toSeconds());
+    }
+    return seconds;
+  }
+
+  private CompletableFuture<?> override(Routes.Call call, Body body) {
+    Integer shard = Ints.tryParse(call.get("shard"));
+    if (shard == null) {
+      throw Code.BAD_REQUEST.because("a shard is named by its number");
+    }
+    if (!body.flag("accept_data_loss").orElse(false)) {
+      throw Code.BAD_REQUEST.because(
+          "an override loses the writes, and undoes the deletes, that only the absent members hold;"
+              + " to accept that, send \"accept_data_loss\": true");
+    }
+    return management
+        .fleet()
+        .override(shard)
+        .thenApply(members -> Json.object().put("shard", shard).putPOJO("members", members));
   }
 
   private CompletableFuture<?> mint(Routes.Call call) {

@@ -68,7 +68,12 @@ final class Routes {
     }
   }
 
+  private final Budget budget;
   private final List<Row> rows = new ArrayList<>();
+
+  Routes(Budget budget) {
+    this.budget = budget;
+  }
 
   /** Adds a route such as {@code GET /v1/organizations/{org}}. */
   void add(String route, Endpoint endpoint) {
@@ -94,8 +99,8 @@ final class Routes {
         continue;
       }
       if (row.method().equals(request.method())) {
-        return new Service.Handler(
-            Budget.SMALL_BYTES, row.endpoint().admit(new Call(request, match.get())));
+        return Service.Handler.whole(
+            budget, Budget.SMALL_BYTES, row.endpoint().admit(new Call(request, match.get())));
       }
       allowed.add(row.method());
     }

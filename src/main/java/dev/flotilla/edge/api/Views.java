@@ -3,8 +3,10 @@ package dev.flotilla.edge.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.shard.Usage;
 import java.time.Instant;
 import java.util.List;
@@ -19,7 +21,10 @@ final class Views {
         .put("name", account.getSlug())
         .put(
             "storage_limit_bytes",
-            account.hasStorageLimitBytes() ? Long.valueOf(account.getStorageLimitBytes()) : null);
+            account.hasStorageLimitBytes() ? Long.valueOf(account.getStorageLimitBytes()) : null)
+        .put(
+            "history_seconds",
+            account.hasHistorySeconds() ? Long.valueOf(account.getHistorySeconds()) : null);
   }
 
   static ObjectNode group(Group group) {
@@ -38,7 +43,18 @@ final class Views {
         .put("Hostname", Urls.withoutScheme(url))
         .put("Url", url)
         .put("group", database.getGroup())
-        .put("created_at", Instant.ofEpochMilli(database.getCreatedAtMillis()).toString());
+        .put("created_at", time(database.getCreatedAtMillis()))
+        .putPOJO("parent", database.hasSeed() ? parent(database.getSeed()) : null)
+        .setAll(configuration(database));
+  }
+
+  static ObjectNode configuration(Database database) {
+    Configuration configuration = database.getConfiguration();
+    return Json.object()
+        .put("size_limit", Long.toString(configuration.getSizeLimitBytes()))
+        .put("block_reads", configuration.getBlockReads())
+        .put("block_writes", configuration.getBlockWrites())
+        .put("delete_protection", configuration.getDeleteProtection());
   }
 
   static ObjectNode usage(Usage usage) {
@@ -48,5 +64,16 @@ final class Views {
         .put("rows_read", usage.getRowsRead())
         .put("storage_bytes", usage.getStorageBytes())
         .put("databases", usage.getDatabases());
+  }
+
+  static String time(long millis) {
+    return Instant.ofEpochMilli(millis).toString();
+  }
+
+  /** A branch starts from a commit, so it is dated by that. */
+  private static ObjectNode parent(Seed seed) {
+    return Json.object()
+        .put("name", seed.getParent())
+        .put("branched_at", time(seed.getRevision().getTimeMillis()));
   }
 }

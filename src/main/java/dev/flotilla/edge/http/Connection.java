@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -55,7 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     dropBacklog();
     if (current != null) {
-      current.onDisconnect();
+      current.abort();
     }
   }
 
@@ -93,9 +95,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Leaves the channel to another protocol. */
-  void stepAside() {
+  void handOver(Response.Upgrade upgrade, HttpRequest head) {
     dropBacklog();
     channel.pipeline().remove(this);
+    FullHttpRequest handshake =
+        new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
+    handshake.headers().set(head.headers());
+    upgrade.take(channel, handshake);
   }
 
   void closeIfOverdue(long nowNanos) {
@@ -114,12 +120,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     backlog.clear();
   }
 
-  private void drain() {
+  /** Passes on what has been read, as far as it is wanted. */
+  void drain() {
     if (draining) {
       return;
     }
     draining = true;
-    while (!backlog.isEmpty() && (current == null || current.isReceiving())) {
+    while (!backlog.isEmpty() && (current == null || current.wantsContent())) {
       HttpObject message = backlog.remove();
       try {
         take(message);

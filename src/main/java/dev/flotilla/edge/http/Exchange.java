@@ -1,28 +1,22 @@
 package dev.flotilla.edge.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,30 +26,32 @@ import org.jspecify.annotations.Nullable;
  * because closing a socket with unread bytes would reset it before the client saw the reason.
  */
 final class Exchange {
+  /** Each this many bytes of a body earn the client more time. */
+  private static final int PROGRESS_BYTES = 1 << 20;
+
   private final HttpServer server;
   private final Connection connection;
-  private final Channel channel;
   private final HttpRequest head;
 
   /** Set while the body is wanted. */
   private Service.@Nullable Handler handler;
 
-  private ByteString body = ByteString.EMPTY;
+  private long bodyBytes;
   private boolean keepAlive;
   private boolean receiving = true;
+  private boolean writing;
   private boolean responding;
   private boolean sent;
 
   Exchange(HttpServer server, Connection connection, HttpRequest head) {
     this.server = server;
     this.connection = connection;
-    this.channel = connection.channel();
     this.head = head;
     this.keepAlive = HttpUtil.isKeepAlive(head) && connection.isAdmitted();
   }
 
-  boolean isReceiving() {
-    return receiving;
+  boolean wantsContent() {
+    return receiving && !writing;
   }
 
   void begin() {
@@ -66,10 +62,10 @@ final class Exchange {
     }
     boolean bodyWithheld = HttpUtil.is100ContinueExpected(head);
     try {
-      Service.Handler accepted = accept();
+      handler = accept();
       long length = HttpUtil.getContentLength(head, 0L);
-      checkSize(accepted, length, length);
-      handler = accepted;
+      checkSize(handler, length);
+      handler.sink().expect(length);
     } catch (RuntimeException e) {
       if (bodyWithheld) {
         stopReading();
@@ -78,8 +74,10 @@ final class Exchange {
       return;
     }
     if (bodyWithheld) {
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      connection
+          .channel()
+          .writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
@@ -88,24 +86,26 @@ final class Exchange {
       onMalformed(content.decoderResult().cause());
       return;
     }
-    if (handler != null) {
-      append(handler, content.content());
-    }
-    if (content instanceof LastHttpContent) {
-      receiving = false;
-      if (handler != null) {
-        run(handler);
-      } else {
-        finishIfDone();
-      }
-    }
+    boolean isLast = content instanceof LastHttpContent;
+    writing = true;
+    write(content.content())
+        .whenComplete((_, thrown) -> {
+          writing = false;
+          if (thrown != null) {
+            refuse(Failure.of(thrown));
+          }
+          if (isLast) {
+            onBodyEnded();
+          }
+          connection.drain();
+        });
   }
 
-  /** A request that has not arrived whole is never run. One that is running goes on. */
-  void onDisconnect() {
+  /** Drops a request that has not arrived whole. One that is running goes on. */
+  void abort() {
     if (handler != null) {
+      handler.sink().abort();
       handler = null;
-      dropBody();
     }
   }
 
@@ -113,8 +113,7 @@ final class Exchange {
     if (!connection.isAdmitted()) {
       throw Code.OVERLOADED.because("this edge has too many connections");
     }
-    if (head.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
-        && !head.headers().contains(HttpHeaderNames.CONTENT_ENCODING, "identity", true)) {
+    if (!head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").equals("identity")) {
       throw Code.BAD_REQUEST.because("a compressed body (Content-Encoding) is not supported");
     }
     return Cors.isPreflight(head)
@@ -122,36 +121,43 @@ final class Exchange {
         : server.service().accept(new Request(head));
   }
 
-  private void checkSize(Service.Handler taker, long sizeBytes, long moreBytes) {
+  private void checkSize(Service.Handler taker, long sizeBytes) {
     if (sizeBytes > taker.maxBodyBytes()) {
       keepAlive = false;
       throw Code.TOO_LARGE.because(
           "the request is larger than the limit of " + taker.maxBodyBytes() + " bytes");
     }
-    server.budget().checkRoom(sizeBytes, moreBytes);
   }
 
-  private void append(Service.Handler taker, ByteBuf bytes) {
-    int length = bytes.readableBytes();
+  private CompletableFuture<?> write(ByteBuf bytes) {
+    if (handler == null || !bytes.isReadable()) {
+      return completedFuture(null);
+    }
+    if (bodyBytes % PROGRESS_BYTES + bytes.readableBytes() >= PROGRESS_BYTES) {
+      connection.awaitTransfer();
+    }
+    bodyBytes += bytes.readableBytes();
     try {
-      checkSize(taker, (long) body.size() + length, length);
-    } catch (Failure failure) {
-      refuse(failure);
+      checkSize(handler, bodyBytes);
+      return handler.sink().write(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(bytes)));
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+  }
+
+  private void onBodyEnded() {
+    receiving = false;
+    if (handler == null) {
+      finishIfDone();
       return;
     }
-    server.budget().hold(length);
-    body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(bytes)));
-  }
-
-  private void run(Service.Handler taker) {
+    Service.Sink sink = handler.sink();
     handler = null;
     connection.awaitService();
-    completedFuture(body)
-        .thenCompose(taker.respond())
-        .whenComplete((response, thrown) -> {
-          dropBody();
-          send(thrown == null ? response : Response.of(Failure.of(thrown)));
-        });
+    completedFuture(sink)
+        .thenCompose(Service.Sink::end)
+        .whenComplete((response, thrown) ->
+            send(thrown == null ? response : Response.of(Failure.of(thrown))));
   }
 
   private void onMalformed(Throwable cause) {
@@ -170,14 +176,8 @@ final class Exchange {
   }
 
   private void refuse(Failure failure) {
-    handler = null;
-    dropBody();
+    abort();
     send(Response.of(failure));
-  }
-
-  private void dropBody() {
-    server.budget().release(body.size());
-    body = ByteString.EMPTY;
   }
 
   private void send(Response response) {
@@ -185,59 +185,25 @@ final class Exchange {
     server.countResponse(response.head().status().code());
     Response.Upgrade upgrade = response.upgrade();
     if (upgrade != null) {
-      connection.stepAside();
-      FullHttpRequest handshake =
-          new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
-      handshake.headers().set(head.headers());
-      upgrade.take(channel, handshake);
+      connection.handOver(upgrade, head);
       return;
     }
     Cors.allow(head, response);
-    HttpResponse start = response.head();
-    Response.Pieces rest = response.rest();
-    if (rest == null) {
-      HttpUtil.setContentLength(start, response.body().length);
+    if (response.rest() == null) {
+      HttpUtil.setContentLength(response.head(), response.body().length);
     } else if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
       keepAlive = false;
     } else {
-      HttpUtil.setTransferEncodingChunked(start, true);
+      HttpUtil.setTransferEncodingChunked(response.head(), true);
     }
-    HttpUtil.setKeepAlive(start.headers(), head.protocolVersion(), keepAlive);
-    channel.write(start, channel.voidPromise());
-    sendPiece(response.body(), rest);
-  }
-
-  private void sendPiece(byte[] piece, Response.@Nullable Pieces rest) {
-    Response.Pieces more = rest != null && rest.hasNext() ? rest : null;
-    ByteBuf bytes = Unpooled.wrappedBuffer(piece);
-    int length = piece.length;
-    server.budget().hold(length);
-    connection.awaitTransfer();
-    channel
-        .writeAndFlush(
-            more == null ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes))
-        .addListener(write -> {
-          server.budget().release(length);
-          if (!write.isSuccess()) {
-            channel.close();
-          } else if (more != null) {
-            sendNext(more);
-          } else {
-            sent = true;
-            finishIfDone();
+    HttpUtil.setKeepAlive(response.head().headers(), head.protocolVersion(), keepAlive);
+    Reply.send(server.service().budget(), connection, response)
+        .whenComplete((_, thrown) -> {
+          sent = true;
+          if (thrown != null) {
+            stopReading();
           }
-        });
-  }
-
-  private void sendNext(Response.Pieces rest) {
-    rest.next()
-        .whenComplete((piece, thrown) -> {
-          if (thrown == null) {
-            sendPiece(piece, rest);
-          } else {
-            server.countResponse(Failure.of(thrown).code().httpStatus());
-            channel.close();
-          }
+          finishIfDone();
         });
   }
 
@@ -248,7 +214,7 @@ final class Exchange {
     if (keepAlive) {
       connection.onFinished();
     } else {
-      channel.close();
+      connection.channel().close();
     }
   }
 }

@@ -27,16 +27,16 @@ public final class HttpServer {
 
   private final NodeContext context;
   private final Service service;
-  private final Budget budget;
+
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<Integer, Counter> responses = new HashMap<>();
 
   public HttpServer(NodeContext context, Service service) {
     this.context = context;
     this.service = service;
-    this.budget = service.budget();
+
     context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
-    context.metrics().gauge("flotilla.edge.held.bytes", budget, Budget::heldBytes);
+    context.metrics().gauge("flotilla.edge.held.bytes", service.budget(), Budget::heldBytes);
     context.loop().repeat(SWEEP, SWEEP, this::closeOverdue);
   }
 
@@ -77,10 +77,6 @@ public final class HttpServer {
 
   Service service() {
     return service;
-  }
-
-  Budget budget() {
-    return budget;
   }
 
   void countResponse(int status) {

@@ -6,12 +6,14 @@ import dev.flotilla.runtime.Failure.Code;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Optional;
 
 /** The head of a request. Whatever is absent reads as empty. */
 public final class Request {
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
   private static final String BEARER = "Bearer ";
 
   private final HttpRequest head;
@@ -42,6 +44,10 @@ public final class Request {
     return value.regionMatches(true, 0, BEARER, 0, BEARER.length())
         ? value.substring(BEARER.length()).strip()
         : "";
+  }
+
+  public String idempotencyKey() {
+    return header(IDEMPOTENCY_KEY);
   }
 
   public Optional<String> parameter(String name) {

@@ -21,6 +21,9 @@ public final class Response {
 
     /** A failure breaks the connection, so that a part of a body never passes for the whole. */
     CompletableFuture<byte[]> next();
+
+    /** Called once, when the body has been sent or cut short. */
+    default void close() {}
   }
 
   /** Answers a handshake, and takes the connection over for another protocol. */

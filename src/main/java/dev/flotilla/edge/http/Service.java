@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** What the server serves. It is called on the loop. */
+/** What the server serves. It is called on the loop, and its futures complete there. */
 public interface Service {
   /**
    * Decides from a request's head how it will be answered. Throwing a failure refuses the request
@@ -18,14 +18,37 @@ public interface Service {
   Budget budget();
 
   /**
-   * Answers one request.
-   *
-   * @param respond takes the whole body, and may throw a failure
+   * Takes a request's body as it arrives, and then answers. Exactly one of {@link #end} and {@link
+   * #abort} is called. A failure, thrown or in a future, becomes the answer.
    */
-  record Handler(int maxBodyBytes, Function<ByteString, CompletableFuture<Response>> respond) {
+  interface Sink {
+    /** Hears the body's length first, if the client has declared it. */
+    default void expect(long lengthBytes) {}
+
+    /** Nothing more is read until the future completes. */
+    default CompletableFuture<?> write(ByteString piece) {
+      return completedFuture(null);
+    }
+
+    CompletableFuture<Response> end();
+
+    /** The body will not arrive whole. A write may still be running. */
+    default void abort() {}
+  }
+
+  /** Answers one request. */
+  record Handler(long maxBodyBytes, Sink sink) {
     /** For answers that need no body. A small one is ignored. */
     public static Handler of(Response response) {
-      return new Handler(Budget.SMALL_BYTES, _ -> completedFuture(response));
+      return new Handler(Budget.SMALL_BYTES, () -> completedFuture(response));
+    }
+
+    /** For answers that take the whole body, which is held in memory until they are ready. */
+    public static Handler whole(
+        Budget budget,
+        int maxBodyBytes,
+        Function<ByteString, CompletableFuture<Response>> respond) {
+      return new Handler(maxBodyBytes, new WholeBody(budget, respond));
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Calls that change nothing. A lost answer is only a refusal, and never an unknown outcome. */
+/** Calls that change no data. A lost answer is only a refusal, and never an unknown outcome. */
 public final class Reads {
   /** Covers a catch-up round that has to wait out a silent site. */
   private static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(5);
@@ -43,7 +43,7 @@ public final class Reads {
         _ -> fromShardOnce(shard, method, request, SHARD_TIMEOUT));
   }
 
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromShardOnce(
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromShardOnce(
       int shard, Method<Q, A> method, Q request, Duration timeout) {
     return ifLost(
         shards.call(shard, method, request, timeout),

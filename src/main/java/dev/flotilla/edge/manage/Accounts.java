@@ -32,6 +32,11 @@ public final class Accounts {
   }
 
   public CompletableFuture<Account> create(String slug, OptionalLong storageLimitBytes) {
+    return create(slug, storageLimitBytes, OptionalLong.empty());
+  }
+
+  public CompletableFuture<Account> create(
+      String slug, OptionalLong storageLimitBytes, OptionalLong historySeconds) {
     CreateAccount.Builder request = CreateAccount.newBuilder().setSlug(Names.check("slug", slug));
     if (slug.startsWith("-") || slug.contains("--")) {
       throw Code.BAD_REQUEST.because(
@@ -39,6 +44,7 @@ public final class Accounts {
               + " separator");
     }
     storageLimitBytes.ifPresent(request::setStorageLimitBytes);
+    historySeconds.ifPresent(request::setHistorySeconds);
     return sequencer.call(ControlCalls.CREATE_ACCOUNT, request.build());
   }
 
@@ -46,7 +52,11 @@ public final class Accounts {
   public CompletableFuture<Account> setLimit(long account, OptionalLong storageLimitBytes) {
     UpdateAccount.Builder request = UpdateAccount.newBuilder().setAccount(account);
     storageLimitBytes.ifPresent(request::setStorageLimitBytes);
-    return sequencer.call(ControlCalls.UPDATE_ACCOUNT, request.build());
+    return update(request.build());
+  }
+
+  public CompletableFuture<Account> update(UpdateAccount change) {
+    return sequencer.call(ControlCalls.UPDATE_ACCOUNT, change);
   }
 
   /** The account with every acknowledged change. */

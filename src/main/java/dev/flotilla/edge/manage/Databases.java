@@ -1,5 +1,7 @@
 package dev.flotilla.edge.manage;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
@@ -10,9 +12,12 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.routing.DatabasePage;
@@ -27,10 +32,11 @@ public final class Databases {
 
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
-  private final String site;
+  private final NodeContext context;
   private final SequencerClient sequencer;
   private final Reads reads;
   private final Locator locator;
+  private final Branches branches;
   private final Tokens tokens;
   private final Quotas quotas;
 
@@ -39,37 +45,80 @@ public final class Databases {
       SequencerClient sequencer,
       Reads reads,
       Locator locator,
+      Branches branches,
       Tokens tokens,
       Quotas quotas) {
-    this.site = context.self().site();
+    this.context = context;
     this.sequencer = sequencer;
     this.reads = reads;
     this.locator = locator;
+    this.branches = branches;
     this.tokens = tokens;
     this.quotas = quotas;
   }
 
-  /**
-   * A repeat with the same {@code idempotencyKey}, unless that is empty, gives the first answer.
-   */
+  /** Creates an empty database. */
   public CompletableFuture<Database> create(
       Claims.Api account, String name, String group, String idempotencyKey) {
-    DatabaseName key = new DatabaseName(account.account(), name);
-    CreateDatabase request =
+    return create(account, new NewDatabase(name, group, idempotencyKey));
+  }
+
+  public CompletableFuture<Database> create(Claims.Api account, NewDatabase wanted) {
+    DatabaseName name = new DatabaseName(account.account(), wanted.name());
+    CreateDatabase.Builder request =
         CreateDatabase.newBuilder()
             .setAccount(account.account())
-            .setName(name)
-            .setGroup(Groups.checkName(group))
-            .setIdempotencyKey(checkKey(idempotencyKey))
-            .setNearSite(site)
-            .setOverLimit(quotas.isOverLimit(account.account()))
-            .build();
-    return sequencer
-        .call(ControlCalls.CREATE_DATABASE, request)
+            .setName(wanted.name())
+            .setGroup(Groups.checkName(wanted.group()))
+            .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
+            .setNearSite(context.self().site())
+            .setOverLimit(quotas.isOverLimit(account.account()));
+    if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
+      request.setConfiguration(wanted.configuration());
+    }
+    return wanted
+        .source()
+        .map(source -> branch(request, source))
+        .orElseGet(() -> sequencer.call(ControlCalls.CREATE_DATABASE, request.build()))
         .thenApply(database -> {
-          locator.remember(key, database.getRoute());
+          locator.remember(name, database.getRoute());
           return database;
         });
+  }
+
+  private CompletableFuture<Database> branch(
+      CreateDatabase.Builder request, NewDatabase.Source source) {
+    long startNanos = context.loop().nanoTime();
+    return branches
+        .seed(request.getAccount(), request.getGroup(), source)
+        .handle((seed, thrown) ->
+            thrown == null
+                ? sequencer.call(
+                    ControlCalls.CREATE_DATABASE, request.setSeed(seed).build(), startNanos)
+                : repeatOr(Failure.of(thrown), request, startNanos))
+        .thenCompose(outcome -> outcome);
+  }
+
+  /** A repeat gives its first answer even if the source has gone since. */
+  private CompletableFuture<Database> repeatOr(
+      Failure noSource, CreateDatabase.Builder request, long startNanos) {
+    if (request.getIdempotencyKey().isEmpty()) {
+      return failedFuture(noSource);
+    }
+    return sequencer
+        .call(ControlCalls.CREATE_DATABASE, request.setOnlyIfRepeat(true).build(), startNanos)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return failedFuture(failure.code() == Code.NOT_FOUND ? noSource : failure);
+        });
+  }
+
+  /** Applies the fields that {@code change} sets. The object has them by the time of the answer. */
+  public CompletableFuture<Database> change(
+      Claims.Api account, String name, ChangeDatabase.Builder change) {
+    DatabaseName key = new DatabaseName(account.account(), name);
+    return sequencer.call(
+        ControlCalls.CHANGE_DATABASE, change.setAccount(key.account()).setName(key.name()).build());
   }
 
   public CompletableFuture<Database> delete(
@@ -118,6 +167,7 @@ public final class Databases {
             account.slug(),
             database.getName(),
             database.getRoute(),
+            database.getTokenGeneration(),
             terms.readOnly()),
         terms.lifetime());
   }

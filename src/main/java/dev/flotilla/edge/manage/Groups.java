@@ -1,10 +1,9 @@
 package dev.flotilla.edge.manage;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.GroupCache;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.ControlCalls;
@@ -12,6 +11,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import java.util.List;
@@ -26,12 +26,14 @@ public final class Groups {
   private final Reads reads;
   private final Tokens tokens;
   private final Fleet fleet;
+  private final GroupCache cache;
 
-  Groups(SequencerClient sequencer, Reads reads, Tokens tokens, Fleet fleet) {
+  Groups(SequencerClient sequencer, Reads reads, Tokens tokens, Fleet fleet, GroupCache cache) {
     this.sequencer = sequencer;
     this.reads = reads;
     this.tokens = tokens;
     this.fleet = fleet;
+    this.cache = cache;
   }
 
   /** With an empty location, each database goes near the edge that took its create. */
@@ -62,10 +64,7 @@ public final class Groups {
   }
 
   public CompletableFuture<Group> get(Claims.Api account, String name) {
-    if (checkName(name).equals(DEFAULT)) {
-      return completedFuture(
-          Group.newBuilder().setAccount(account.account()).setName(name).build());
-    }
+    checkName(name);
     return list(account)
         .thenApply(groups ->
             groups.stream()
@@ -79,8 +78,20 @@ public final class Groups {
         .thenApply(group ->
             tokens.mint(
                 new Claims.ForGroup(
-                    account.account(), account.slug(), name, group.getId(), terms.readOnly()),
+                    account.account(),
+                    account.slug(),
+                    name,
+                    group.getId(),
+                    group.getTokenGeneration(),
+                    terms.readOnly()),
                 terms.lifetime()));
+  }
+
+  /** Voids the group's tokens: here at once, and on other edges within a few seconds. */
+  public CompletableFuture<Void> rotate(Claims.Api account, String name) {
+    RotateGroup request =
+        RotateGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build();
+    return sequencer.call(ControlCalls.ROTATE_GROUP, request).thenAccept(cache::learn);
   }
 
   static String checkName(String name) {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.GroupCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
@@ -27,14 +28,23 @@ public final class Management {
       Tokens tokens,
       Reads reads,
       Locator locator,
+      GroupCache groupCache,
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context);
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.fleet = new Fleet(context, reads);
     this.accounts = new Accounts(sequencer, reads, tokens);
-    this.groups = new Groups(sequencer, reads, tokens, fleet);
-    this.databases = new Databases(context, sequencer, reads, locator, tokens, quotas);
+    this.groups = new Groups(sequencer, reads, tokens, fleet, groupCache);
+    this.databases =
+        new Databases(
+            context,
+            sequencer,
+            reads,
+            locator,
+            new Branches(context, reads, locator, groupCache),
+            tokens,
+            quotas);
   }
 
   /** Throws a failure unless {@code token} is the operator's. */

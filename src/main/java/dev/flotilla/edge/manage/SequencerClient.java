@@ -39,23 +39,30 @@ final class SequencerClient {
 
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       Method<Q, A> method, Q request) {
+    return call(method, request, context.loop().nanoTime());
+  }
+
+  /** For a caller whose own time began to run at {@code startNanos}. */
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      Method<Q, A> method, Q request, long startNanos) {
     if (nodes.isEmpty()) {
       return failedFuture(Code.UNAVAILABLE.because("the cluster has no control node"));
     }
-    Call<Q, A> call = new Call<>(method, request);
+    Call<Q, A> call = new Call<>(method, request, startNanos);
     call.send();
     return call.result;
   }
 
   private final class Call<Q extends MessageLite, A extends MessageLite> {
     private final CompletableFuture<A> result = new CompletableFuture<>();
-    private final long startNanos = context.loop().nanoTime();
+    private final long startNanos;
     private final int first = active;
     private final Method<Q, A> method;
     private final Q request;
     private int attempts;
 
-    Call(Method<Q, A> method, Q request) {
+    Call(Method<Q, A> method, Q request, long startNanos) {
+      this.startNanos = startNanos;
       this.method = method;
       this.request = request;
     }

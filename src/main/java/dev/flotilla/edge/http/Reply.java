@@ -1,0 +1,72 @@
+package dev.flotilla.edge.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.runtime.Failure;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one response to a connection, no faster than the client takes it. */
+final class Reply {
+  private final Budget budget;
+  private final Connection connection;
+  private final Response.@Nullable Pieces rest;
+  private final CompletableFuture<Void> sent = new CompletableFuture<>();
+
+  private Reply(Budget budget, Connection connection, Response.@Nullable Pieces rest) {
+    this.budget = budget;
+    this.connection = connection;
+    this.rest = rest;
+  }
+
+  /** Fails if the response was cut short, by the client or by its own source. */
+  static CompletableFuture<Void> send(Budget budget, Connection connection, Response response) {
+    Response.Pieces rest = response.rest();
+    Reply reply = new Reply(budget, connection, rest);
+    connection.channel().write(response.head(), connection.channel().voidPromise());
+    reply.write(response.body());
+    return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
+  }
+
+  private void write(byte[] piece) {
+    Response.Pieces more = rest != null && rest.hasNext() ? rest : null;
+    ByteBuf bytes = Unpooled.wrappedBuffer(piece);
+    int length = piece.length;
+    budget.hold(length);
+    connection.awaitTransfer();
+    connection
+        .channel()
+        .writeAndFlush(
+            more == null ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes))
+        .addListener(write -> {
+          budget.release(length);
+          if (!write.isSuccess()) {
+            sent.completeExceptionally(write.cause());
+          } else if (more == null) {
+            sent.complete(null);
+          } else {
+            writeNext(more);
+          }
+        });
+  }
+
+  private void writeNext(Response.Pieces more) {
+    connection.awaitService();
+    completedFuture(more)
+        .thenCompose(Response.Pieces::next)
+        .whenCompleteAsync(
+            (piece, thrown) -> {
+              if (thrown == null) {
+                write(piece);
+              } else {
+                sent.completeExceptionally(Failure.of(thrown));
+              }
+            },
+            // Not at once, or a source that is always ready would recurse and keep the loop.
+            connection.channel().eventLoop());
+  }
+}

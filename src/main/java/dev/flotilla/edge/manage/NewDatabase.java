@@ -1,0 +1,40 @@
+package dev.flotilla.edge.manage;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Configuration;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * What a create asks for.
+ *
+ * @param idempotencyKey a repeat with the same one, unless it is empty, gives the first answer
+ * @param source set for a branch
+ */
+public record NewDatabase(
+    String name,
+    String group,
+    String idempotencyKey,
+    Configuration configuration,
+    Optional<Source> source) {
+
+  /** The database to branch, as it is now or as it was at a time. */
+  public record Source(String name, Optional<Instant> at) {
+    private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
+
+    public Source {
+      if (at.filter(time -> time.isBefore(Instant.EPOCH) || time.isAfter(LATEST)).isPresent()) {
+        throw Code.BAD_REQUEST.because("timestamp must be in the years 1970 to 9999");
+      }
+    }
+  }
+
+  /** An empty database. */
+  public NewDatabase(String name, String group, String idempotencyKey) {
+    this(name, group, idempotencyKey, Configuration.getDefaultInstance(), Optional.empty());
+  }
+
+  public NewDatabase branching(Source from) {
+    return new NewDatabase(name, group, idempotencyKey, configuration, Optional.of(from));
+  }
+}

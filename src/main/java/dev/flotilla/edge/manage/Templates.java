@@ -1,0 +1,140 @@
+package dev.flotilla.edge.manage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.flotilla.edge.locate.GroupCache;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.CopyTemplate;
+import dev.flotilla.wire.copy.Snapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Spreads the branches of a popular snapshot over shards. A branch is born beside its source, so a
+ * template would fill one shard. Once a snapshot has been branched often enough to repay a copy,
+ * nearby shards are asked for one in the background, and later branches take turns among them.
+ */
+final class Templates {
+  private static final int TRACKED_SNAPSHOTS = 10_000;
+  private static final Duration WINDOW = Duration.ofMinutes(1);
+  private static final int MIN_BRANCHES = 16;
+
+  /** A larger snapshot must be branched once more for each this many pages. */
+  private static final int PAGES_PER_BRANCH = 64;
+
+  private static final int MAX_COPIES = 16;
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(5);
+
+  /** A shard keeps its copy for a minute after it is asked, and this leaves time for the create. */
+  private static final Duration USABLE = Duration.ofSeconds(45);
+
+  private static final Duration RENEW = Duration.ofSeconds(20);
+
+  private record Key(String id, long version, String group) {}
+
+  private record Copy(Seed seed, long madeAtNanos) {}
+
+  private static final class Template {
+    final Map<Integer, Copy> copies = new TreeMap<>();
+    long windowStartNanos;
+    int branches;
+    long nextSpreadNanos;
+    boolean spreading;
+    int turn;
+
+    Template(long nowNanos) {
+      this.windowStartNanos = nowNanos;
+      this.nextSpreadNanos = nowNanos;
+    }
+  }
+
+  private final NodeContext context;
+  private final Reads reads;
+  private final GroupCache groups;
+  private final Cache<Key, Template> templates =
+      Caffeine.newBuilder().maximumSize(TRACKED_SNAPSHOTS).executor(Runnable::run).build();
+
+  Templates(NodeContext context, Reads reads, GroupCache groups) {
+    this.context = context;
+    this.reads = reads;
+    this.groups = groups;
+  }
+
+  /** Counts one more branch of {@code snapshot} into {@code group}, and says where to seed it. */
+  Seed choose(long account, String group, Snapshot snapshot) {
+    long now = context.loop().nanoTime();
+    Key key = new Key(snapshot.getRoute().getId(), snapshot.getRevision().getVersion(), group);
+    Template template = requireNonNull(templates.get(key, _ -> new Template(now)));
+    if (now - template.windowStartNanos > WINDOW.toNanos()) {
+      template.windowStartNanos = now;
+      template.branches = 0;
+    }
+    int worthCopying =
+        Math.max(MIN_BRANCHES, snapshot.getRevision().getPageCount() / PAGES_PER_BRANCH);
+    if (++template.branches >= worthCopying
+        && !template.spreading
+        && now - template.nextSpreadNanos >= 0) {
+      spread(template, snapshot, groups.get(account, group));
+    }
+    template.copies.values().removeIf(copy -> now - copy.madeAtNanos() > USABLE.toNanos());
+    if (template.copies.isEmpty()) {
+      return besideSource(snapshot);
+    }
+    int position = Math.floorMod(template.turn++, template.copies.size());
+    return List.copyOf(template.copies.values()).get(position).seed();
+  }
+
+  private void spread(Template template, Snapshot snapshot, CompletableFuture<Group> group) {
+    template.spreading = true;
+    group
+        .thenCompose(found ->
+            CompletableFuture.allOf(
+                targets(found).stream()
+                    .map(shard -> copy(template, snapshot, shard))
+                    .toArray(CompletableFuture<?>[]::new)))
+        .whenComplete((_, _) -> {
+          template.spreading = false;
+          template.nextSpreadNanos = context.loop().nanoTime() + RENEW.toNanos();
+        });
+  }
+
+  /** Data shards of the site where the group's databases go. The newest have the most room. */
+  private List<Integer> targets(Group group) {
+    String site = group.getLocation().isEmpty() ? context.self().site() : group.getLocation();
+    return reads.knownShards().reversed().stream()
+        .filter(shard -> !Shards.isLedger(shard.getShard()) && shard.getHomeSite().equals(site))
+        .map(Placement::getShard)
+        .limit(MAX_COPIES)
+        .toList();
+  }
+
+  private CompletableFuture<?> copy(Template template, Snapshot snapshot, int shard) {
+    CopyTemplate request = CopyTemplate.newBuilder().setShard(shard).setSnapshot(snapshot).build();
+    CompletableFuture<Seed> seed =
+        shard == snapshot.getRoute().getShard()
+            ? completedFuture(besideSource(snapshot))
+            : reads.fromShardOnce(shard, CopyCalls.TEMPLATE, request, COPY_TIMEOUT);
+    return seed.thenAccept(
+        made -> template.copies.put(shard, new Copy(made, context.loop().nanoTime())));
+  }
+
+  private static Seed besideSource(Snapshot snapshot) {
+    return Seed.newBuilder()
+        .setShard(snapshot.getRoute().getShard())
+        .setLayer(snapshot.getRoute().getSequence())
+        .setRevision(snapshot.getRevision())
+        .build();
+  }
+}
