@@ -1,0 +1,10 @@
+import "./api/management.js";
+import "./api/tokens.js";
+import "./api/clients.js";
+import "./api/protocol.js";
+import "./api/streams.js";
+import "./api/deletes.js";
+import "./api/guards.js";
+import "./api/sizes.js";
+import "./api/usage.js";
+import "./api/bench.js";

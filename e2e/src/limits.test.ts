@@ -1,0 +1,78 @@
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import { Cluster } from "./support/cluster.js";
+import { isWaiting, sleep, times } from "./support/wait.js";
+
+// The limits whose defaults take too long to reach, on the smallest cluster.
+const limits = [
+  "request_millis=4000",
+  "idle_transaction_millis=2000",
+  "idle_stream_millis=5000",
+  "database_bytes=3000000",
+];
+const cluster = await Cluster.start("limits", [
+  ...["--sites", "1", "--object-memory", "2000000"],
+  ...limits.flatMap((limit) => ["--limit", limit]),
+]);
+
+const ENDLESS = "WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n)";
+
+describe("an operator's limits", () => {
+  it("stop an endless query, undo its changes, and let its neighbours work meanwhile", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x)");
+    const neighbour = await cluster.newDatabase("CREATE TABLE t (x)");
+    const sql = `${ENDLESS} INSERT INTO t SELECT i FROM n WHERE i < 10`;
+    const endless = database.stream().failure(sql);
+    await times(10, () => neighbour.column("INSERT INTO t VALUES (1)"));
+    assert.ok(await isWaiting(endless));
+    assert.match((await endless).message, /4,?000 ms|4 s/);
+    assert.deepEqual(await database.column("SELECT x FROM t"), []);
+  });
+
+  it("roll back an idle transaction, whose later statements never run", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x)");
+    const stream = database.stream();
+    await stream.run("BEGIN");
+    await stream.run("INSERT INTO t VALUES ('idle')");
+    await database.column("INSERT INTO t VALUES ('queued')");
+
+    assert.match((await stream.failure("INSERT INTO t VALUES ('late')")).message, /2,?000 ms|2 s/);
+    await stream.failure("INSERT INTO t VALUES ('later')");
+    await stream.failure("COMMIT");
+    assert.deepEqual(await database.column("SELECT x FROM t"), ["queued"]);
+  });
+
+  it("end a stream that is idle, and no other", async () => {
+    const database = await cluster.newDatabase();
+    const [idle, busy] = [database.stream(), database.stream()];
+    await idle.run("CREATE TEMP TABLE t (x)");
+    await busy.run("CREATE TEMP TABLE t (x)");
+    for (let second = 0; second < 7; second++) {
+      await sleep(1_000);
+      await busy.run("SELECT * FROM t");
+    }
+    assert.equal((await idle.failure("SELECT 1")).code, "STREAM_EXPIRED");
+  });
+
+  it("keep a database within its size", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x)");
+    const insert = "INSERT INTO t VALUES (zeroblob(2000000))";
+    await database.column(insert);
+    await assert.rejects(database.column(insert), /3,?000,?000/);
+    assert.deepEqual(await database.column("SELECT count(*) FROM t"), [1]);
+  });
+
+  it("put databases to sleep when memory is short, and wake them with their data", async () => {
+    const account = await cluster.newAccount();
+    const databases = [];
+    for (let i = 0; i < 100; i++) {
+      databases.push(await account.create(`app-${i}`, `CREATE TABLE t AS SELECT ${i} AS x`));
+    }
+    const woken = () => cluster.node("site-1-a").metric("flotilla_objects_woken_total");
+    const before = await woken();
+    for (const [i, database] of databases.entries()) {
+      assert.deepEqual(await database.column("SELECT x FROM t"), [i]);
+    }
+    assert.ok((await woken()) > before);
+  });
+});

@@ -1,0 +1,106 @@
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import { Cluster, flotilla } from "./support/cluster.js";
+
+// The scenarios of docs/performance.md, in short. They exit with 1 after a wrong answer. Only
+// counts are asserted here; times are for a quiet machine.
+
+interface Waits {
+  count: number;
+}
+
+interface Traffic {
+  queries: number;
+  errors: object;
+  waits: { missing_name: Waits };
+}
+
+interface Store {
+  seconds: number;
+  operations: number;
+  statements: Record<string, number>;
+}
+
+const cluster = await Cluster.startOnPostgres("scale");
+const catalog = ["--catalog", cluster.postgres.jdbcUrl];
+
+async function scenario<T>(command: string, ...more: string[]): Promise<T> {
+  return JSON.parse(
+    await flotilla("bench", ...command.split(" "), "--dir", cluster.dir, ...more),
+  ) as T;
+}
+
+describe("at scale", () => {
+  it("cold caches and missing names cost the centre nothing, whether it is up or down", async () => {
+    interface Phase {
+      store: Store;
+      control_calls: Record<string, number>;
+      route_misses: number;
+      traffic: Traffic;
+    }
+    const figures = await scenario<Record<"no_queries" | "centre_up" | "centre_down", Phase>>(
+      "cold-caches --databases 200 --zipf 0 --rate 200 --missing 100 --seconds 3",
+      ...catalog,
+    );
+    const { no_queries: idle, centre_up: up, centre_down: down } = figures;
+
+    for (const { route_misses, traffic } of [up, down]) {
+      assert.ok(route_misses > 200 && traffic.waits.missing_name.count > 200);
+      assert.deepEqual(traffic.errors, {});
+    }
+    // The sequencer has chores: it probes the store once a second, and trims the feed now and then.
+    assert.ok(up.store.operations <= up.store.seconds + 10, JSON.stringify(up.store));
+    assert.deepEqual(Object.keys(up.control_calls), Object.keys(idle.control_calls));
+    assert.equal(down.store.operations, 0);
+  });
+
+  it("a restart of every node brings no storm of heartbeats", async () => {
+    interface Phase {
+      heartbeats: { per_second: number; in_busiest_second: number };
+      store: Store;
+    }
+    const { steady, restart, control_calls, traffic } = await scenario<{
+      steady: Phase;
+      restart: Phase;
+      control_calls: object;
+      traffic: Traffic;
+    }>("mass-restart --databases 500 --rate 100 --seconds 3", ...catalog);
+
+    const rate = steady.heartbeats.per_second;
+    assert.ok(rate > 0 && restart.heartbeats.per_second > 0);
+    assert.ok(restart.heartbeats.in_busiest_second <= Math.max(2 * rate, rate + 10));
+    assert.ok(!("routing.heartbeat" in control_calls));
+    assert.ok(
+      restart.store.operations < restart.store.seconds + 100,
+      JSON.stringify(restart.store),
+    );
+    assert.deepEqual(traffic.errors, {});
+  });
+
+  it("a tenant whose creates are repeated and cut off has exact usage, and no orphan", async () => {
+    const { databases, writes, usage_lag } = await scenario<{
+      databases: { listed: number; orphans: number };
+      writes: { made: number; in_usage: number };
+      usage_lag: Waits;
+    }>("big-tenant --databases 400 --rate 100 --seconds 6 --sequencer-kills 1", ...catalog);
+
+    assert.ok(databases.listed >= 400 && writes.made > 400 && usage_lag.count > 0);
+    assert.equal(databases.orphans, 0);
+    assert.equal(writes.in_usage, writes.made);
+  });
+
+  it("a leader's death or pause causes no error for databases led elsewhere", async () => {
+    interface Trials {
+      until_answering: Waits;
+      led_elsewhere: Traffic;
+    }
+    const { killed, paused } = await scenario<{ killed: Trials; paused: Trials }>(
+      "failover --databases 60 --rate 200 --trials 1 --down 3",
+    );
+
+    for (const { until_answering, led_elsewhere } of [killed, paused]) {
+      assert.ok(until_answering.count > 0 && led_elsewhere.queries > 0);
+      assert.deepEqual(led_elsewhere.errors, {});
+    }
+  });
+});
