@@ -98,7 +98,7 @@ final class Bugs implements UncaughtExceptionHandler, Consumer<Throwable>, AutoC
     }
   }
 
-  private static final class LoggedErrors extends UnsynchronizedAppenderBase<ILoggingEvent> {
+  static final class LoggedErrors extends UnsynchronizedAppenderBase<ILoggingEvent> {
     @Override
     protected void append(ILoggingEvent event) {
       if (Thread.currentThread().getUncaughtExceptionHandler() instanceof Bugs bugs

@@ -4,6 +4,7 @@ import dev.flotilla.storage.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A machine's disk, and its faults. Swap its contents only while the machine is down. */
@@ -13,6 +14,7 @@ public final class Disk {
   /** What a crash may leave: the synced image, and then one image for each later batch. */
   private final List<Image> images = new ArrayList<>(List.of(Image.EMPTY));
 
+  private Consumer<Batch> observer = _ -> {};
   private long batchesWritten;
   private long incarnation;
   private long syncNanos = 400_000;
@@ -59,6 +61,11 @@ public final class Disk {
     return syncs;
   }
 
+  /** Shows {@code observer} each batch as it is written, in place of any earlier observer. */
+  public void observe(Consumer<Batch> observer) {
+    this.observer = observer;
+  }
+
   boolean isFailing() {
     return failing;
   }
@@ -76,6 +83,7 @@ public final class Disk {
   }
 
   void write(Batch batch) {
+    observer.accept(batch);
     images.add(copy().with(batch));
     batchesWritten++;
   }

@@ -19,6 +19,7 @@ public final class Machine {
   private Endpoint endpoint;
   private NodeContext context;
   private boolean powered = true;
+  private long resumedAtNanos;
 
   Machine(World world, Topology.Node node) {
     this.world = world;
@@ -94,8 +95,14 @@ public final class Machine {
   }
 
   public void resume() {
+    resumedAtNanos = world.nanos();
     loop.resume();
     world.network().reassess();
+  }
+
+  /** The true time at which its last pause ended. */
+  public long resumedAtNanos() {
+    return resumedAtNanos;
   }
 
   public void jumpWallClock(Duration by) {

@@ -1,6 +1,9 @@
 package dev.flotilla.sim;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.TextFormat;
 import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,11 +15,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The wires between a world's machines, and their faults. */
 public final class SimNetwork {
   /** A peer that has not answered for this long counts as down. */
   public static final Duration SILENCE = Duration.ofSeconds(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(SimNetwork.class);
 
   /** One-way delays by {@code Node.distanceTo}. Each message takes up to half as long again. */
   private static final long[] LATENCY_NANOS = {5_000, 100_000, 1_000_000, 10_000_000};
@@ -67,6 +74,11 @@ public final class SimNetwork {
     reassess();
   }
 
+  public void mend(String from, String to) {
+    cuts.remove(new Direction(from, to));
+    reassess();
+  }
+
   /** Cuts {@code side} off from all other nodes, both ways, on top of earlier cuts. */
   public void partition(Collection<String> side) {
     for (Machine other : world.machines()) {
@@ -111,6 +123,18 @@ public final class SimNetwork {
   /** Records a message as sent, and says whether it is lost. */
   boolean loses(Message message) {
     world.trace(((long) message.method().number() << 32) + message.body().getSerializedSize());
+    if (LOG.isTraceEnabled()) {
+      String body =
+          TextFormat.printer()
+              .emittingSingleLine(true)
+              .printToString((MessageOrBuilder) message.body());
+      LOG.trace(
+          "{} {} {}: {}",
+          message.method().name(),
+          message.isAnswer() ? "answered to" : "to",
+          message.to(),
+          Ascii.truncate(body, 600, "..."));
+    }
     observers.forEach(observer -> observer.accept(message));
     return doomed.test(message) || (!message.from().equals(message.to()) && happens(lossRate));
   }

@@ -27,6 +27,8 @@ public final class World {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int MAX_EVENTS_IN_AN_INSTANT = 2_000_000;
 
+  private static final ThreadLocal<World> LATEST = new ThreadLocal<>();
+
   private record Event(long nanos, long order, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -56,6 +58,7 @@ public final class World {
   }
 
   public World(long seed, Topology topology, Limits limits) {
+    LATEST.set(this);
     this.seed = seed;
     this.random = new SplittableRandom(seed);
     this.topology = topology;
@@ -170,6 +173,11 @@ public final class World {
   public String describe() {
     return "seed %d at %.6f s%s"
         .formatted(seed, nowNanos / 1e9, active == null ? "" : " on " + active.name());
+  }
+
+  /** Describes the last world that this thread made. */
+  static String describeLatest() {
+    return LATEST.get() == null ? "" : LATEST.get().describe();
   }
 
   Limits limits() {

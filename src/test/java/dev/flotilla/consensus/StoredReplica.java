@@ -1,0 +1,51 @@
+package dev.flotilla.consensus;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.raft.ReplicaRecord;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** What a disk holds of one shard, for checkers outside this package. */
+public record StoredReplica(View disk, int shard) {
+  /** An entry of a shard's log. */
+  public record Applied(int shard, long index) {}
+
+  /** The entry that {@code batch} applies, if that is all that it does. */
+  public static Optional<Applied> appliedBy(Batch batch) {
+    List<Batch.Change> changes = batch.changes();
+    if (!changes.isEmpty()
+        && changes.getLast() instanceof Batch.Put(Space space, byte[] key, byte[] value)
+        && space == Space.LOG) {
+      int shard = ByteBuffer.wrap(key).getInt(1);
+      if (Arrays.equals(key, Keys.applied(shard))) {
+        return Optional.of(new Applied(shard, Longs.fromByteArray(value)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  public ReplicaRecord record() {
+    return requireNonNullElse(
+        Records.get(disk, Space.LOG, Keys.record(shard), ReplicaRecord.parser()),
+        ReplicaRecord.getDefaultInstance());
+  }
+
+  public boolean reaches(long index) {
+    try (View.Scan entry =
+        disk.scan(Space.LOG, Keys.entry(shard, index), Keys.entry(shard, index + 1))) {
+      return entry.next() || index <= record().getBase().getIndex();
+    }
+  }
+
+  public View.Scan state() {
+    return disk.scanPrefix(Space.STATE, Keys.state(shard));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.flotilla.sim.fleet;
+
+import com.google.common.base.Strings;
+
+/** What the simulator demands. A failed run is reported under one of these names. */
+enum Check {
+  /** Promise 1. A database that exists is never denied, so a 404 is never a guess. */
+  CREATED_IS_FOUND,
+  /** Promise 1. One create makes one object, and a name never has two at once. */
+  ONE_OBJECT,
+  /** Promise 1. Every call is answered, and a create or delete within 3 s. */
+  NO_HUNG_CALL,
+  /** Promise 2. With only the central region down, every query works. */
+  WORKS_WITHOUT_CENTRE,
+  /** Promise 3. All answers from a database fit one order of its writes, which only grows. */
+  ONE_HISTORY,
+  /** Promise 3. A read sees every write that was acknowledged or seen before it was sent. */
+  FRESH_READS,
+  /** Promise 3. A transaction sees one snapshot, and nobody else sees it before it commits. */
+  ISOLATION,
+  /** Promise 4. */
+  NOTHING_AFTER_DELETE,
+  /** Promise 5. Counts never go down, never exceed the writes made, and end up equal to them. */
+  EXACT_USAGE,
+  /** Promise 5. With the sites healthy, counts and limits take effect within 5 s. */
+  TIMELY_USAGE,
+  /** A call that was refused, with 429 or 503 for example, leaves no trace. */
+  REFUSED_MEANS_NOTHING,
+  /** A 409 needs a database that may have had the name, and a repeat gives the first answer. */
+  HONEST_CONFLICT,
+  /** A list shows every acknowledged create and delete. */
+  COMPLETE_LIST,
+  /** No error is one that this workload cannot deserve, such as a 500. */
+  EXPECTED_ERRORS,
+
+  ONE_LEADER_A_TERM,
+  /** No replica votes twice in a term, or sends a promise before it is on disk. */
+  DURABLE_PROMISES,
+  /** Every replica makes the same changes for the same log index. */
+  APPLIED_ENTRIES_AGREE,
+  /** A sequence number that any shard has been given always means the same entry. */
+  ONE_FEED,
+
+  /** Once the faults end, the fleet serves everything again. */
+  PROGRESS,
+  /** The shards hold just the databases that the catalog lists. */
+  NO_ORPHANS,
+  IDENTICAL_REPLICAS;
+
+  /** A check that failed. */
+  static final class Violation extends AssertionError {
+    final Check check;
+
+    private Violation(Check check, String details) {
+      super(check + ": " + details);
+      this.check = check;
+    }
+  }
+
+  /** Each {@code %s} in {@code details} takes one argument. */
+  void require(boolean holds, String details, Object... arguments) {
+    if (!holds) {
+      throw new Violation(this, Strings.lenientFormat(details, arguments));
+    }
+  }
+}

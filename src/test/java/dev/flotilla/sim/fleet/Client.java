@@ -1,0 +1,131 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
+import static dev.flotilla.sim.fleet.Check.NO_HUNG_CALL;
+
+import dev.flotilla.edge.Edge;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes calls to edges, from outside every partition, and sees that each one is answered. */
+final class Client {
+  static final Duration CHANGE_DEADLINE = Duration.ofSeconds(3);
+  static final Duration OTHER_DEADLINE = Duration.ofSeconds(45);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Client.class);
+  private static final Duration SWEEP = Duration.ofMillis(100);
+  private static final Set<Code> NEVER_DESERVED =
+      EnumSet.of(Code.INTERNAL, Code.BAD_REQUEST, Code.UNAUTHORIZED, Code.TOO_LARGE);
+
+  private final Fleet fleet;
+  private final World world;
+  private final Set<Pending<?>> pending = new LinkedHashSet<>();
+  private long lastStamp;
+  private long calls;
+  private long successes;
+
+  Client(Fleet fleet) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    sweep();
+  }
+
+  /** The future never fails. An edge that is down refuses, and one that dies leaves it unknown. */
+  <T> CompletableFuture<Reply<T>> call(
+      Machine edge, String what, Duration deadline, Function<Edge, CompletableFuture<T>> action) {
+    Pending<T> call = new Pending<>(edge, what + " at " + edge.name(), deadline);
+    calls++;
+    pending.add(call);
+    if (edge.isUp()) {
+      Edge target = fleet.edge(edge);
+      CompletableFuture.completedFuture(target)
+          .thenComposeAsync(action, edge.context().loop())
+          .whenComplete(
+              (value, thrown) -> call.finish(value, thrown == null ? null : Failure.of(thrown)));
+    } else {
+      call.finish(null, Code.UNREACHABLE.because("the edge is down"));
+    }
+    return call.reply;
+  }
+
+  int inFlight() {
+    return pending.size();
+  }
+
+  long calls() {
+    return calls;
+  }
+
+  long successes() {
+    return successes;
+  }
+
+  /** The true time, nudged so that it orders everything that the client does. */
+  long stamp() {
+    lastStamp = Math.max(lastStamp + 1, world.nanos());
+    return lastStamp;
+  }
+
+  private void sweep() {
+    for (Pending<?> call : List.copyOf(pending)) {
+      if (!call.edge.isUp() || call.edge.context() != call.process) {
+        call.finish(null, Code.OUTCOME_UNKNOWN.because("the edge died"));
+      } else if (!call.edge.isPaused()) {
+        call.checkInTime();
+      }
+    }
+    world.after(SWEEP, this::sweep);
+  }
+
+  private final class Pending<T> {
+    final CompletableFuture<Reply<T>> reply = new CompletableFuture<>();
+    final long sentAt = stamp();
+    final Machine edge;
+    final NodeContext process;
+    final String what;
+    final Duration deadline;
+
+    Pending(Machine edge, String what, Duration deadline) {
+      this.edge = edge;
+      this.process = edge.context();
+      this.what = what;
+      this.deadline = deadline;
+    }
+
+    void checkInTime() {
+      long waited = world.nanos() - Math.max(sentAt, edge.resumedAtNanos());
+      NO_HUNG_CALL.require(
+          waited <= deadline.toNanos(), "%s, sent at %s s, has no answer", what, sentAt / 1e9);
+    }
+
+    void finish(T value, Failure failure) {
+      world.after(Duration.ZERO, () -> deliver(value, failure));
+    }
+
+    private void deliver(T value, Failure failure) {
+      if (!pending.remove(this)) {
+        return;
+      }
+      Reply<T> result = new Reply<>(what, sentAt, stamp(), value, failure);
+      LOG.debug("{}", result);
+      if (result.ok()) {
+        successes++;
+      } else {
+        EXPECTED_ERRORS.require(!NEVER_DESERVED.contains(failure.code()), "%s", result);
+      }
+      reply.complete(result);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.flotilla.sim.fleet;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** What {@link Nemesis} can do to a fleet. */
+enum Fault {
+  CRASH,
+  POWER_LOSS,
+  /** Every node, or about half of them, crashes or loses power in the same instant. */
+  BLACKOUT,
+  PAUSE,
+  ISOLATE_NODE,
+  ISOLATE_SITE,
+  /** Some single directions between nodes are cut, so partitions are one-way and not transitive. */
+  CUT_LINKS,
+  LOSS,
+  DELAY,
+  CLOCK_JUMP,
+  SLOW_DISK,
+  SLOW_WORKERS,
+  /** A full disk or a failed fsync, which stops the node. */
+  FAILING_DISK,
+  /** Also stands for a corrupt disk, which the store refuses to open. */
+  EMPTY_DISK,
+  OLD_DISK,
+  /** One node lags, a second comes back old or empty, and meanwhile the third goes down. */
+  OLD_DISK_ALONE,
+
+  CENTRE_CUT_OFF,
+  /** With a standby, this makes two sequencers at once. */
+  SEQUENCER_PAUSE,
+  SEQUENCER_CRASH,
+  STORE_DOWN,
+  STORE_HUNG,
+  STORE_SLOW,
+  /** Calls fail at random, some after their commit. */
+  STORE_FLAKY,
+  STORE_OLD,
+  STORE_EMPTY;
+
+  /** These leave the sites healthy. */
+  static final Set<Fault> CENTRAL = EnumSet.range(CENTRE_CUT_OFF, STORE_EMPTY);
+
+  /** These destroy synced data, which only a fleet of three sites or more is sure to survive. */
+  static final Set<Fault> LOSE_DATA = EnumSet.range(EMPTY_DISK, OLD_DISK_ALONE);
+}

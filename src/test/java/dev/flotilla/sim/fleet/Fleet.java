@@ -1,0 +1,129 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.PROGRESS;
+
+import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.node.Roles;
+import dev.flotilla.session.Session;
+import dev.flotilla.session.Sessions;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.wire.status.NodeStatus;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The production roles, running on every machine of a world. */
+final class Fleet implements AutoCloseable {
+  /** How long a fleet may take to recover once its faults have ended. */
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Sqlite SQLITE = Sqlite.load();
+  private static final EdgeSettings EDGE = new EdgeSettings("admin", List.of("secret"), "", "");
+
+  /** Never made, since no statement of the workload needs a temporary file. */
+  private static final Path TEMPORARY = Path.of("target", "simulation");
+
+  private final World world;
+  private final Scenario scenario;
+  private final MemoryCatalogStore store;
+  private final List<Machine> edges;
+  private final Map<String, Roles> roles = new LinkedHashMap<>();
+  private final TrackedSessions sessions = new TrackedSessions();
+  private long healthySince = Life.NEVER;
+
+  Fleet(World world, Scenario scenario) {
+    this.world = world;
+    this.scenario = scenario;
+    this.store = new MemoryCatalogStore(world);
+    this.edges = world.machines().stream().filter(each -> each.node().has(Role.EDGE)).toList();
+  }
+
+  void boot() {
+    world.boot(context -> roles.put(context.name(), Roles.start(context, services(context))));
+  }
+
+  World world() {
+    return world;
+  }
+
+  MemoryCatalogStore store() {
+    return store;
+  }
+
+  List<Machine> edges() {
+    return edges;
+  }
+
+  Machine anyEdge() {
+    return edges.get(world.random().nextInt(edges.size()));
+  }
+
+  Edge edge(Machine machine) {
+    return roles.get(machine.name()).edge().orElseThrow();
+  }
+
+  /** What each node that is up says of itself. */
+  Map<String, NodeStatus> reports() {
+    Map<String, NodeStatus> reports = new LinkedHashMap<>();
+    for (Machine machine : world.machines()) {
+      if (machine.isUp()) {
+        reports.put(machine.name(), roles.get(machine.name()).status());
+      }
+    }
+    return reports;
+  }
+
+  /** Since when no fault has touched the sites, or never. The centre may be in any state. */
+  long healthySince() {
+    return healthySince;
+  }
+
+  void expectTrouble() {
+    healthySince = Life.NEVER;
+  }
+
+  /** Waits until every replica has caught up, and then compares their disks. */
+  void awaitHealth() {
+    long deadline = world.nanos() + PATIENCE.toNanos();
+    while (true) {
+      Health health = new Health(world, reports());
+      Optional<String> ailment = health.ailment();
+      if (ailment.isEmpty()) {
+        health.requireIdenticalReplicas();
+        healthySince = Math.min(healthySince, world.nanos());
+        return;
+      }
+      PROGRESS.require(world.nanos() < deadline, "%s after %s", ailment.get(), PATIENCE);
+      world.runFor(Duration.ofMillis(world.random().nextInt(100, 300)));
+    }
+  }
+
+  @Override
+  public void close() {
+    sessions.close();
+  }
+
+  private Roles.Services services(NodeContext context) {
+    return new Roles.Services(
+        () -> sessions(context),
+        context.background(),
+        scenario.objectMemoryBytes(),
+        () -> store,
+        scenario.catalogOperationsPerSecond(),
+        EDGE);
+  }
+
+  private Session.Factory sessions(NodeContext context) {
+    Sessions factory = new Sessions(SQLITE, context.limits(), context.loop()::nanoTime, TEMPORARY);
+    return backing -> sessions.open(factory, backing);
+  }
+}

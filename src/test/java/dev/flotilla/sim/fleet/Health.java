@@ -1,0 +1,104 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
+
+import dev.flotilla.consensus.StoredReplica;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.sim.World;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What all the nodes of a fleet say of themselves in one instant. */
+final class Health {
+  private final World world;
+  private final Map<String, NodeStatus> reports;
+
+  /** By shard, and then by node. */
+  private final TreeMap<Integer, Map<String, ReplicaStatus>> shards = new TreeMap<>();
+
+  Health(World world, Map<String, NodeStatus> reports) {
+    this.world = world;
+    this.reports = reports;
+    reports.forEach((node, report) -> {
+      for (ReplicaStatus replica : report.getReplicasList()) {
+        shards.computeIfAbsent(replica.getShard(), _ -> new LinkedHashMap<>()).put(node, replica);
+      }
+    });
+  }
+
+  /** The first thing that has not recovered or caught up, if any. */
+  Optional<String> ailment() {
+    for (var report : reports.entrySet()) {
+      if (report.getValue().getStuckCount() > 0) {
+        return Optional.of(report.getKey() + " is stuck: " + report.getValue().getStuckList());
+      }
+    }
+    List<NodeStatus> sequencers =
+        reports.values().stream().filter(NodeStatus::hasSequencerEpoch).toList();
+    if (sequencers.size() != 1) {
+      return Optional.of(sequencers.size() + " sequencers are active");
+    }
+    for (var node : world.topology().with(Role.ROUTING)) {
+      if (reports.get(node.name()).getFeedSequence() != sequencers.getFirst().getFeedSequence()) {
+        return Optional.of(node.name() + " is not at the end of the feed");
+      }
+    }
+    if (shards.isEmpty()
+        || !Shards.isLedger(shards.firstKey())
+        || Shards.isLedger(shards.lastKey())) {
+      return Optional.of("the only shards are " + shards.keySet());
+    }
+    return shards.values().stream()
+        .filter(replicas -> !isInStep(replicas))
+        .map(replicas -> "a shard is not in step: " + replicas)
+        .findFirst();
+  }
+
+  /** Call it when there is no ailment. */
+  void requireIdenticalReplicas() {
+    shards.forEach((shard, replicas) -> {
+      String first = replicas.keySet().iterator().next();
+      for (String other : replicas.keySet()) {
+        IDENTICAL_REPLICAS.require(
+            isSame(shard, first, other), "shard %s differs on %s and %s", shard, first, other);
+      }
+    });
+  }
+
+  private static boolean isInStep(Map<String, ReplicaStatus> replicas) {
+    ReplicaStatus leader =
+        replicas.values().stream()
+            .filter(replica -> replica.getRole().equals("leader"))
+            .findFirst()
+            .orElse(null);
+    return leader != null
+        && replicas.keySet().containsAll(leader.getMembersList())
+        && replicas.values().stream()
+            .allMatch(replica ->
+                (replica == leader || replica.getRole().equals("follower"))
+                    && replica.getTerm() == leader.getTerm()
+                    && replica.getAppliedIndex() == leader.getAppliedIndex());
+  }
+
+  private boolean isSame(int shard, String one, String other) {
+    try (View.Scan left = new StoredReplica(world.machine(one).disk().copy(), shard).state();
+        View.Scan right = new StoredReplica(world.machine(other).disk().copy(), shard).state()) {
+      while (left.next()) {
+        if (!right.next()
+            || !Arrays.equals(left.key(), right.key())
+            || !Arrays.equals(left.value(), right.value())) {
+          return false;
+        }
+      }
+      return !right.next();
+    }
+  }
+}

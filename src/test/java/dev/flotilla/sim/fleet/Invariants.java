@@ -1,0 +1,135 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.APPLIED_ENTRIES_AGREE;
+import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
+import static dev.flotilla.sim.fleet.Check.ONE_FEED;
+import static dev.flotilla.sim.fleet.Check.ONE_LEADER_A_TERM;
+
+import dev.flotilla.consensus.StoredReplica;
+import dev.flotilla.consensus.StoredReplica.Applied;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.sim.World;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.routing.Entries;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.shard.Follow;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Watches every message and every write to a disk. It stops a run at the event that breaks a
+ * protocol's rule, which is often long before any caller could tell.
+ */
+final class Invariants {
+  private record Term(int shard, long term) {}
+
+  private record Ballot(Term term, String voter) {}
+
+  private final World world;
+  private final Map<Term, String> leaders = new HashMap<>();
+  private final Map<Ballot, String> votes = new HashMap<>();
+  private final Map<Applied, Integer> effects = new HashMap<>();
+  private final Map<Long, Entry> feed = new HashMap<>();
+
+  private Invariants(World world) {
+    this.world = world;
+  }
+
+  static void watch(World world) {
+    Invariants invariants = new Invariants(world);
+    world.network().observe(invariants::onMessage);
+    world.machines().forEach(machine -> machine.disk().observe(invariants::onWrite));
+  }
+
+  private void onMessage(Message message) {
+    switch (message.body()) {
+      case Envelope envelope ->
+          envelope.getMessagesList().forEach(each -> onRaft(message.from(), message.to(), each));
+      case Follow follow -> onPublished(follow.getEntriesList());
+      case Entries entries -> onPublished(entries.getEntriesList());
+      case HeartbeatReply reply -> onPublished(reply.getMissedList());
+      default -> {}
+    }
+  }
+
+  private void onRaft(String from, String to, RaftMessage message) {
+    Term term = new Term(message.getShard(), message.getTerm());
+    if (message.hasAppend() || message.hasHeartbeat()) {
+      String first = leaders.computeIfAbsent(term, _ -> from);
+      ONE_LEADER_A_TERM.require(first.equals(from), "%s and %s lead %s", first, from, term);
+    } else if (message.hasVoteRequest() && !message.getVoteRequest().getPreVote()) {
+      onVote(term, from, from);
+    } else if (message.getVoteReply().getGranted() && !message.getVoteReply().getPreVote()) {
+      onVote(term, from, to);
+    } else if (message.getAppendReply().hasMatched()) {
+      long index = message.getAppendReply().getMatched();
+      StoredReplica synced = synced(from, term);
+      DURABLE_PROMISES.require(
+          synced.reaches(index) || isSuperseded(synced.record(), term),
+          "%s acknowledged entry %s in %s before it was on disk",
+          from,
+          index,
+          term);
+    }
+  }
+
+  private void onVote(Term term, String voter, String candidate) {
+    String first = votes.computeIfAbsent(new Ballot(term, voter), _ -> candidate);
+    DURABLE_PROMISES.require(
+        first.equals(candidate), "%s voted for %s and %s in %s", voter, first, candidate, term);
+    ReplicaRecord record = synced(voter, term).record();
+    DURABLE_PROMISES.require(
+        (record.getTerm() == term.term && record.getVote().equals(candidate))
+            || isSuperseded(record, term),
+        "the vote of %s in %s was not on disk",
+        voter,
+        term);
+  }
+
+  /** A reply can wait for its sync while the replica moves to a later term, or leaves the group. */
+  private static boolean isSuperseded(ReplicaRecord record, Term term) {
+    return record.getTerm() > term.term
+        || (record.getTerm() == term.term && record.getIncarnation() == 0);
+  }
+
+  private StoredReplica synced(String node, Term term) {
+    return new StoredReplica(world.machine(node).disk().synced(), term.shard);
+  }
+
+  private void onWrite(Batch batch) {
+    StoredReplica.appliedBy(batch)
+        .ifPresent(entry -> {
+          int hash = hash(batch);
+          APPLIED_ENTRIES_AGREE.require(
+              effects.computeIfAbsent(entry, _ -> hash) == hash,
+              "%s made other changes on another replica",
+              entry);
+        });
+  }
+
+  private void onPublished(List<Entry> entries) {
+    for (Entry entry : entries) {
+      Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
+      ONE_FEED.require(first.equals(entry), "shards were given both %s and %s", first, entry);
+    }
+  }
+
+  private static int hash(Batch batch) {
+    int hash = 0;
+    for (Batch.Change change : batch.changes()) {
+      hash +=
+          switch (change) {
+            case Batch.Put put -> 31 * Arrays.hashCode(put.key()) ^ Arrays.hashCode(put.value());
+            case Batch.Delete delete -> Arrays.hashCode(delete.key());
+            case Batch.DeleteRange range -> Arrays.hashCode(range.from());
+          };
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.FRESH_READS;
+import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
+
+import dev.flotilla.wire.catalog.Route;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One database, as callers have seen it.
+ *
+ * <p>Every write appends its number to a list, and every answer shows the whole list. So the
+ * database is linearizable exactly when each answer is a prefix of one growing history, and is at
+ * least as long as any that had come back before its call was sent.
+ */
+final class Life {
+  static final long NEVER = Long.MAX_VALUE;
+
+  final Name name;
+  final String id;
+
+  /** Null until a caller has been told it. */
+  Route route;
+
+  /** When its create, and its delete, were first acknowledged. */
+  long createdAt = NEVER;
+
+  long deletedAt = NEVER;
+
+  /** It existed at some time before {@code existedBy}, and at some time after the other. */
+  long existedBy = NEVER;
+
+  long existedAfter;
+
+  private final List<Write> history = new ArrayList<>();
+
+  Life(Name name, String id) {
+    this.name = name;
+    this.id = id;
+  }
+
+  boolean wasAcknowledged() {
+    return createdAt != NEVER;
+  }
+
+  List<Write> history() {
+    return history;
+  }
+
+  /** A call has found these committed writes. */
+  void observe(List<Write> seen, Reply<?> reply) {
+    for (int i = 0; i < seen.size(); i++) {
+      Write write = seen.get(i);
+      if (i < history.size()) {
+        ONE_HISTORY.require(
+            write == history.get(i), "%s found %s in %s after %s", reply, seen, this, history);
+      } else {
+        write.onSeen(this, reply);
+        history.add(write);
+      }
+    }
+    FRESH_READS.require(
+        seen.size() == history.size() || history.get(seen.size()).seenAt() > reply.sentAt(),
+        "%s found only %s in %s after %s",
+        reply,
+        seen,
+        this,
+        history);
+  }
+
+  @Override
+  public String toString() {
+    return name + "#" + id.substring(0, 8);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
+import static dev.flotilla.sim.fleet.Client.CHANGE_DEADLINE;
+import static dev.flotilla.sim.fleet.Client.OTHER_DEADLINE;
+
+import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.fleet.Name.Change;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.shard.ObjectInfo;
+import dev.flotilla.wire.shard.Usage;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The management calls that callers make, and what each answer tells the checkers. */
+final class Management {
+  private final Fleet fleet;
+  private final Client client;
+
+  Management(Fleet fleet, Client client) {
+    this.fleet = fleet;
+    this.client = client;
+  }
+
+  CompletableFuture<Reply<Account>> createAccount(Machine edge, String slug) {
+    return client.call(
+        edge,
+        "create account " + slug,
+        CHANGE_DEADLINE,
+        it -> it.management().accounts().create(slug, OptionalLong.empty()));
+  }
+
+  CompletableFuture<Reply<Account>> setLimit(Machine edge, Tenant tenant, OptionalLong bytes) {
+    tenant.hadLimit = true;
+    return client.call(
+        edge,
+        "limit " + tenant.slug() + " to " + bytes,
+        CHANGE_DEADLINE,
+        it -> it.management().accounts().setLimit(tenant.claims.account(), bytes));
+  }
+
+  CompletableFuture<Reply<Database>> create(Machine edge, Name name, Change change) {
+    return client
+        .call(
+            edge,
+            change.key + " of " + name.tenant.slug(),
+            CHANGE_DEADLINE,
+            it ->
+                it.management()
+                    .databases()
+                    .create(name.tenant.claims, name.text, "default", change.key))
+        .thenApply(reply -> {
+          EXPECTED_ERRORS.require(
+              !reply.is(Code.NOT_FOUND) && (name.tenant.hadLimit || !reply.is(Code.BLOCKED)),
+              "%s",
+              reply);
+          name.onCreate(change, reply);
+          return reply;
+        });
+  }
+
+  CompletableFuture<Reply<Database>> delete(Machine edge, Name name, Change change) {
+    return client
+        .call(
+            edge,
+            change.key + " of " + name.tenant.slug(),
+            CHANGE_DEADLINE,
+            it -> it.management().databases().delete(name.tenant.claims, name.text, change.key))
+        .thenApply(reply -> {
+          name.onDelete(change, reply);
+          return reply;
+        });
+  }
+
+  CompletableFuture<Reply<ObjectInfo>> describe(Machine edge, Name name) {
+    return client
+        .call(
+            edge,
+            "describe " + name,
+            OTHER_DEADLINE,
+            it -> it.management().databases().describe(name.tenant.claims, name.text))
+        .thenApply(reply -> {
+          if (reply.ok()) {
+            name.onAnswered(name.life(reply.value().getDatabase()), reply);
+          } else if (reply.is(Code.NOT_FOUND)) {
+            name.onDenied(reply);
+          }
+          return reply;
+        });
+  }
+
+  CompletableFuture<Reply<DatabasePage>> list(Machine edge, Tenant tenant) {
+    return client
+        .call(
+            edge,
+            "list " + tenant.slug(),
+            OTHER_DEADLINE,
+            it -> it.management().databases().list(tenant.claims, "", Databases.MAX_PAGE))
+        .thenApply(reply -> {
+          if (reply.ok()) {
+            Set<Life> listed = new LinkedHashSet<>();
+            for (Database database : reply.value().getDatabasesList()) {
+              listed.add(tenant.name(database.getName()).life(database.getRoute().getId()));
+            }
+            tenant.names().forEach(name -> name.onListed(listed, reply));
+          }
+          return reply;
+        });
+  }
+
+  CompletableFuture<Reply<Usage>> usage(Machine edge, Tenant tenant) {
+    return client
+        .call(
+            edge,
+            "usage of " + tenant.slug(),
+            OTHER_DEADLINE,
+            it -> it.management().accounts().usage(tenant.claims))
+        .thenApply(reply -> {
+          if (reply.ok()) {
+            tenant.onUsage(reply, fleet.healthySince());
+          }
+          return reply;
+        });
+  }
+}

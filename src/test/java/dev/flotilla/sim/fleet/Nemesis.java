@@ -1,0 +1,313 @@
+package dev.flotilla.sim.fleet;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+
+import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.sim.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Strikes a fleet with overlapping faults, one storm at a time.
+ *
+ * <p>It keeps to the fault model: in one storm only one site node, the victim, loses synced data,
+ * and the fleet has caught up before the next storm. Control nodes and the central store may lose
+ * anything at any time.
+ */
+final class Nemesis {
+  private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
+
+  private final Fleet fleet;
+  private final World world;
+  private final SimNetwork network;
+  private final MemoryCatalogStore store;
+  private final RandomGenerator random;
+  private final List<Fault> faults;
+
+  /** What ends each fault that is under way, and the later steps of those that have several. */
+  private final Set<Runnable> undos = new LinkedHashSet<>();
+
+  private final Set<Runnable> steps = new LinkedHashSet<>();
+
+  /** The methods that have been seen on the network, and the one that sets off the next fault. */
+  private final Set<Integer> methods = new LinkedHashSet<>();
+
+  private int ambushedMethod;
+  private Machine victim;
+  private long meanGapMillis;
+  private int struck;
+  private boolean victimLostData;
+  private boolean anotherRebooted;
+
+  Nemesis(Fleet fleet, Set<Fault> faults) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.network = world.network();
+    this.store = fleet.store();
+    this.random = world.random();
+    this.faults = List.copyOf(faults);
+    network.observe(this::onMessage);
+  }
+
+  int struck() {
+    return struck;
+  }
+
+  void startStorm() {
+    victim = any(machine -> !isCentral(machine));
+    victimLostData = false;
+    anotherRebooted = false;
+    meanGapMillis = random.nextLong(300, 1_800);
+    strikeLater();
+  }
+
+  /** Ends every fault. */
+  void heal() {
+    steps.clear();
+    ambushedMethod = 0;
+    List.copyOf(undos).forEach(Runnable::run);
+    undos.clear();
+    world.machines().forEach(Nemesis::revive);
+  }
+
+  /** Whether the last storm may have left a shard that needs an {@link Operator}. */
+  boolean mayNeedOperator() {
+    return victimLostData && anotherRebooted;
+  }
+
+  /** Takes the whole central region away, until {@link #heal}. */
+  void loseCentre() {
+    LOG.debug("Fault: the centre is lost");
+    world.machines().stream().filter(Nemesis::isCentral).forEach(Machine::powerLoss);
+  }
+
+  /**
+   * Half of the faults wait in ambush for a kind of message, and hit one of its ends. That finds
+   * the short windows inside rare exchanges, such as votes and snapshots.
+   */
+  private void strikeLater() {
+    step(
+        ofMillis((long) (random.nextExponential() * meanGapMillis)),
+        () -> {
+          if (methods.isEmpty() || random.nextBoolean()) {
+            strike(any(_ -> true));
+          } else {
+            ambushedMethod = List.copyOf(methods).get(random.nextInt(methods.size()));
+          }
+          strikeLater();
+        });
+  }
+
+  private void onMessage(Message message) {
+    methods.add(message.method().number());
+    if (message.method().number() == ambushedMethod && random.nextInt(3) == 0) {
+      ambushedMethod = 0;
+      Machine target = world.machine(random.nextBoolean() ? message.from() : message.to());
+      step(Duration.ofNanos(random.nextLong(1L << random.nextInt(1, 24))), () -> strike(target));
+    }
+  }
+
+  private void strike(Machine target) {
+    Fault fault = faults.get(random.nextInt(faults.size()));
+    LOG.debug("Fault: {} near {}, with the victim {}", fault, target.name(), victim.name());
+    struck++;
+    Machine control = isCentral(target) ? target : any(Nemesis::isCentral);
+    switch (fault) {
+      case CRASH -> stop(target, /* power= */ false);
+      case POWER_LOSS -> stop(target, /* power= */ true);
+      case BLACKOUT -> blackout();
+      case PAUSE -> pause(target);
+      case ISOLATE_NODE -> isolate(machine -> machine == target);
+      case ISOLATE_SITE -> isolate(machine -> machine.node().distanceTo(target.node()) <= 1);
+      case CUT_LINKS -> cutLinks(target);
+      case LOSS -> during(() -> network.setLoss(random.nextDouble(0.3)), () -> network.setLoss(0));
+      case DELAY ->
+          during(
+              () -> network.setDelay(random.nextDouble(0.3), upTo(2_000)),
+              () -> network.setDelay(0, Duration.ZERO));
+      case CLOCK_JUMP -> jumpClock(target);
+      case SLOW_DISK ->
+          during(
+              () -> target.disk().setSyncTime(upTo(2_000)),
+              () -> target.disk().setSyncTime(Duration.ofNanos(400_000)));
+      case SLOW_WORKERS ->
+          during(
+              () -> target.setBackgroundTime(upTo(1_500)),
+              () -> target.setBackgroundTime(Duration.ofNanos(200_000)));
+      case FAILING_DISK ->
+          during(
+              () -> target.disk().setFailing(true),
+              () -> {
+                target.disk().setFailing(false);
+                revive(target);
+              });
+      case EMPTY_DISK -> swapDisk(isCentral(target) ? target : victim, null);
+      case OLD_DISK -> rollBack(isCentral(target) ? target : victim);
+      case OLD_DISK_ALONE -> leaveOldDiskAlone();
+      case CENTRE_CUT_OFF -> isolate(Nemesis::isCentral);
+      case SEQUENCER_PAUSE -> pause(control);
+      case SEQUENCER_CRASH -> stop(control, random.nextBoolean());
+      case STORE_DOWN -> during(() -> store.setDown(true), () -> store.setDown(false));
+      case STORE_HUNG -> during(() -> store.setHung(true), () -> store.setHung(false));
+      case STORE_SLOW ->
+          during(() -> store.setDelay(upTo(2_000)), () -> store.setDelay(ofMillis(1)));
+      case STORE_FLAKY ->
+          during(() -> store.setFailureRate(random.nextDouble(0.6)), () -> store.setFailureRate(0));
+      case STORE_OLD -> {
+        var copy = store.copy();
+        step(upTo(4_000), () -> store.restore(copy));
+      }
+      case STORE_EMPTY -> store.empty();
+    }
+  }
+
+  private void stop(Machine machine, boolean power) {
+    anotherRebooted |= power && machine != victim && !isCentral(machine);
+    during(power ? machine::powerLoss : machine::crash, () -> revive(machine));
+  }
+
+  private void blackout() {
+    boolean power = random.nextBoolean();
+    boolean all = random.nextBoolean();
+    for (Machine machine : world.machines()) {
+      if (all || random.nextBoolean()) {
+        stop(machine, power);
+      }
+    }
+  }
+
+  private void pause(Machine machine) {
+    if (machine.isUp()) {
+      during(machine::pause, machine::resume);
+    }
+  }
+
+  private void isolate(Predicate<Machine> inside) {
+    List<Runnable> mends = new ArrayList<>();
+    for (Machine from : world.machines()) {
+      for (Machine to : world.machines()) {
+        if (inside.test(from) != inside.test(to)) {
+          mends.add(cut(from, to));
+        }
+      }
+    }
+    during(() -> {}, () -> mends.forEach(Runnable::run));
+  }
+
+  private void cutLinks(Machine machine) {
+    List<Runnable> mends = new ArrayList<>();
+    for (Machine other : world.machines()) {
+      if (other != machine && random.nextBoolean()) {
+        mends.add(random.nextBoolean() ? cut(machine, other) : cut(other, machine));
+      }
+    }
+    during(() -> {}, () -> mends.forEach(Runnable::run));
+  }
+
+  private Runnable cut(Machine from, Machine to) {
+    network.cut(from.name(), to.name());
+    return () -> network.mend(from.name(), to.name());
+  }
+
+  /** Two days ahead expires a host's history. A sequencer keeps idempotency keys for only one. */
+  private void jumpClock(Machine machine) {
+    Duration by = isCentral(machine) ? upTo(600_000) : ofHours(random.nextInt(1, 72));
+    machine.jumpWallClock(random.nextInt(3) == 0 ? by.negated() : by);
+  }
+
+  private void rollBack(Machine machine) {
+    Image copy = machine.disk().synced();
+    step(upTo(4_000), () -> swapDisk(machine, copy));
+  }
+
+  private void leaveOldDiskAlone() {
+    Machine laggard = any(machine -> machine != victim && !isCentral(machine));
+    Machine current =
+        any(machine -> machine != victim && machine != laggard && !isCentral(machine));
+    Image copy = random.nextInt(3) == 0 ? null : victim.disk().synced();
+    laggard.crash();
+    step(
+        ofMillis(random.nextInt(200, 2_500)),
+        () -> {
+          swapDisk(victim, copy);
+          revive(victim);
+          revive(laggard);
+          if (random.nextBoolean()) {
+            isolate(machine -> machine == current);
+          } else {
+            stop(current, /* power= */ false);
+          }
+        });
+  }
+
+  /** A null {@code copy} is an empty disk. */
+  private void swapDisk(Machine machine, Image copy) {
+    LOG.debug("Fault: {} gets an {} disk", machine.name(), copy == null ? "empty" : "old");
+    victimLostData |= machine == victim;
+    stop(machine, random.nextBoolean());
+    if (copy == null) {
+      machine.disk().wipe();
+    } else {
+      machine.disk().restore(copy);
+    }
+  }
+
+  /** Some faults are too short for anyone to notice, and most outlast an election. */
+  private void during(Runnable fault, Runnable undo) {
+    fault.run();
+    Runnable once = undo::run;
+    undos.add(once);
+    step(
+        random.nextInt(3) == 0 ? upTo(500) : ofMillis(random.nextInt(500, 4_000)),
+        () -> {
+          undos.remove(once);
+          undo.run();
+        });
+  }
+
+  /** Runs {@code action} later, unless the storm is over by then. */
+  private void step(Duration delay, Runnable action) {
+    steps.add(action);
+    world.after(
+        delay,
+        () -> {
+          if (steps.remove(action)) {
+            action.run();
+          }
+        });
+  }
+
+  /** As likely to be near a millisecond as near the limit. */
+  private Duration upTo(long millis) {
+    return Duration.ofNanos((long) (Math.pow((double) millis, random.nextDouble()) * 1e6));
+  }
+
+  private Machine any(Predicate<Machine> which) {
+    List<Machine> machines = world.machines().stream().filter(which).toList();
+    return machines.get(random.nextInt(machines.size()));
+  }
+
+  private static void revive(Machine machine) {
+    if (!machine.isUp()) {
+      LOG.debug("Restarting {}", machine.name());
+      machine.restart();
+    }
+  }
+
+  private static boolean isCentral(Machine machine) {
+    return machine.node().has(Role.CONTROL);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
+
+import dev.flotilla.edge.Queries;
+import dev.flotilla.wire.hrana.BatchResult;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.hrana.Value;
+import java.util.List;
+
+/**
+ * What became of a chain of statements.
+ *
+ * @param life the database that answered, or null if the call failed
+ */
+record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
+  /** Whether {@code statement} is known to have succeeded. */
+  boolean did(Stmt statement) {
+    return reply.ok() && batch().containsStepResults(statements.indexOf(statement));
+  }
+
+  boolean didAll() {
+    return did(statements.getLast());
+  }
+
+  /** The error that ended the chain, or one with no code and no message. */
+  SqlError error() {
+    return reply.ok()
+        ? batch().getStepErrorsMap().values().stream()
+            .findFirst()
+            .orElse(SqlError.getDefaultInstance())
+        : SqlError.getDefaultInstance();
+  }
+
+  boolean wasBlocked() {
+    return error().getCode().equals("BLOCKED");
+  }
+
+  /** This error is a read too: it says that nothing has been written. */
+  boolean foundNoTable() {
+    return error().getMessage().contains("no such table");
+  }
+
+  String baton() {
+    return reply.value().answer().getBaton();
+  }
+
+  /** The first column of the rows that {@code statement} gave. */
+  List<Value> column(Stmt statement) {
+    return batch().getStepResultsOrThrow(statements.indexOf(statement)).getRowsList().stream()
+        .map(row -> row.getValues(0))
+        .toList();
+  }
+
+  /** The writes that {@link Sql#READ} found. */
+  List<Write> log() {
+    return foundNoTable()
+        ? List.of()
+        : column(Sql.READ).stream().map(it -> life.name.tenant.write(it.getInteger())).toList();
+  }
+
+  @Override
+  public String toString() {
+    return reply + " " + error().getMessage();
+  }
+
+  private BatchResult batch() {
+    StreamResult result = reply.value().answer().getResults(0);
+    EXPECTED_ERRORS.require(result.hasOk(), "%s: %s", reply, result.getError());
+    return result.getOk().getBatch().getResult();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.fleet.Role.CONTROL;
+import static dev.flotilla.fleet.Role.EDGE;
+import static dev.flotilla.fleet.Role.HOST;
+import static dev.flotilla.fleet.Role.ROUTING;
+
+import dev.flotilla.consensus.Tuning;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * The fleet and the kinds of fault for one seed. Each seed leaves most kinds out, since a run with
+ * all of them seldom gets far enough to test any.
+ */
+record Scenario(
+    Topology topology,
+    Set<Fault> faults,
+    Tuning tuning,
+    long objectMemoryBytes,
+    int catalogOperationsPerSecond) {
+
+  /** Short time-outs, so that a run of seconds meets them. */
+  static final Limits LIMITS = shortened(Limits.DEFAULT);
+
+  static Scenario draw(RandomGenerator random) {
+    Topology topology = drawTopology(random);
+    Set<Fault> allowed =
+        random.nextInt(8) == 0 ? EnumSet.copyOf(Fault.CENTRAL) : EnumSet.allOf(Fault.class);
+    if (topology.sitesWith(ROUTING).size() < 3) {
+      allowed.removeAll(Fault.LOSE_DATA);
+    }
+    List<Fault> choices = List.copyOf(allowed);
+    Set<Fault> faults = EnumSet.noneOf(Fault.class);
+    for (int i = random.nextInt(2, 14); i > 0; i--) {
+      faults.add(choices.get(random.nextInt(choices.size())));
+    }
+    return new Scenario(
+        topology,
+        faults,
+        random.nextInt(4) == 0 ? Tuning.DEFAULT : drawTuning(random),
+        // The smallest puts objects to sleep all the time.
+        1L << random.nextInt(17, 25),
+        random.nextInt(8) == 0 ? 20 : 3_000);
+  }
+
+  boolean sparesSites() {
+    return Fault.CENTRAL.containsAll(faults);
+  }
+
+  @Override
+  public String toString() {
+    return topology.nodes().stream().map(Node::name).toList() + " with " + faults;
+  }
+
+  private static Topology drawTopology(RandomGenerator random) {
+    List<Node> nodes = new ArrayList<>();
+    Set<Role> all = EnumSet.of(EDGE, ROUTING, HOST);
+    switch (random.nextInt(16)) {
+      case 0 -> addSites(nodes, 1, 1, random.nextBoolean() ? List.of(all) : List.of(all, all, all));
+      case 1 -> addSites(nodes, 2, 1, List.of(all, EnumSet.of(HOST)));
+      case 2 -> addSites(nodes, 3, 1, List.of(all, EnumSet.of(ROUTING, HOST)));
+      case 3 -> addSites(nodes, 3, 1, List.of(EnumSet.of(EDGE, ROUTING), EnumSet.of(HOST)));
+      case 4, 5 -> addSites(nodes, random.nextInt(4, 6), 1, List.of(all));
+      case 6 -> addSites(nodes, 6, 2, List.of(all));
+      default -> addSites(nodes, 3, 1, List.of(all));
+    }
+    for (int i = random.nextInt(4) == 0 ? 1 : 2; i > 0; i--) {
+      nodes.add(new Node("control-" + i, "central", "central", EnumSet.of(CONTROL)));
+    }
+    return new Topology(nodes);
+  }
+
+  private static void addSites(List<Node> nodes, int sites, int regions, List<Set<Role>> roles) {
+    for (int site = 1; site <= sites; site++) {
+      for (int i = 0; i < roles.size(); i++) {
+        String name = "site-" + site + "-" + (char) ('a' + i);
+        nodes.add(new Node(name, "site-" + site, "region-" + site % regions, roles.get(i)));
+      }
+    }
+  }
+
+  private static Tuning drawTuning(RandomGenerator random) {
+    int appendBytes = 1 << random.nextInt(8, 16);
+    return new Tuning(
+        appendBytes,
+        /* windowBytes= */ appendBytes << random.nextInt(4),
+        /* cacheBytes= */ 1 << random.nextInt(10, 20),
+        /* applyBytes= */ 1 << random.nextInt(8, 16),
+        /* segmentBytes= */ 1 << random.nextInt(9, 15),
+        /* absentSegments= */ random.nextInt(4),
+        /* catchUpSegments= */ random.nextInt(8, 64),
+        /* chunkBytes= */ 1 << random.nextInt(12, 17),
+        /* scrubPeriod= */ Duration.ofSeconds(random.nextInt(5, 60)));
+  }
+
+  private static Limits shortened(Limits limits) {
+    return new Limits(
+        limits.statementBytes(),
+        limits.requestBytes(),
+        limits.valueBytes(),
+        limits.answerBytes(),
+        limits.parameters(),
+        limits.columns(),
+        /* requestMillis= */ 2_000,
+        /* idleTransactionMillis= */ 1_000,
+        /* idleStreamMillis= */ 2_000,
+        limits.transactionBytes(),
+        limits.databaseBytes(),
+        limits.queryMemoryBytes());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.flotilla.sim.fleet;
+
+import ch.qos.logback.classic.Level;
+import dev.flotilla.sim.Logs;
+import dev.flotilla.sim.fleet.Simulation.Summary;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code bin/simulate}. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    description = "Runs whole fleets under faults, one for each seed. Exits with 1 if any fails.")
+public final class Simulate implements Callable<Integer> {
+  private static final long SEEDS_BETWEEN_REPORTS = 10_000;
+
+  @Option(names = "--from", description = "The first seed (${DEFAULT-VALUE}).")
+  private long from = 1;
+
+  @Option(names = "--seeds", description = "How many seeds to run (${DEFAULT-VALUE}).")
+  private long seeds = 1_000;
+
+  @Option(names = "--threads", description = "How many to run at once (one for each core).")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--max-failures", description = "Stop after this many (${DEFAULT-VALUE}).")
+  private int maxFailures = 10;
+
+  @Option(names = "--replay", paramLabel = "SEED", description = "Run one seed, and log it.")
+  private Long replay;
+
+  @Option(names = "--messages", description = "With --replay, also log every message.")
+  private boolean messages;
+
+  private final long startNanos = System.nanoTime();
+  private long clean;
+  private long failed;
+  private long events;
+  private long simulatedNanos;
+  private long calls;
+  private long successes;
+  private long faults;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Simulate()).execute(args));
+  }
+
+  @Override
+  public Integer call() {
+    if (replay != null) {
+      Logs.show(messages ? Level.TRACE : Level.DEBUG);
+      System.out.println(Simulation.run(replay));
+      return 0;
+    }
+    Logs.hide();
+    AtomicLong next = new AtomicLong(from);
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      for (int i = 0; i < threads; i++) {
+        pool.execute(() -> work(next));
+      }
+    }
+    report();
+    return failed == 0 ? 0 : 1;
+  }
+
+  private void work(AtomicLong next) {
+    for (long seed; !hasEnough() && (seed = next.getAndIncrement()) < from + seeds; ) {
+      try {
+        onClean(Simulation.run(seed));
+      } catch (RuntimeException | Error thrown) {
+        onFailed(seed, thrown);
+      }
+    }
+  }
+
+  private synchronized boolean hasEnough() {
+    return failed >= maxFailures;
+  }
+
+  private synchronized void onClean(Summary run) {
+    events += run.events();
+    simulatedNanos += run.nanos();
+    calls += run.calls();
+    successes += run.successes();
+    faults += run.faults();
+    if (++clean % SEEDS_BETWEEN_REPORTS == 0 && clean < seeds) {
+      report();
+    }
+  }
+
+  private synchronized void onFailed(long seed, Throwable thrown) {
+    failed++;
+    Throwable cause = thrown.getCause() == null ? thrown : thrown.getCause();
+    String what =
+        cause instanceof Check.Violation
+            ? cause.getMessage()
+            : "EXCEPTION: " + cause + " at " + cause.getStackTrace()[0];
+    System.out.printf("seed %d fails %s%n", seed, what.replaceAll("\\s+", " "));
+  }
+
+  private void report() {
+    System.out.printf(
+        "%,d seeds clean and %,d failed in %,d s: %,.1f simulated hours, %,d events, %,d faults,"
+            + " %,d calls of which %,d succeeded%n",
+        clean,
+        failed,
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+        simulatedNanos / 3.6e12,
+        events,
+        faults,
+        calls,
+        successes);
+  }
+}

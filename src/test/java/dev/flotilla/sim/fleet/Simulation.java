@@ -1,0 +1,116 @@
+package dev.flotilla.sim.fleet;
+
+import dev.flotilla.sim.World;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed's run: a fleet starts from nothing, works through one or two storms of faults, and after
+ * each one must heal and pass an audit.
+ */
+final class Simulation implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+
+  /** What a clean run did. Two runs of one seed give the same. */
+  record Summary(long events, long nanos, long calls, long successes, int faults, long traceHash) {}
+
+  private final Scenario scenario;
+  private final Fleet fleet;
+  private final World world;
+  private final RandomGenerator random;
+  private final Client client;
+  private final Workload workload;
+  private final Nemesis nemesis;
+  private final Audit audit;
+
+  private Simulation(long seed) {
+    this.scenario = Scenario.draw(new SplittableRandom(~seed));
+    this.world = new World(seed, scenario.topology(), Scenario.LIMITS);
+    this.random = world.random();
+    this.fleet = new Fleet(world, scenario);
+    this.client = new Client(fleet);
+    Management management = new Management(fleet, client);
+    Transactions transactions = new Transactions(fleet, client);
+    this.workload = new Workload(fleet, client, management, transactions);
+    this.nemesis = new Nemesis(fleet, scenario.faults());
+    this.audit = new Audit(fleet, management, transactions);
+    Invariants.watch(world);
+  }
+
+  /** Throws an {@link AssertionError} if a check fails or a node has a bug. */
+  static Summary run(long seed) {
+    try (Simulation simulation = new Simulation(seed)) {
+      return simulation.run();
+    }
+  }
+
+  @Override
+  public void close() {
+    fleet.close();
+  }
+
+  private Summary run() {
+    LOG.debug("{}", scenario);
+    fleet.boot();
+    // The other runs have faults from the first instant, while shards are being founded.
+    if (scenario.sparesSites() || random.nextInt(5) > 0) {
+      fleet.awaitHealth();
+      workload.start();
+      world.runFor(Duration.ofMillis(random.nextInt(1_500)));
+    }
+    for (int storms = random.nextInt(4) == 0 ? 2 : 1; storms > 0; storms--) {
+      storm();
+      recover();
+    }
+    audit.requireLimitWorks(random.nextBoolean() ? nemesis::loseCentre : () -> {});
+    return new Summary(
+        world.events(),
+        world.nanos(),
+        client.calls(),
+        client.successes(),
+        nemesis.struck(),
+        world.traceHash());
+  }
+
+  private void storm() {
+    if (!scenario.sparesSites()) {
+      fleet.expectTrouble();
+    }
+    workload.start();
+    nemesis.startStorm();
+    world.runFor(Duration.ofMillis(random.nextInt(4_000, 12_000)));
+    LOG.debug("Healing");
+    nemesis.heal();
+    world.runFor(Duration.ofMillis(random.nextInt(1_500)));
+    workload.stop();
+    if (nemesis.mayNeedOperator()) {
+      world.runFor(Operator.DELAY);
+      Operator.overrideStuckShards(fleet);
+    }
+  }
+
+  private void recover() {
+    if (random.nextBoolean()) {
+      nemesis.loseCentre();
+      drain();
+      workload.tenants().forEach(audit::requireQueriesWork);
+      nemesis.heal();
+    }
+    drain();
+    fleet.awaitHealth();
+    for (int i = 0; i < 100 && workload.askAgain(); i++) {
+      drain();
+    }
+    fleet.awaitHealth();
+    workload.tenants().forEach(Tenant::judge);
+    workload.tenants().forEach(audit::requireExactBooks);
+    workload.tenants().forEach(Tenant::judge);
+  }
+
+  private void drain() {
+    world.runUntil(workload::isIdle);
+  }
+}

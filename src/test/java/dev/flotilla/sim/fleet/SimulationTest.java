@@ -1,0 +1,29 @@
+package dev.flotilla.sim.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.sim.fleet.Simulation.Summary;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** To look into a failure, run {@code bin/simulate --replay SEED}. */
+class SimulationTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyCheckHolds(long seed) {
+    assertThat(Simulation.run(seed).successes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {101, 102, 103, 104, 105, 106, 107, 108})
+  void aSeedReplaysExactly(long seed) {
+    Summary first = Simulation.run(seed);
+    assertThat(Simulation.run(seed)).isEqualTo(first);
+  }
+}

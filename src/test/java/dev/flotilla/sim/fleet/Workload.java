@@ -1,0 +1,210 @@
+package dev.flotilla.sim.fleet;
+
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import dev.flotilla.sim.fleet.Name.Change;
+import dev.flotilla.wire.catalog.Database;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Callers who arrive at random, whether or not earlier ones have been answered. They share a few
+ * names, so that their calls collide, and each seed has its own mix of calls.
+ */
+final class Workload {
+  private static final int MAX_IN_FLIGHT = 60;
+  private static final int MAX_TENANTS = 3;
+
+  /** The first names are never deleted, so that they build long histories and exact counts. */
+  private static final int LASTING_NAMES = 2;
+
+  private final Fleet fleet;
+  private final World world;
+  private final RandomGenerator random;
+  private final Client client;
+  private final Management management;
+  private final Transactions transactions;
+  private final List<Tenant> tenants = new ArrayList<>();
+
+  /** Each kind of call appears as often as its weight. */
+  private final List<Runnable> mix = new ArrayList<>();
+
+  /** Creates and deletes whose outcome is unknown, and whose callers mean to ask again. */
+  private final List<Supplier<CompletableFuture<Reply<Database>>>> unsettled = new ArrayList<>();
+
+  private final int names;
+  private final int largestRow;
+  private final long meanGapNanos;
+  private int accountsTried;
+  private boolean running;
+
+  Workload(Fleet fleet, Client client, Management management, Transactions transactions) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.random = world.random();
+    this.client = client;
+    this.management = management;
+    this.transactions = transactions;
+    this.names = LASTING_NAMES + random.nextInt(1, 7);
+    // The largest makes a commit that is split over several log entries.
+    this.largestRow = random.nextInt(12) == 0 ? 700_000 : 12_000;
+    this.meanGapNanos = random.nextLong(15_000_000, 60_000_000);
+
+    weigh(8, 16, () -> transactions.read(fleet.anyEdge(), anyTarget()));
+    weigh(3, 10, () -> thenRead(transactions.write(fleet.anyEdge(), anyTarget(), anySize())));
+    weigh(0, 6, () -> thenRead(transactions.insert(fleet.anyEdge(), anyTarget(), anySize())));
+    weigh(0, 4, () -> transactions.interact(fleet.anyEdge(), anyTarget(), anySize()));
+    weigh(0, 2, this::writeRepeatedly);
+    weigh(2, 8, () -> create(anyName(0)));
+    weigh(0, 5, () -> delete(anyName(LASTING_NAMES)));
+    weigh(0, 2, () -> management.describe(fleet.anyEdge(), anyName(0)));
+    weigh(0, 2, () -> management.list(fleet.anyEdge(), anyTenant()));
+    weigh(1, 2, () -> management.usage(fleet.anyEdge(), anyTenant()));
+    weigh(0, 1, this::changeLimit);
+    weigh(0, 1, this::createTenant);
+    weigh(1, 3, this::askAgain);
+    arrive();
+  }
+
+  List<Tenant> tenants() {
+    return tenants;
+  }
+
+  void start() {
+    running = true;
+  }
+
+  void stop() {
+    running = false;
+  }
+
+  boolean isIdle() {
+    return client.inFlight() == 0 && !transactions.isThinking();
+  }
+
+  private void createTenant() {
+    management
+        .createAccount(fleet.anyEdge(), "org-" + accountsTried++)
+        .thenAccept(reply -> {
+          if (reply.ok() && tenants.size() < MAX_TENANTS) {
+            tenants.add(new Tenant(reply.value()));
+          }
+        });
+  }
+
+  /** Repeats one call whose outcome is unknown. False if there is none. */
+  boolean askAgain() {
+    if (unsettled.isEmpty()) {
+      return false;
+    }
+    untilSettled(unsettled.remove(random.nextInt(unsettled.size())), /* wasUnknown= */ true);
+    return true;
+  }
+
+  private void arrive() {
+    int burst = random.nextInt(10) == 0 ? random.nextInt(2, 8) : 1;
+    for (int i = 0; running && i < burst && client.inFlight() < MAX_IN_FLIGHT; i++) {
+      if (!tenants.isEmpty()) {
+        mix.get(random.nextInt(mix.size())).run();
+      } else if (client.inFlight() == 0) {
+        createTenant();
+      }
+    }
+    world.after(Duration.ofNanos((long) (random.nextExponential() * meanGapNanos)), this::arrive);
+  }
+
+  private void create(Name name) {
+    Change change = name.beginCreate(client.stamp());
+    untilSettled(() -> management.create(fleet.anyEdge(), name, change), false);
+  }
+
+  private void delete(Name name) {
+    Change change = name.beginDelete(client.stamp());
+    untilSettled(() -> management.delete(fleet.anyEdge(), name, change), false);
+  }
+
+  /** Some callers give up, and some repeat a call that has succeeded. */
+  private void untilSettled(Supplier<CompletableFuture<Reply<Database>>> call, boolean wasUnknown) {
+    call.get()
+        .thenAccept(reply -> {
+          boolean open = reply.unknown() || (wasUnknown && reply.isTransient());
+          if (random.nextInt(8) == 0 ? reply.ok() : open) {
+            unsettled.add(call);
+          }
+          if (reply.ok()) {
+            Database database = reply.value();
+            tenants.stream()
+                .filter(tenant -> tenant.claims.account() == database.getAccount())
+                .forEach(tenant -> probe(tenant.name(database.getName()).life(database)));
+          }
+        });
+  }
+
+  private void writeRepeatedly() {
+    Life life = anyTarget().life();
+    if (life != null) {
+      transactions.writeRepeatedly(life, anySize());
+    }
+  }
+
+  private void thenRead(CompletableFuture<Ran> write) {
+    write.thenAccept(ran -> {
+      if (ran.didAll() && random.nextBoolean()) {
+        probe(ran.life());
+      }
+    });
+  }
+
+  /** Reads right after an acknowledgement, when a stale answer is likeliest. */
+  private void probe(Life life) {
+    if (running) {
+      boolean byToken = life.route != null && random.nextBoolean();
+      Machine edge = fleet.anyEdge();
+      transactions.read(edge, byToken ? Target.byToken(life) : Target.byName(life.name));
+    }
+  }
+
+  private void changeLimit() {
+    OptionalLong bytes =
+        random.nextInt(3) == 0 ? OptionalLong.of(random.nextLong(200_000)) : OptionalLong.empty();
+    management.setLimit(fleet.anyEdge(), anyTenant(), bytes);
+  }
+
+  private Tenant anyTenant() {
+    return tenants.get(random.nextBoolean() ? 0 : random.nextInt(tenants.size()));
+  }
+
+  private Name anyName(int first) {
+    return anyTenant().name("db-" + random.nextInt(first, names));
+  }
+
+  /** A token is mostly the name's latest, and sometimes that of a database that is long gone. */
+  private Target anyTarget() {
+    Name name = anyName(0);
+    List<Life> known = name.lives().stream().filter(life -> life.route != null).toList();
+    if (known.isEmpty() || random.nextBoolean()) {
+      return Target.byName(name);
+    }
+    return Target.byToken(
+        random.nextInt(5) == 0 ? known.get(random.nextInt(known.size())) : known.getLast());
+  }
+
+  private int anySize() {
+    return switch (random.nextInt(30)) {
+      case 0 -> largestRow;
+      case 1, 2, 3, 4 -> random.nextInt(9_000);
+      default -> random.nextInt(300);
+    };
+  }
+
+  private void weigh(int least, int most, Runnable call) {
+    for (int weight = random.nextInt(least, most + 1); weight > 0; weight--) {
+      mix.add(call);
+    }
+  }
+}
