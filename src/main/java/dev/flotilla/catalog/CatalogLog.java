@@ -141,20 +141,27 @@ public final class CatalogLog {
     return entries;
   }
 
-  /** The first published entries of a shard past {@code after}. */
+  /**
+   * The first published entries of a shard past {@code after}. A shard that an operator has set
+   * back can be behind entries that have been trimmed, so those are left out of the chain.
+   */
   public List<Entry> entriesOf(int shard, long after, int limit) {
     List<Entry> entries = new ArrayList<>();
     long last = tallies.of(shard).getLast();
     if (after >= last) {
       return entries;
     }
+    long previous = after;
     try (View.Scan scan =
         store.scan(space, Keys.inShard(shard, after + 1), Keys.inShard(shard, last + 1))) {
       while (entries.size() < limit && scan.next()) {
         byte[] key = scan.key();
         Entry entry = entry(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
         checkState(entry != null, "shard %s lists an entry that the log lacks", shard);
-        entries.add(entry);
+        long named = entry.getPreviousInShard();
+        boolean trimmed = named > previous && named <= horizon().getTrimmed();
+        entries.add(trimmed ? entry.toBuilder().setPreviousInShard(previous).build() : entry);
+        previous = entry.getSequence();
       }
     }
     return entries;

@@ -11,7 +11,6 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.feed.Horizon;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -19,16 +18,17 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last entry about each account, group, name and shard. A delete stays until it is trimmed.
  *
  * <p>Reads see the log's tail too, because an entry can be acknowledged before any replica knows
- * that it is published. Only {@link #placements} and {@link #delivered} do not.
+ * that it is published. The exceptions say so.
  */
 public final class CatalogMap {
-  /** The group that every account is born with. It has no entry. */
+  /** The group that every account is born with. It has no entry until it is changed. */
   public static final String DEFAULT_GROUP = "default";
 
   private final View view;
@@ -57,39 +57,63 @@ public final class CatalogMap {
     return latest(Keys.slug(slug));
   }
 
-  /** The last create or delete of a group. */
-  public @Nullable Entry group(long account, String name) {
+  /** The last entry about a group. */
+  public @Nullable Entry groupEntry(long account, String name) {
     return latest(Keys.group(account, name));
   }
 
-  public static Group defaultGroup(long account) {
-    return Group.newBuilder().setAccount(account).setName(DEFAULT_GROUP).build();
+  /** A group that is alive, given that its account is. */
+  public @Nullable Group group(long account, String name) {
+    Entry entry = groupEntry(account, name);
+    if (entry != null) {
+      return entry.hasGroupCreated() ? entry.getGroupCreated() : null;
+    }
+    return name.equals(DEFAULT_GROUP)
+        ? Group.newBuilder().setAccount(account).setName(name).build()
+        : null;
   }
 
+  /** The default group, and then the others in order of name. */
   public List<Group> groups(long account) {
-    List<Group> groups = new ArrayList<>(List.of(defaultGroup(account)));
     byte[] prefix = Keys.group(account, "");
-    for (Entry entry : range(prefix, prefix, Entry::hasGroupCreated, Integer.MAX_VALUE)) {
-      groups.add(entry.getGroupCreated());
-    }
-    return groups;
+    Stream<Group> others =
+        range(prefix, prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
+            .map(Entry::getGroupCreated)
+            .filter(group -> !group.getName().equals(DEFAULT_GROUP));
+    return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
   }
 
   public boolean hasDatabases(Group group) {
     byte[] prefix = Keys.inGroup(group.getId(), "");
-    return !range(prefix, prefix, Entry::hasDatabaseCreated, 1).isEmpty();
+    return !range(prefix, prefix, Changes::isLiveDatabase, 1).isEmpty();
   }
 
-  /** The last create or delete under a name. */
+  /** The last entry about a name. */
   public @Nullable Entry database(long account, String name) {
     return latest(Keys.database(account, name));
+  }
+
+  /** Whether the published entries leave this very database alive. */
+  public boolean isPublishedAlive(Database database) {
+    Entry entry = stored(Keys.database(database.getAccount(), database.getName()));
+    return entry != null
+        && Changes.isLiveDatabase(entry)
+        && Changes.database(entry).getRoute().equals(database.getRoute());
+  }
+
+  /** Whether an entry is the last published one about something that is alive. */
+  public boolean isCurrent(Entry entry) {
+    List<byte[]> subjects = Keys.subjects(entry);
+    return !subjects.isEmpty()
+        && !Changes.leavesNothing(entry)
+        && entry.equals(stored(subjects.getFirst()));
   }
 
   /** An account's first databases past a name. */
   public List<Database> databases(long account, String afterName, int limit) {
     byte[] from = Keys.database(account, afterName + '\0');
-    return range(Keys.database(account, ""), from, Entry::hasDatabaseCreated, limit).stream()
-        .map(Entry::getDatabaseCreated)
+    return range(Keys.database(account, ""), from, Changes::isLiveDatabase, limit).stream()
+        .map(Changes::database)
         .toList();
   }
 
@@ -115,7 +139,7 @@ public final class CatalogMap {
     return placements.values().stream().map(Entry::getPlacement).toList();
   }
 
-  /** Every entry up to this one has been committed by its shard. */
+  /** By the last published checkpoint, shards have committed every entry up to this one. */
   public long delivered() {
     return delivered;
   }
@@ -123,7 +147,7 @@ public final class CatalogMap {
   /** Folds in a published entry. One behind the horizon leaves what sweeping it would have. */
   void apply(Entry entry, Horizon horizon, Batch batch) {
     byte[] value = entry.toByteArray();
-    boolean gone = Sweep.leavesNothing(entry) && entry.getSequence() <= horizon.getTrimmed();
+    boolean gone = Changes.leavesNothing(entry) && entry.getSequence() <= horizon.getTrimmed();
     for (byte[] subject : Keys.subjects(entry)) {
       if (gone) {
         batch.delete(space, subject);
@@ -140,7 +164,7 @@ public final class CatalogMap {
   /** Drops the subjects of a trimmed delete, and the request key of an expired entry. */
   void forget(Sweep sweep, Entry entry, Batch batch) {
     List<byte[]> subjects = List.of();
-    if (sweep == Sweep.TRIM && Sweep.leavesNothing(entry)) {
+    if (sweep == Sweep.TRIM && Changes.leavesNothing(entry)) {
       subjects = Keys.subjects(entry);
     } else if (sweep == Sweep.EXPIRE && !entry.getRequestKey().isEmpty()) {
       subjects = List.of(Keys.request(entry.getRequestKey()));
@@ -171,7 +195,7 @@ public final class CatalogMap {
     return unpublished != null ? unpublished : stored(subject);
   }
 
-  private @Nullable Entry stored(byte[] subject) {
+  @Nullable Entry stored(byte[] subject) {
     return Records.get(view, space, subject, Entry.parser());
   }
 

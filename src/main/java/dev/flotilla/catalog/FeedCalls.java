@@ -1,11 +1,13 @@
 package dev.flotilla.catalog;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Read;
+import dev.flotilla.wire.feed.Sample;
 import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Standing;
 
@@ -20,6 +22,10 @@ public final class FeedCalls {
 
   public static final Method<Read, Segment> READ =
       new Method<>(252, "feed.read", Lane.REPLICATION, Read.parser(), Segment.parser());
+
+  /** One-way. The replica compares the sample with its own map, and mends that. */
+  public static final Method<Sample, Empty> SCRUB =
+      new Method<>(253, "feed.scrub", Lane.BULK, Sample.parser(), Empty.parser());
 
   /** A sequencer's published entries, for a replica that has no peer to copy. */
   public static final Method<Read, Segment> READ_SEQUENCER =

@@ -26,6 +26,7 @@ final class Keys {
   static final byte[] FIRST = tag('a');
   static final byte[] END = Key.after(tag('z'));
   static final byte[] HEADER = tag('h');
+  static final byte[] NAMES = tag('n');
   static final byte[] TALLIES = tag('t');
   static final byte[] PLACEMENTS = tag('p');
   static final byte[] CHECKPOINT = tag('c');
@@ -87,7 +88,7 @@ final class Keys {
       case PLACEMENT -> List.of(placement(entry.getPlacement().getShard()));
       case CHECKPOINT -> List.of(CHECKPOINT);
       case SHARD_NUMBERS -> List.of(SHARD_NUMBERS);
-      case OPENING -> List.of();
+      case OPENING, OBJECT_RESTORED, OBJECT_REMOVED -> List.of();
       case CHANGE_NOT_SET ->
           throw new IllegalStateException(
               "catalog entry " + entry.getSequence() + " was written by a later release");

@@ -27,18 +27,11 @@ public enum Sweep {
   public List<Long> obsolete(Entry entry) {
     List<Long> obsolete = new ArrayList<>(2);
     if (entry.getRetained() == (this == EXPIRE)) {
-      if (entry.getReplaces() != 0) {
-        obsolete.add(entry.getReplaces());
-      }
-      if (leavesNothing(entry)) {
+      obsolete.addAll(entry.getReplacesList());
+      if (Changes.leavesNothing(entry)) {
         obsolete.add(entry.getSequence());
       }
     }
     return obsolete;
-  }
-
-  /** Whether a replay needs the entry only to undo an earlier one, if at all. */
-  static boolean leavesNothing(Entry entry) {
-    return entry.hasDatabaseDeleted() || entry.hasGroupDeleted() || entry.hasOpening();
   }
 }

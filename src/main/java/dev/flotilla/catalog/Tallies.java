@@ -42,15 +42,6 @@ public final class Tallies {
     return byShard.values().stream().mapToLong(ShardTally::getDatabases).sum();
   }
 
-  /** What an entry does to its shard's digest. Doing it twice undoes it. */
-  public static long digestChange(Entry entry) {
-    return switch (entry.getChangeCase()) {
-      case DATABASE_CREATED -> Digests.of(entry.getDatabaseCreated().getRoute());
-      case DATABASE_DELETED -> Digests.of(entry.getDatabaseDeleted().getRoute());
-      default -> 0;
-    };
-  }
-
   void count(Entry entry) {
     if (entry.hasCheckpoint()) {
       restoreLastEntries(entry.getCheckpoint());
@@ -61,7 +52,7 @@ public final class Tallies {
           entry.getShard(),
           ShardTally.newBuilder()
               .setLast(entry.getSequence())
-              .setDigest(before.getDigest() ^ digestChange(entry))
+              .setDigest(before.getDigest() ^ Changes.digestChange(entry))
               .setDatabases(before.getDatabases() + born));
     }
   }

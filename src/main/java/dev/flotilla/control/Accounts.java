@@ -9,8 +9,10 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the changes to accounts and their groups. */
 final class Accounts {
@@ -46,7 +48,10 @@ final class Accounts {
     if (create.hasStorageLimitBytes()) {
       account.setStorageLimitBytes(create.getStorageLimitBytes());
     }
-    save(request, account.build(), 0);
+    if (create.hasHistorySeconds()) {
+      account.setHistorySeconds(create.getHistorySeconds());
+    }
+    save(request, account.build(), null);
   }
 
   void update(Request<Account> request, UpdateAccount update) {
@@ -55,19 +60,21 @@ final class Accounts {
       request.refuse(null, noSuchAccount());
       return;
     }
-    Account.Builder account = existing.getAccount().toBuilder().clearStorageLimitBytes();
+    Account.Builder account = existing.getAccount().toBuilder();
     if (update.hasStorageLimitBytes()) {
       account.setStorageLimitBytes(update.getStorageLimitBytes());
+    } else if (!update.getKeepStorageLimit()) {
+      account.clearStorageLimitBytes();
     }
-    save(request, account.build(), existing.getSequence());
+    if (update.hasHistorySeconds()) {
+      account.setHistorySeconds(update.getHistorySeconds());
+    }
+    save(request, account.build(), existing);
   }
 
-  private static void save(Request<Account> request, Account account, long replaces) {
+  private static void save(Request<Account> request, Account account, @Nullable Entry earlier) {
     request.carryOut(
-        Entry.newBuilder()
-            .setAccount(account)
-            .setShard(account.getLedgerShard())
-            .setReplaces(replaces),
+        Sequencer.replacing(earlier).setAccount(account).setShard(account.getLedgerShard()),
         account);
   }
 
@@ -77,15 +84,25 @@ final class Accounts {
     if (!wanted.getLocation().isEmpty() && !sites.contains(wanted.getLocation())) {
       throw Code.BAD_REQUEST.because("the location must be one of " + String.join(", ", sites));
     }
-    Entry latest = map.group(wanted.getAccount(), name);
+    Entry latest = map.groupEntry(wanted.getAccount(), name);
     if (map.account(wanted.getAccount()) == null) {
       request.refuse(null, noSuchAccount());
-    } else if (name.equals(CatalogMap.DEFAULT_GROUP)
-        || (latest != null && latest.hasGroupCreated())) {
+    } else if (map.group(wanted.getAccount(), name) != null) {
       request.refuse(latest, Code.CONFLICT.because("a group named " + name + " already exists"));
     } else {
       Group group = wanted.toBuilder().setId(Ids.random(term.context.random())).build();
       request.carryOut(Entry.newBuilder().setGroupCreated(group), group);
+    }
+  }
+
+  void rotateGroup(Request<Group> request, RotateGroup rotate) {
+    Entry latest = map.groupEntry(rotate.getAccount(), rotate.getName());
+    Group group = map.group(rotate.getAccount(), rotate.getName());
+    if (group == null || map.account(rotate.getAccount()) == null) {
+      request.refuse(latest, noSuchGroup(rotate.getName()));
+    } else {
+      Group rotated = group.toBuilder().setTokenGeneration(group.getTokenGeneration() + 1).build();
+      request.carryOut(Sequencer.replacing(latest).setGroupCreated(rotated), rotated);
     }
   }
 
@@ -94,15 +111,18 @@ final class Accounts {
     if (name.equals(CatalogMap.DEFAULT_GROUP)) {
       throw Code.BAD_REQUEST.because("the default group cannot be deleted");
     }
-    Entry latest = map.group(delete.getAccount(), name);
+    Entry latest = map.groupEntry(delete.getAccount(), name);
     if (latest == null || latest.hasGroupDeleted()) {
-      request.refuse(latest, Code.NOT_FOUND.because("there is no group " + name));
+      request.refuse(latest, noSuchGroup(name));
     } else if (map.hasDatabases(latest.getGroupCreated())) {
       request.refuse(latest, Code.CONFLICT.because("the group " + name + " still has databases"));
     } else {
       Group group = latest.getGroupCreated();
-      request.carryOut(
-          Entry.newBuilder().setGroupDeleted(group).setReplaces(latest.getSequence()), group);
+      request.carryOut(Sequencer.replacing(latest).setGroupDeleted(group), group);
     }
+  }
+
+  private static Failure noSuchGroup(String name) {
+    return Code.NOT_FOUND.because("there is no group " + name);
   }
 }

@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
@@ -14,12 +15,17 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.Drift;
+import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -35,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class Control {
+  /** Longer than a reboot takes. */
+  public static final Duration DEFAULT_LOST_AFTER = Duration.ofMinutes(5);
+
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
 
   /** Creating an account is the operator's call, and shares a quota with no tenant. */
@@ -45,10 +54,18 @@ public final class Control {
   private final Trimmer trimmer;
   private final StoreQueue store;
   private final int operationsPerSecond;
+  private final Duration lostAfter;
   private @Nullable Standby standby;
   private @Nullable Office office;
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond) {
+    this(context, store, operationsPerSecond, DEFAULT_LOST_AFTER);
+  }
+
+  /** A host that has been silent for {@code lostAfter} has its replicas made anew elsewhere. */
+  public Control(
+      NodeContext context, CatalogStore store, int operationsPerSecond, Duration lostAfter) {
+    this.lostAfter = lostAfter;
     this.context = context;
     this.log = new CatalogLog(context, Space.CONTROL);
     this.trimmer = new Trimmer(context.loop(), log);
@@ -71,6 +88,13 @@ public final class Control {
         ControlCalls.DELETE_DATABASE,
         DeleteDatabase::getAccount,
         office -> office.databases::delete);
+    serve(
+        ControlCalls.CHANGE_DATABASE,
+        ChangeDatabase::getAccount,
+        office -> office.databases::change);
+    serve(
+        ControlCalls.ROTATE_GROUP, RotateGroup::getAccount, office -> office.accounts::rotateGroup);
+    context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(log, trimmer);
     context
         .network()
@@ -114,7 +138,7 @@ public final class Control {
     Sequencer sequencer = new Sequencer(term);
     sequencer.open(() -> {
       LOG.info("Now the sequencer of epoch {}", term.epoch);
-      office = new Office(term, sequencer, operationsPerSecond);
+      office = new Office(term, sequencer, operationsPerSecond, lostAfter);
       office.start(storeHorizon);
     });
   }
@@ -128,13 +152,23 @@ public final class Control {
         .serve(
             method,
             (_, call) -> {
-              if (office == null) {
-                throw notInOffice();
-              }
-              BiConsumer<Request<A>, Q> decide = decision.apply(office);
-              return office.admission.admit(
+              Office active = active();
+              BiConsumer<Request<A>, Q> decide = decision.apply(active);
+              return active.admission.admit(
                   account.applyAsLong(call), request -> decide.accept(request, call));
             });
+  }
+
+  private CompletableFuture<Empty> repair(Drift drift) {
+    active().repairs.mend(drift);
+    return completedFuture(Empty.getDefaultInstance());
+  }
+
+  private Office active() {
+    if (office == null) {
+      throw notInOffice();
+    }
+    return office;
   }
 
   /** The obstacle itself is for operators: it can name the store's address. */

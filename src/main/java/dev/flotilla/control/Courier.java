@@ -1,8 +1,11 @@
 package dev.flotilla.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
@@ -13,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Delivers published entries to their shards, and knows which shards answer. */
 final class Courier implements ShardClient.Directory {
@@ -29,6 +34,7 @@ final class Courier implements ShardClient.Directory {
   private final CatalogMap map;
   private final ShardClient client;
   private final TreeMap<Integer, Delivery> deliveries = new TreeMap<>();
+  private @Nullable Consumer<Database> onUnborn;
   private int lastProbed;
 
   Courier(Term term) {
@@ -37,8 +43,14 @@ final class Courier implements ShardClient.Directory {
     this.client = new ShardClient(term.context, this);
   }
 
-  /** Takes up what earlier sequencers had not finished at the last checkpoint. */
-  void start() {
+  /**
+   * Takes up what earlier sequencers had not finished at the last checkpoint.
+   *
+   * @param onUnborn hears of each branch that could not be made, before its create counts as
+   *     committed
+   */
+  void start(Consumer<Database> onUnborn) {
+    this.onUnborn = onUnborn;
     term.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
     term.every(PROBE_PERIOD, this::probe);
   }
@@ -47,7 +59,11 @@ final class Courier implements ShardClient.Directory {
     return client;
   }
 
+  /** Before the start, it leaves the entries for {@link #start} to find. */
   void onPublished(List<Entry> entries) {
+    if (onUnborn == null) {
+      return;
+    }
     Set<Delivery> touched = new LinkedHashSet<>();
     for (Entry entry : entries) {
       if (entry.getShard() != 0) {
@@ -104,7 +120,8 @@ final class Courier implements ShardClient.Directory {
   }
 
   private Delivery delivery(int shard) {
-    return deliveries.computeIfAbsent(shard, _ -> new Delivery(term, client, shard));
+    return deliveries.computeIfAbsent(
+        shard, _ -> new Delivery(term, client, shard, requireNonNull(onUnborn)));
   }
 
   private void probe() {

@@ -1,21 +1,27 @@
 package dev.flotilla.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.Changes;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import java.util.concurrent.CompletableFuture;
 
-/** Decides the creates and deletes of databases. */
+/** Decides the creates, changes and deletes of databases. */
 final class Databases {
   private static final int REQUEST_KEY_BYTES = 16;
 
@@ -35,95 +41,170 @@ final class Databases {
     String name = create.getName();
     ByteString key = requestKey("create", create.getAccount(), name, create.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
-    if (first != null) {
-      request.repeat(first, first.getDatabaseCreated());
-      return;
-    }
     Entry latest = map.database(create.getAccount(), name);
-    if (latest != null && latest.hasDatabaseCreated()) {
-      request.refuse(latest, Code.CONFLICT.because("a database named " + name + " already exists"));
-      return;
+    CompletableFuture<Void> settled =
+        latest == null ? completedFuture(null) : sequencer.settling(latest);
+    if (first != null && !first.getUnborn()) {
+      answerOnceBorn(request, first);
+    } else if (!settled.isDone()) {
+      // Until then a deleted object can still answer to the name, and a new one may yet be unborn.
+      request.decideAfter(settled, () -> create(request, create));
+    } else if (create.getOnlyIfRepeat()) {
+      request.refuse(null, Code.NOT_FOUND.because("the seed's source does not exist"));
+    } else if (latest != null && Changes.isLiveDatabase(latest)) {
+      request.refuse(null, Code.CONFLICT.because("a database named " + name + " already exists"));
+    } else {
+      createUnderFreeName(request, create, key);
     }
-    if (latest != null) {
-      // Until its shard has committed the delete, the old object can still answer to the name.
-      CompletableFuture<Void> freed = sequencer.settling(latest);
-      if (!freed.isDone()) {
-        request.decideAfter(freed, () -> create(request, create));
-        return;
-      }
-    }
-    createUnderFreeName(request, create, key);
   }
 
   private void createUnderFreeName(
       Request<Database> request, CreateDatabase create, ByteString key) {
     Entry account = map.account(create.getAccount());
-    boolean inDefault = create.getGroup().equals(CatalogMap.DEFAULT_GROUP);
-    Entry group = inDefault ? null : map.group(create.getAccount(), create.getGroup());
+    Group group = map.group(create.getAccount(), create.getGroup());
     if (account == null) {
       request.refuse(null, Accounts.noSuchAccount());
-    } else if (!inDefault && (group == null || group.hasGroupDeleted())) {
-      request.refuse(group, Code.BAD_REQUEST.because("there is no group " + create.getGroup()));
+    } else if (group == null) {
+      request.refuse(
+          map.groupEntry(create.getAccount(), create.getGroup()),
+          Code.BAD_REQUEST.because("there is no group " + create.getGroup()));
     } else if (create.getOverLimit()) {
       request.refuse(null, Code.BLOCKED.because("the organization is over its storage limit"));
     } else {
-      Database database =
-          newDatabase(
-              create,
-              account.getAccount(),
-              group == null
-                  ? CatalogMap.defaultGroup(create.getAccount())
-                  : group.getGroupCreated());
-      request.carryOut(
-          Entry.newBuilder()
-              .setDatabaseCreated(database)
-              .setShard(database.getRoute().getShard())
-              .setRequestKey(key),
-          database);
+      Database database = newDatabase(create, account.getAccount(), group);
+      int shard = database.getRoute().getShard();
+      answerOnceBorn(
+          request,
+          request.append(
+              Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key)));
     }
   }
 
   private Database newDatabase(CreateDatabase create, Account account, Group group) {
-    int shard =
-        group.getLocation().isEmpty()
-            ? chooser.near(create.getNearSite())
-            : chooser.at(group.getLocation());
-    return Database.newBuilder()
+    Database.Builder database =
+        Database.newBuilder()
+            .setAccount(account.getId())
+            .setName(create.getName())
+            .setGroup(group.getName())
+            .setGroupId(group.getId())
+            .setLedgerShard(account.getLedgerShard())
+            .setCreatedAtMillis(term.context.loop().wallMillis());
+    if (create.hasSeed()) {
+      database.setSeed(create.getSeed());
+    }
+    if (create.hasConfiguration()) {
+      database.setConfiguration(create.getConfiguration());
+    }
+    return database
         .setRoute(
             Route.newBuilder()
                 .setId(Ids.random(term.context.random()))
                 .setSequence(sequencer.nextSequence())
-                .setShard(shard))
-        .setAccount(account.getId())
-        .setName(create.getName())
-        .setGroup(group.getName())
-        .setGroupId(group.getId())
-        .setLedgerShard(account.getLedgerShard())
-        .setCreatedAtMillis(term.context.loop().wallMillis())
+                .setShard(chooser.forDatabase(create, group)))
         .build();
+  }
+
+  private void answerOnceBorn(Request<Database> request, Entry create) {
+    Database database = create.getDatabaseCreated();
+    request.onceSettled(
+        create,
+        () -> {
+          Entry latest =
+              database.hasSeed() ? map.database(database.getAccount(), database.getName()) : null;
+          if (latest != null && latest.getUnborn() && isAbout(latest, database)) {
+            request.refuse(
+                latest,
+                Code.UNAVAILABLE.because("the branch's source went away before it was made"));
+          } else {
+            request.answer().complete(database);
+          }
+        });
+  }
+
+  /** Frees the name and the idempotency key of a branch that its shard could not make. */
+  void deleteUnborn(Database database) {
+    Entry latest = map.database(database.getAccount(), database.getName());
+    if (latest != null && Changes.isLiveDatabase(latest) && isAbout(latest, database)) {
+      sequencer.append(deleting(latest, createOf(latest).getRequestKey()).setUnborn(true));
+    }
   }
 
   void delete(Request<Database> request, DeleteDatabase delete) {
     String name = delete.getName();
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
-    if (first != null) {
-      request.repeat(first, first.getDatabaseDeleted());
-      return;
-    }
     Entry latest = map.database(delete.getAccount(), name);
+    if (first != null) {
+      request.onceSettled(first, () -> request.answer().complete(first.getDatabaseDeleted()));
+    } else if (latest == null || latest.hasDatabaseDeleted()) {
+      request.refuse(latest, noSuchDatabase(name));
+    } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
+      request.refuse(latest, Code.FORBIDDEN.because(name + " has delete protection on"));
+    } else {
+      request.carryOut(deleting(latest, key), Changes.database(latest));
+    }
+  }
+
+  private Entry.Builder deleting(Entry latest, ByteString key) {
+    Entry create = createOf(latest);
+    Entry.Builder delete = Sequencer.replacing(create);
+    if (latest.hasDatabaseChanged()) {
+      delete.addReplaces(latest.getSequence());
+    }
+    return delete
+        .setDatabaseDeleted(Changes.database(latest))
+        .setShard(latest.getShard())
+        .setRequestKey(key)
+        .setRetained(!key.isEmpty() || !create.getRequestKey().isEmpty());
+  }
+
+  /** A change replaces only an earlier change, because a replay counts creates. */
+  void change(Request<Database> request, ChangeDatabase change) {
+    Entry latest = map.database(change.getAccount(), change.getName());
     if (latest == null || latest.hasDatabaseDeleted()) {
-      request.refuse(latest, Code.NOT_FOUND.because("there is no database named " + name));
+      request.refuse(latest, noSuchDatabase(change.getName()));
       return;
     }
+    Database changed = changed(Changes.database(latest), change);
     request.carryOut(
-        Entry.newBuilder()
-            .setDatabaseDeleted(latest.getDatabaseCreated())
-            .setShard(latest.getShard())
-            .setReplaces(latest.getSequence())
-            .setRequestKey(key)
-            .setRetained(!key.isEmpty() || !latest.getRequestKey().isEmpty()),
-        latest.getDatabaseCreated());
+        Sequencer.replacing(latest.hasDatabaseChanged() ? latest : null)
+            .setDatabaseChanged(changed)
+            .setShard(latest.getShard()),
+        changed);
+  }
+
+  private static Database changed(Database before, ChangeDatabase change) {
+    Configuration.Builder configuration = before.getConfiguration().toBuilder();
+    if (change.hasSizeLimitBytes()) {
+      configuration.setSizeLimitBytes(change.getSizeLimitBytes());
+    }
+    if (change.hasBlockReads()) {
+      configuration.setBlockReads(change.getBlockReads());
+    }
+    if (change.hasBlockWrites()) {
+      configuration.setBlockWrites(change.getBlockWrites());
+    }
+    if (change.hasDeleteProtection()) {
+      configuration.setDeleteProtection(change.getDeleteProtection());
+    }
+    return before.toBuilder()
+        .setConfiguration(configuration)
+        .setTokenGeneration(before.getTokenGeneration() + (change.getRotateTokens() ? 1 : 0))
+        .build();
+  }
+
+  private Entry createOf(Entry live) {
+    return live.hasDatabaseCreated()
+        ? live
+        : requireNonNull(term.log.entry(Changes.database(live).getRoute().getSequence()));
+  }
+
+  private static boolean isAbout(Entry entry, Database database) {
+    return Changes.database(entry).getRoute().equals(database.getRoute());
+  }
+
+  private static Failure noSuchDatabase(String name) {
+    return Code.NOT_FOUND.because("there is no database named " + name);
   }
 
   /** A key means something only for one verb and one name. It is empty if the caller gave none. */

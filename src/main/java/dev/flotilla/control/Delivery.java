@@ -2,11 +2,14 @@ package dev.flotilla.control;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Hands one shard its published entries, again and again, until it has committed them. */
 final class Delivery {
@@ -18,6 +21,7 @@ final class Delivery {
   private final Term term;
   private final ShardClient shards;
   private final int shard;
+  private final Consumer<Database> onUnborn;
 
   /** The shard has committed all of its entries up to here. */
   private final Watermark committed;
@@ -31,7 +35,8 @@ final class Delivery {
 
   private boolean failing;
 
-  Delivery(Term term, ShardClient shards, int shard) {
+  Delivery(Term term, ShardClient shards, int shard, Consumer<Database> onUnborn) {
+    this.onUnborn = onUnborn;
     this.term = term;
     this.shards = shards;
     this.shard = shard;
@@ -66,8 +71,8 @@ final class Delivery {
   void pump() {
     while (!paused && inFlight < MAX_IN_FLIGHT && sent < lastPublished()) {
       List<Entry> entries = term.log.entriesOf(shard, sent, MAX_ENTRIES);
-      sent = entries.getLast().getSequence();
-      send(entries, sent);
+      sent = entries.isEmpty() ? lastPublished() : entries.getLast().getSequence();
+      send(entries, entries.isEmpty() ? 0 : sent);
     }
   }
 
@@ -85,13 +90,15 @@ final class Delivery {
     Follow follow = Follow.newBuilder().setShard(shard).addAllEntries(entries).build();
     term.after(
         shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT),
-        cursor -> onCursor(cursor.getSequence(), through),
-        _ -> retry());
+        reply -> onReply(reply, through),
+        _ -> retryAfter(committed.level()));
   }
 
-  private void onCursor(long cursor, long through) {
+  private void onReply(Cursor reply, long through) {
+    long cursor = reply.getSequence();
+    reply.getUnbornList().forEach(onUnborn);
     if (cursor < through) {
-      retry();
+      retryAfter(cursor);
     } else {
       inFlight--;
       failing = false;
@@ -103,7 +110,7 @@ final class Delivery {
     pump();
   }
 
-  private void retry() {
+  private void retryAfter(long cursor) {
     inFlight--;
     failing = true;
     if (!paused) {
@@ -112,7 +119,7 @@ final class Delivery {
           RETRY_PAUSE,
           () -> {
             paused = false;
-            sent = committed.level();
+            sent = cursor;
             pump();
           });
     }

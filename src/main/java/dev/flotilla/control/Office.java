@@ -2,29 +2,39 @@ package dev.flotilla.control;
 
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
 
 /** What a node runs while it is the active sequencer. */
 final class Office {
   final Admission admission;
   final Accounts accounts;
   final Databases databases;
+  final Repairs repairs;
   private final Term term;
   private final Sequencer sequencer;
   private final Placer placer;
+  private final Healer healer;
+  private final Scrubber scrubber;
 
   /** The sequencer must have opened its epoch. */
-  Office(Term term, Sequencer sequencer, int operationsPerSecond) {
+  Office(Term term, Sequencer sequencer, int operationsPerSecond, Duration lostAfter) {
     ShardChooser chooser = new ShardChooser(term, sequencer.courier());
     this.term = term;
     this.sequencer = sequencer;
     this.admission = new Admission(term, sequencer, operationsPerSecond);
     this.accounts = new Accounts(term, sequencer, chooser);
     this.databases = new Databases(term, sequencer, chooser);
+    this.repairs = new Repairs(term, sequencer);
     this.placer = new Placer(term, sequencer);
+    this.healer = new Healer(term, sequencer, lostAfter);
+    this.scrubber = new Scrubber(term);
   }
 
   void start(Horizon storeHorizon) {
+    sequencer.courier().start(databases::deleteUnborn);
     placer.start();
+    healer.start();
+    scrubber.start();
     new StoreTrimmer(term, sequencer.writer(), storeHorizon).start();
   }
 
@@ -34,6 +44,8 @@ final class Office {
       status.addStuck("changes are refused, because the central store does not answer");
     }
     placer.describe(status);
+    healer.describe(status);
+    scrubber.describe(status);
     sequencer.courier().describe(status);
   }
 }

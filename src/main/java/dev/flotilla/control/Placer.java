@@ -3,7 +3,6 @@ package dev.flotilla.control;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.Empty;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
@@ -17,9 +16,7 @@ import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +32,6 @@ final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration MAX_BACKOFF = Duration.ofMinutes(1);
-  private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(10);
   private static final int DATA_SHARDS_PER_HOST = 4;
   private static final int MAX_LEDGER_SHARDS = 8;
@@ -98,32 +94,21 @@ final class Placer {
     if (wanted().isEmpty()) {
       return;
     }
-    Map<String, Long> incarnations = new HashMap<>();
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (Node host : hosts) {
-      calls.add(
-          network
-              .call(
-                  host.name(), ShardCalls.INCARNATION, Empty.getDefaultInstance(), INQUIRY_TIMEOUT)
-              .thenAccept(answer -> incarnations.put(host.name(), answer.getValue())));
-    }
-    term.after(all(calls), _ -> plan(incarnations), _ -> plan(incarnations));
+    term.after(Roll.call(term.context), this::plan);
   }
 
-  private void plan(Map<String, Long> incarnations) {
-    List<Node> answering = hosts.stream().filter(n -> incarnations.containsKey(n.name())).toList();
+  private void plan(Roll roll) {
     Spread spread = new Spread(hosts, term.log.map().placements());
     Entry taken = term.log.map().shardNumbers();
     int nextLedger = taken == null ? 1 : taken.getShardNumbers().getNextLedger();
     int nextData = taken == null ? Shards.FIRST_DATA_SHARD : taken.getShardNumbers().getNextData();
     List<Found> foundings = new ArrayList<>();
     for (Wanted wanted : wanted()) {
-      if (incarnations.containsKey(wanted.home().name())
+      if (roll.answered(wanted.home().name())
           && (!wanted.ledger() || Shards.isLedger(nextLedger))) {
-        List<Node> members = spread.found(wanted.home(), answering).orElse(List.of());
+        List<Node> members = spread.found(wanted.home(), roll.answering()).orElse(List.of());
         if (!members.isEmpty()) {
-          foundings.add(
-              founding(wanted.ledger() ? nextLedger++ : nextData++, members, incarnations));
+          foundings.add(founding(wanted.ledger() ? nextLedger++ : nextData++, members, roll));
         }
       }
     }
@@ -133,18 +118,17 @@ final class Placer {
     }
     Entry numbers =
         sequencer.append(
-            Entry.newBuilder()
+            Sequencer.replacing(taken)
                 .setShardNumbers(
-                    ShardNumbers.newBuilder().setNextLedger(nextLedger).setNextData(nextData))
-                .setReplaces(taken == null ? 0 : taken.getSequence()));
+                    ShardNumbers.newBuilder().setNextLedger(nextLedger).setNextData(nextData)));
     term.after(sequencer.settling(numbers), _ -> found(foundings));
   }
 
-  private static Found founding(int shard, List<Node> members, Map<String, Long> incarnations) {
+  private static Found founding(int shard, List<Node> members, Roll roll) {
     Found.Builder found =
         Found.newBuilder().setShard(shard).setPreferredLeader(members.getFirst().name());
     for (Node member : members) {
-      long incarnation = incarnations.getOrDefault(member.name(), 0L);
+      long incarnation = roll.incarnation(member);
       found.addFounders(Founder.newBuilder().setNode(member.name()).setIncarnation(incarnation));
     }
     return found.build();

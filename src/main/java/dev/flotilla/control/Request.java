@@ -5,7 +5,7 @@ import dev.flotilla.wire.catalog.Entry;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A management call that has been admitted, and the three ways in which it can be decided. */
+/** A management call that has been admitted, and the ways in which it can be decided. */
 final class Request<A> {
   private final Term term;
   private final Sequencer sequencer;
@@ -29,16 +29,20 @@ final class Request<A> {
 
   /** Appends a change, and answers once it has settled. */
   void carryOut(Entry.Builder change, A result) {
+    onceSettled(append(change), () -> answer.complete(result));
+  }
+
+  Entry append(Entry.Builder change) {
     if (change.getShard() != 0 && sequencer.courier().isStuck(change.getShard())) {
       throw Failure.Code.UNAVAILABLE.because("shard " + change.getShard() + " has no leader");
     }
-    repeat(sequencer.append(change), result);
+    return sequencer.append(change);
   }
 
-  /** Answers once an entry that does the same as this call has settled. */
-  void repeat(Entry entry, A result) {
+  /** Goes on once {@code entry}, which does what this call asks for, has settled. */
+  void onceSettled(Entry entry, Runnable next) {
     sequence = entry.getSequence();
-    sequencer.settling(entry).thenRun(() -> answer.complete(result));
+    sequencer.settling(entry).thenRun(next);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers entries, and sees each through its three steps: stored ({@link Writer}), published
@@ -33,7 +34,6 @@ final class Sequencer {
   private final long clockOriginMillis;
   private final long clockOriginNanos;
   private long lastChange;
-  private boolean open;
 
   /** The store must hold exactly the log. */
   Sequencer(Term term) {
@@ -50,12 +50,11 @@ final class Sequencer {
 
   /** Opens the epoch. Nothing else may be appended before {@code onOpen} runs. */
   void open(Runnable onOpen) {
-    Opening.Builder opening = Opening.newBuilder().setNode(term.context.name());
+    Opening.Builder opening =
+        Opening.newBuilder().setNode(term.context.name()).setId(Ids.random(term.context.random()));
     term.after(
         settling(append(Entry.newBuilder().setOpening(opening))),
         _ -> {
-          open = true;
-          courier.start();
           term.every(CHECKPOINT_PERIOD, this::checkpoint);
           onOpen.run();
         });
@@ -94,6 +93,13 @@ final class Sequencer {
     return entry;
   }
 
+  /** The start of an entry that makes {@code earlier} obsolete, if there is one. */
+  static Entry.Builder replacing(@Nullable Entry earlier) {
+    return earlier == null
+        ? Entry.newBuilder()
+        : Entry.newBuilder().addReplaces(earlier.getSequence());
+  }
+
   long nextSequence() {
     return log.last().getSequence() + 1;
   }
@@ -121,9 +127,7 @@ final class Sequencer {
   }
 
   private void onPublished(List<Entry> entries) {
-    if (open) {
-      courier.onPublished(entries);
-    }
+    courier.onPublished(entries);
     published.raise(log.published().getSequence());
     writer.wake();
   }
@@ -140,9 +144,6 @@ final class Sequencer {
     log.tallies()
         .all()
         .forEach((shard, tally) -> checkpoint.addShards(shard).addLastInShard(tally.getLast()));
-    append(
-        Entry.newBuilder()
-            .setCheckpoint(checkpoint)
-            .setReplaces(previous == null ? 0 : previous.getSequence()));
+    append(replacing(previous).setCheckpoint(checkpoint));
   }
 }

@@ -2,12 +2,15 @@ package dev.flotilla.control;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.control.CreateDatabase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,16 +33,27 @@ final class ShardChooser {
     this.courier = courier;
   }
 
-  /** A shard of the nearest site that has one that answers. */
-  int near(String site) {
+  /**
+   * A branch is born beside its source. Any other database goes to its group's site, or else to the
+   * nearest site that has a shard that answers.
+   */
+  int forDatabase(CreateDatabase create, Group group) {
     refresh();
-    List<String> sites = sitesNearestFirst.computeIfAbsent(site, this::sitesNearestTo);
-    return choose(sites.stream().map(dataShardsBySite::get).toList(), "no shard has a leader");
-  }
-
-  int at(String site) {
-    refresh();
-    return choose(List.of(dataShardsBySite.get(site)), "no shard of " + site + " has a leader");
+    if (create.hasSeed()) {
+      int shard = create.getSeed().getShard();
+      if (Shards.isLedger(shard) || !term.log.map().placementEntries().containsKey(shard)) {
+        throw Code.BAD_REQUEST.because("the seed names no data shard");
+      }
+      return shard;
+    }
+    String pinned = group.getLocation();
+    if (!pinned.isEmpty()) {
+      return choose(
+          List.of(dataShardsBySite.get(pinned)), "no shard of " + pinned + " has a leader");
+    }
+    List<String> sites =
+        sitesNearestFirst.computeIfAbsent(create.getNearSite(), this::sitesNearestTo);
+    return choose(Lists.transform(sites, dataShardsBySite::get), "no shard has a leader");
   }
 
   int ledger() {

@@ -42,8 +42,14 @@ final class Spread {
     return Optional.of(members);
   }
 
-  /** The best of {@code candidates} to join {@code members}. */
-  Optional<Node> best(List<Node> members, List<Node> candidates) {
+  /** The best of the hosts that answer to join {@code members}. Any is better than none. */
+  Optional<Node> replacement(List<Node> members, List<Node> answering) {
+    Optional<Node> best = best(members, answering);
+    best.ifPresent(node -> replicas.add(node.name()));
+    return best;
+  }
+
+  private Optional<Node> best(List<Node> members, List<Node> candidates) {
     return candidates.stream()
         .filter(node -> !members.contains(node))
         .min(

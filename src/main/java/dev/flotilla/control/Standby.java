@@ -8,6 +8,8 @@ import dev.flotilla.catalog.Survey;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +28,7 @@ final class Standby {
   private final NodeContext context;
   private final List<Node> replicas;
   private final Quorums quorums;
+  private final CatalogLog log;
   private final FeedReader reader;
   private final StoreQueue store;
   private final LongConsumer onTurn;
@@ -39,6 +42,7 @@ final class Standby {
     this.context = context;
     this.replicas = context.topology().with(Role.ROUTING);
     this.quorums = Quorums.of(context.topology());
+    this.log = log;
     this.reader = new FeedReader(context, log);
     this.store = store;
     this.onTurn = onTurn;
@@ -92,12 +96,26 @@ final class Standby {
     } else {
       Callbacks.on(
           context.loop(),
-          store.call(1, CatalogStore::head),
+          reader
+              .drained()
+              .thenCompose(_ -> store.call(1, it -> it.read(0)))
+              .thenAccept(this::checkSameCatalog)
+              .thenCompose(_ -> store.call(1, CatalogStore::head)),
           head -> {
             reader.close();
             onTurn.accept(Math.max(head.epoch(), survey.highestPromise()) + 1);
           },
           failure -> waitBecause(failure.getMessage()));
+    }
+  }
+
+  /** Given the wrong URL, a sequencer would mix two catalogs, or write one over the other. */
+  private void checkSameCatalog(List<Entry> firstRows) {
+    Entry first = log.published().getSequence() == 0 ? null : log.entry(1);
+    if (first != null
+        && firstRows.stream().anyMatch(row -> !row.hasOpening())
+        && !first.equals(firstRows.getFirst())) {
+      throw Code.UNAVAILABLE.because("the central store holds another fleet's catalog");
     }
   }
 

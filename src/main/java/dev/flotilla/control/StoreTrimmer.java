@@ -62,7 +62,8 @@ final class StoreTrimmer {
     if (writer.hasFullBatch()) {
       term.after(YIELD_PAUSE, () -> read(after, next));
     } else {
-      term.after(term.store.call(1, store -> store.read(after)), next);
+      // A damaged row must not end the term. The scrub reports it, and the writer finds an outage.
+      term.after(term.store.call(1, store -> store.read(after)), next, _ -> next.accept(List.of()));
     }
   }
 

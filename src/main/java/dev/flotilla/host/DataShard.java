@@ -8,16 +8,21 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.shard.ObjectPage;
 import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.usage.Total;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard that holds tenants' databases. */
 final class DataShard extends Shard implements ShardState.Listener {
+  private static final int PAGE_OBJECTS = 500;
+
   final ShardState state;
   final RecentWrites recentWrites;
 
@@ -47,12 +52,29 @@ final class DataShard extends Shard implements ShardState.Listener {
     return propose(command.build());
   }
 
+  CompletableFuture<ObjectPage> listObjects(long after) {
+    return readLatest(() -> {
+      List<Route> routes =
+          state.records.after(after, PAGE_OBJECTS).stream()
+              .filter(record -> !ObjectRecords.isTemplate(record))
+              .map(record -> record.getDatabase().getRoute())
+              .toList();
+      return ObjectPage.newBuilder()
+          .setCursor(cursor())
+          .addAllRoutes(routes)
+          .setMore(routes.size() == PAGE_OBJECTS)
+          .build();
+    });
+  }
+
   @Override
   protected void applyEntry(long index, Entry entry, Batch batch) {
     switch (entry.getChangeCase()) {
       case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
       case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);
       case DATABASE_CHANGED -> state.change(entry.getDatabaseChanged(), batch);
+      case OBJECT_RESTORED -> state.restore(index, entry.getObjectRestored(), batch);
+      case OBJECT_REMOVED -> state.delete(index, entry.getObjectRemoved(), batch);
       default -> {}
     }
   }

@@ -104,6 +104,9 @@ public final class Host {
         ShardCalls.FOUND,
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
+    network.serve(
+        ShardCalls.LIST_OBJECTS,
+        (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
     network.serve(ShardCalls.QUERY, (_, query) -> leader(query.getRoute().getShard()).query(query));
     network.serve(
         ShardCalls.SETTLE,

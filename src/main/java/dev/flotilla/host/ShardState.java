@@ -90,6 +90,13 @@ final class ShardState {
     count(index, database, 1, storageBytes(record.getVolume()), batch);
   }
 
+  /** Makes the object of a live database, if it has none. */
+  void restore(long index, Database database, Batch batch) {
+    if (records.get(database.getRoute().getSequence()).isEmpty()) {
+      create(index, database, batch);
+    }
+  }
+
   void change(Database database, Batch batch) {
     records
         .get(database.getRoute().getSequence())

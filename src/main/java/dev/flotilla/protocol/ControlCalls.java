@@ -1,5 +1,6 @@
 package dev.flotilla.protocol;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Account;
@@ -10,6 +11,7 @@ import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.Drift;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 
@@ -50,6 +52,10 @@ public final class ControlCalls {
   /** Raises the group's token generation by one. */
   public static final Method<RotateGroup, Group> ROTATE_GROUP =
       new Method<>(121, "control.rotate_group", Lane.REQUEST, RotateGroup.parser(), Group.parser());
+
+  /** Asks for repairs. The sequencer makes those that its own map bears out, at a limited rate. */
+  public static final Method<Drift, Empty> REPAIR =
+      new Method<>(106, "control.repair", Lane.REQUEST, Drift.parser(), Empty.parser());
 
   private ControlCalls() {}
 }

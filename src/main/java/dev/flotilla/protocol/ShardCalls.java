@@ -10,7 +10,9 @@ import dev.flotilla.wire.shard.FindByName;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.shard.Incarnation;
+import dev.flotilla.wire.shard.ListObjects;
 import dev.flotilla.wire.shard.ObjectInfo;
+import dev.flotilla.wire.shard.ObjectPage;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
@@ -52,6 +54,10 @@ public final class ShardCalls {
   /** Bars an attempt at a query from starting, and says what became of it. It can be repeated. */
   public static final Method<Settle, Settlement> SETTLE =
       new Method<>(320, "shard.settle", Lane.REQUEST, Settle.parser(), Settlement.parser());
+
+  /** For a routing replica that is looking into a digest that differs from the catalog's. */
+  public static final Method<ListObjects, ObjectPage> LIST_OBJECTS =
+      new Method<>(310, "shard.list_objects", Lane.BULK, ListObjects.parser(), ObjectPage.parser());
 
   private ShardCalls() {}
 }

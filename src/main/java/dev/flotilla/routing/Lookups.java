@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -97,9 +98,9 @@ final class Lookups {
     for (Name name : lookup.getNamesList()) {
       Candidates.Builder candidates = Candidates.newBuilder().setComplete(complete);
       Entry latest = map.database(name.getAccount(), name.getName());
-      if (latest != null && latest.hasDatabaseCreated()) {
+      if (latest != null && Changes.isLiveDatabase(latest)) {
         // A name is reused only after its shard has committed the delete, so older ones are gone.
-        candidates.addDatabases(latest.getDatabaseCreated());
+        candidates.addDatabases(Changes.database(latest));
       } else if (latest != null && latest.getSequence() > map.delivered()) {
         // The object may still answer, and it must not do so after a 404.
         candidates.addDatabases(latest.getDatabaseDeleted());

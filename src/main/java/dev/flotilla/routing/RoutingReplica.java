@@ -7,6 +7,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.FeedSource;
+import dev.flotilla.catalog.Mender;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -20,8 +21,6 @@ import dev.flotilla.wire.status.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
@@ -36,6 +35,7 @@ public final class RoutingReplica {
   private final Voter voter;
   private final Recovery recovery;
   private final Rounds rounds;
+  private final Inspector inspector;
 
   public RoutingReplica(NodeContext context) {
     this.context = context;
@@ -49,6 +49,7 @@ public final class RoutingReplica {
     this.voter = new Voter(context, log, reader);
     this.recovery = new Recovery(context, peers, voter, reader);
     this.rounds = new Rounds(context, peers, log, voter, reader);
+    this.inspector = new Inspector(context, log);
   }
 
   public void start() {
@@ -76,6 +77,7 @@ public final class RoutingReplica {
     } else if (!voter.counts()) {
       status.addStuck("the routing replica has not caught up with the best of its peers yet");
     }
+    inspector.describe(status);
   }
 
   private void followPeers() {
@@ -90,33 +92,35 @@ public final class RoutingReplica {
     network.serve(FeedCalls.INQUIRE, (_, inquiry) -> voter.inquire(inquiry));
     network.serve(FeedCalls.APPEND, voter::append);
     network.serve(FeedCalls.READ, (_, read) -> completedFuture(source.readWithTail(read)));
+    Mender mender = new Mender(context, Space.ROUTING, log);
+    network.listen(FeedCalls.SCRUB, (_, sample) -> mender.compare(sample));
   }
 
   private void serveEdgesAndHosts() {
     Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
     Listings listings = new Listings(log.map(), rounds);
-    Heartbeats heartbeats = new Heartbeats(context, log);
+    Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
-    serve(RoutingCalls.LOOKUP, lookups::lookup);
-    serve(RoutingCalls.ACCOUNT, listings::account);
-    serve(RoutingCalls.LIST, listings::databases);
-    serve(RoutingCalls.PLACEMENTS, listings::placements);
-    serve(RoutingCalls.ENTRIES, query -> completedFuture(heartbeats.entries(query)));
-    serve(RoutingCalls.HEARTBEAT, heartbeat -> completedFuture(heartbeats.receive(heartbeat)));
+    serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));
+    serve(RoutingCalls.ACCOUNT, (_, query) -> listings.account(query));
+    serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
+    serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
+    serve(RoutingCalls.ENTRIES, (_, query) -> completedFuture(heartbeats.entries(query)));
+    serve(RoutingCalls.HEARTBEAT, (host, beat) -> completedFuture(heartbeats.receive(host, beat)));
   }
 
   /** A replica with no map refuses, so that its callers turn to one that has. */
   private <Q extends MessageLite, A extends MessageLite> void serve(
-      Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+      Method<Q, A> method, Network.Handler<Q, A> handler) {
     context
         .network()
         .serve(
             method,
-            (_, request) -> {
+            (from, request) -> {
               if (!log.isWhole() || log.last().getSequence() == 0) {
                 throw Code.UNAVAILABLE.because("the routing replica does not have the catalog yet");
               }
-              return handler.apply(request);
+              return handler.handle(from, request);
             });
   }
 }
