@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.consensus.Replicas;
 import dev.flotilla.consensus.StateMachine;
+import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.object.Residents;
@@ -46,6 +47,7 @@ public final class Host {
       Session.Factory sessions,
       Executor sqlWorkers,
       long objectMemoryBytes,
+      Tuning tuning,
       RoutingClient routing,
       ShardClient shardClient,
       Meter meter,
@@ -62,7 +64,7 @@ public final class Host {
             meter,
             new Retention(routing),
             this::rebuild);
-    this.replicas = new Replicas(context, this::open);
+    this.replicas = new Replicas(context, this::open, tuning);
     this.heartbeats = new Heartbeats(context, routing, shards);
   }
 

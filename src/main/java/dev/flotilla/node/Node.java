@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.JdbcCatalogStore;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.edge.api.Api;
@@ -133,6 +134,7 @@ public final class Node {
         () -> new Sessions(loadSqlite(), context.limits(), loop::nanoTime, tempDir),
         new SqlWorkers(SQL_THREADS, Sqlite.STACK_BYTES),
         fleet.objectMemoryBytes(),
+        Tuning.DEFAULT,
         () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded)),
         fleet.catalogOperationsPerSecond(),
         new EdgeSettings(

@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.CatalogStore;
 import dev.flotilla.control.Control;
 import dev.flotilla.edge.Edge;
@@ -32,6 +33,7 @@ public final class Roles {
       Supplier<Session.Factory> sessions,
       Executor sqlWorkers,
       long objectMemoryBytes,
+      Tuning replication,
       Supplier<CatalogStore> catalog,
       int catalogOperationsPerSecond,
       EdgeSettings edge) {}
@@ -109,6 +111,7 @@ public final class Roles {
               services.sessions().get(),
               services.sqlWorkers(),
               services.objectMemoryBytes(),
+              services.replication(),
               routing,
               shards,
               reporter,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -239,6 +240,7 @@ final class HostRig {
             sessions,
             context.background(),
             memoryBytes,
+            Tuning.DEFAULT,
             new RoutingClient(context),
             shards,
             _ -> {},

@@ -117,6 +117,7 @@ final class Fleet implements AutoCloseable {
         () -> sessions(context),
         context.background(),
         scenario.objectMemoryBytes(),
+        scenario.tuning(),
         () -> store,
         scenario.catalogOperationsPerSecond(),
         EDGE);
