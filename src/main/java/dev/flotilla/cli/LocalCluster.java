@@ -10,7 +10,7 @@ import dev.flotilla.client.Reply;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
-import dev.flotilla.node.PrivateFiles;
+import dev.flotilla.storage.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.net.ServerSocket;

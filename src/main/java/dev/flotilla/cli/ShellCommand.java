@@ -2,7 +2,7 @@ package dev.flotilla.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.flotilla.node.PrivateFiles;
+import dev.flotilla.storage.PrivateFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -14,7 +14,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -166,9 +165,7 @@ final class Target {
   private static URI parse(String url) {
     URI parsed = URI.create(CharMatcher.is('/').trimTrailingFrom(url.strip()));
     checkArgument(
-        parsed.getHost() != null
-            && Set.of("http", "https").contains(String.valueOf(parsed.getScheme()))
-            && parsed.getPath().isEmpty(),
+        parsed.getHost() != null && "http".equals(parsed.getScheme()) && parsed.getPath().isEmpty(),
         "'%s' is not an edge's URL, such as http://127.0.0.1:7001",
         url);
     return parsed;

@@ -8,7 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import dev.flotilla.node.FleetFile;
-import dev.flotilla.node.PrivateFiles;
+import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

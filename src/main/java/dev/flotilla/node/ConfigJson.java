@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -14,17 +15,19 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
-import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Primitives;
 import dev.flotilla.fleet.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -94,37 +97,48 @@ final class ConfigJson {
     }
   }
 
+  /** Jackson's own words are not passed on, because they quote the text, and so its secrets. */
   private static String explain(JsonProcessingException error) {
-    if (!(error instanceof JsonMappingException mapping)) {
-      return "it is not valid JSON: " + error.getOriginalMessage();
+    if (!(error instanceof JsonMappingException mapping)
+        || error.getCause() instanceof JsonParseException) {
+      return "it is not valid JSON, or names a field twice";
     }
-    String path =
-        mapping.getPath().stream()
-            .map(at ->
-                at.getFieldName() == null ? "[" + at.getIndex() + "]" : "." + at.getFieldName())
-            .collect(joining());
+    String path = mapping.getPath().stream().map(ConfigJson::step).collect(joining());
     return (path.isEmpty() ? "" : path.substring(1) + ": ") + problem(mapping);
   }
 
+  private static String step(JsonMappingException.Reference at) {
+    return at.getFieldName() == null ? "[" + at.getIndex() + "]" : "." + at.getFieldName();
+  }
+
   private static String problem(JsonMappingException error) {
-    String message = error.getOriginalMessage();
+    if (error.getCause() instanceof IllegalArgumentException refusal) {
+      return String.valueOf(refusal.getMessage());
+    }
+    if (error.getOriginalMessage().startsWith("Missing required")) {
+      return "this field is missing";
+    }
     return switch (error) {
       case UnrecognizedPropertyException unknown ->
           "there is no such field; the fields here are "
               + unknown.getKnownPropertyIds().stream().map(Object::toString).sorted().toList();
-      case ValueInstantiationException _
-          when error.getCause() instanceof IllegalArgumentException e ->
-          String.valueOf(e.getMessage());
       case ValueInstantiationException _, InvalidNullException _ -> "a required value is null";
-      case InvalidFormatException format when format.getTargetType().isEnum() ->
-          "it must be one of "
-              + Arrays.toString(format.getTargetType().getEnumConstants()).toLowerCase(Locale.ROOT);
-      default -> {
-        if (error.getCause() instanceof JsonProcessingException syntax) {
-          yield explain(syntax);
-        }
-        yield message.startsWith("Missing required") ? "this field is missing" : message;
-      }
+      case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
+          "it must be " + describe(Primitives.wrap(mismatch.getTargetType()));
+      default -> "its value is out of range, or of the wrong kind";
     };
+  }
+
+  private static String describe(Class<?> type) {
+    if (type.isEnum()) {
+      return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+    }
+    if (Number.class.isAssignableFrom(type)) {
+      return "a whole number";
+    }
+    if (List.class.isAssignableFrom(type)) {
+      return "a list";
+    }
+    return type == String.class ? "a string" : "one JSON object";
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

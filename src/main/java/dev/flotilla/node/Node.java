@@ -17,6 +17,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
 import dev.flotilla.transport.NettyNetwork;
 import io.micrometer.core.instrument.Timer;
@@ -79,7 +80,6 @@ public final class Node {
     Limits limits = fleet.effectiveLimits();
 
     boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
-    PrivateFiles.createFolder(dataDir);
     var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, SHARED_MEMORY);
     this.store = RocksStore.open(settings, loop, metrics, Halt::because);
 
@@ -93,7 +93,8 @@ public final class Node {
       addresses.put(node.name(), InetSocketAddress.createUnresolved(node.host(), node.port()));
     }
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
-    this.network = new NettyNetwork(loop, name, addresses, fleet.secrets().node(), maxMessageBytes);
+    this.network =
+        new NettyNetwork(loop, name, addresses, fleet.secrets().node(), maxMessageBytes, metrics);
     this.context =
         new NodeContext(
             topology.node(name),
@@ -116,7 +117,6 @@ public final class Node {
       var bootstrap = new ServerBootstrap().group(loop.group()).channel(loop.serverChannel());
       listen(requireNonNull(self.httpPort()), address -> http.listen(bootstrap, address));
     }
-    metrics.gauge("flotilla.transport.peers.down", network, NettyNetwork::peersDown);
     probeLag(metrics.timer("flotilla.loop.lag"));
     InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
     try {

@@ -23,6 +23,12 @@ import org.rocksdb.WALRecoveryMode;
 
 /** An open RocksDB: a column family for each space, and the default one for facts of its own. */
 final class Rocks implements AutoCloseable {
+  enum Access {
+    CREATE,
+    WRITE,
+    READ
+  }
+
   private static final byte[] SYNC_POINT = "sync_point".getBytes(UTF_8);
   private static final byte[] OWNER = "owner".getBytes(UTF_8);
 
@@ -42,18 +48,19 @@ final class Rocks implements AutoCloseable {
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final RocksDB db;
 
-  Rocks(Path folder, WALRecoveryMode recovery, boolean readOnly) throws RocksDBException {
+  Rocks(Path folder, Access access, WALRecoveryMode recovery) throws RocksDBException {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Space space : Space.values()) {
       descriptors.add(
           new ColumnFamilyDescriptor(space.name().getBytes(UTF_8), tuning.family(space)));
     }
     descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.facts()));
-    DBOptions options = tuning.database().setWalRecoveryMode(recovery);
+    DBOptions options =
+        tuning.database().setWalRecoveryMode(recovery).setCreateIfMissing(access == Access.CREATE);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       db =
-          readOnly
+          access == Access.READ
               ? RocksDB.openReadOnly(options, folder.toString(), descriptors, handles)
               : RocksDB.open(options, folder.toString(), descriptors, handles);
     } catch (RocksDBException e) {

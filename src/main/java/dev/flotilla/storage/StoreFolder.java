@@ -4,6 +4,9 @@ import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
 import static org.rocksdb.WALRecoveryMode.PointInTimeRecovery;
 import static org.rocksdb.WALRecoveryMode.SkipAnyCorruptedRecords;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.storage.Rocks.Access;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -45,6 +48,9 @@ final class StoreFolder {
 
   Rocks open(SyncPoint mark) throws IOException, RocksDBException {
     refuseNewerFormats();
+    if (Files.notExists(path)) {
+      return create();
+    }
     if (Files.notExists(condemnation)) {
       try {
         return recover(mark);
@@ -58,7 +64,7 @@ final class StoreFolder {
     Path aside = path.resolveSibling("corrupt-" + System.currentTimeMillis());
     Files.move(path, aside);
     LOG.warn("Moved the corrupt store to {}; starting empty, to catch up from peers", aside);
-    return recover(SyncPoint.NONE);
+    return create();
   }
 
   /** Explains an error. If it is corruption, also sees that the next start replaces the store. */
@@ -80,15 +86,25 @@ final class StoreFolder {
     }
   }
 
+  /** A store appears whole or not at all, so one that lacks a file is never taken for a new one. */
+  private Rocks create() throws IOException, RocksDBException {
+    Path draft = Files.createDirectories(path.resolveSibling("store-draft"));
+    MoreFiles.deleteDirectoryContents(draft, RecursiveDeleteOption.ALLOW_INSECURE);
+    new Rocks(draft, Access.CREATE, AbsoluteConsistency).close();
+    Files.move(draft, path);
+    PrivateFiles.syncFolder(path.resolveSibling(""));
+    return new Rocks(path, Access.WRITE, AbsoluteConsistency);
+  }
+
   private Rocks recover(SyncPoint mark) throws RocksDBException {
     try {
-      return new Rocks(path, AbsoluteConsistency, /* readOnly= */ false);
+      return new Rocks(path, Access.WRITE, AbsoluteConsistency);
     } catch (RocksDBException damage) {
       if (!isCorruption(damage) || !isOnlyTorn(mark)) {
         throw damage;
       }
       LOG.info("Cutting off the torn tail of the store's log ({})", damage.getMessage());
-      return new Rocks(path, PointInTimeRecovery, /* readOnly= */ false);
+      return new Rocks(path, Access.WRITE, PointInTimeRecovery);
     }
   }
 
@@ -103,13 +119,13 @@ final class StoreFolder {
   }
 
   private SyncPoint peek(WALRecoveryMode recovery) throws RocksDBException {
-    try (Rocks rocks = new Rocks(path, recovery, /* readOnly= */ true)) {
+    try (Rocks rocks = new Rocks(path, Access.READ, recovery)) {
       return rocks.syncPoint();
     }
   }
 
   private void refuseNewerFormats() throws IOException {
-    Path dataDir = Files.createDirectories(path.resolveSibling(""));
+    Path dataDir = PrivateFiles.createFolder(path.resolveSibling(""));
     try (DirectoryStream<Path> stores = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
       for (Path store : stores) {
         String version = store.getFileName().toString().substring(PREFIX.length());
@@ -122,7 +138,11 @@ final class StoreFolder {
     }
   }
 
+  /** RocksDB has no code for a file that has gone missing. */
   private static boolean isCorruption(RocksDBException e) {
-    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+    String message = String.valueOf(e.getMessage());
+    return (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption)
+        || message.contains("No such file or directory")
+        || message.contains("does not exist");
   }
 }

@@ -34,7 +34,6 @@ final class Tuning implements AutoCloseable {
     // A log file that has gone missing is then corruption, and not a silent hole in the history.
     withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
     return own(DBOptions.getDBOptionsFromProps(withoutSetters))
-        .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setManualWalFlush(true)
         .setMaxTotalWalSize(256 * MIB)

@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import com.google.common.base.Throwables;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Welcome;
@@ -69,7 +70,9 @@ final class Dial implements Connection.Owner {
 
   private void onConnected(ChannelFuture connecting, long startNanos) {
     if (!connecting.isSuccess()) {
-      onClosed(String.valueOf(connecting.cause().getMessage()));
+      Throwable cause = Throwables.getRootCause(connecting.cause());
+      // Netty puts the name of a system call before the kernel's own words.
+      onClosed(String.valueOf(cause.getMessage()).replaceFirst(".*\\): ", ""));
     } else if (abandoned) {
       connecting.channel().close();
     } else {

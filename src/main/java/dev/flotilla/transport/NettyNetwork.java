@@ -7,6 +7,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.wire.transport.Hello;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -40,15 +41,20 @@ public final class NettyNetwork implements Network {
       String self,
       Map<String, InetSocketAddress> addresses,
       String secret,
-      int maxMessageBytes) {
+      int maxMessageBytes,
+      MeterRegistry metrics) {
     this.self = self;
     this.loop = loop;
-    this.handlers = new Handlers(self);
+    this.handlers = new Handlers(self, metrics);
     this.ownCalls = new OpenCalls(self);
     Handshake handshake = new Handshake(self, peers.keySet(), secret);
     this.endpoint = new Endpoint(loop, handshake, handlers, maxMessageBytes);
     addresses.forEach((name, address) -> peers.put(name, new Peer(endpoint, name, address)));
     peers.remove(self);
+    metrics.gauge(
+        "flotilla.transport.peers.down",
+        peers,
+        all -> all.values().stream().filter(Peer::isDown).count());
     loop.execute(() -> loop.repeat(TICK, TICK, this::tick));
   }
 
@@ -66,11 +72,6 @@ public final class NettyNetwork implements Network {
               }
             })
         .bind(address);
-  }
-
-  /** For a gauge, so it may be read from any thread and be a little stale. */
-  public long peersDown() {
-    return peers.values().stream().filter(Peer::isDown).count();
   }
 
   @Override

@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -10,31 +10,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Files and folders for their owner alone, because they hold secrets or tenants' data. */
+/** Durable files and folders for their owner alone, because they hold secrets or tenants' data. */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Replaces the file whole and durably. */
+  /** Replaces the file whole. */
   public static void write(Path file, byte[] content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     Path draft = Files.createTempFile(folder, ".draft", ""); // Its mode is 600.
     Files.write(draft, content, WRITE, SYNC);
     Files.move(draft, file, ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(folder)) {
-      directory.force(true);
-    }
+    syncFolder(folder);
   }
 
-  /** A folder that exists is left as it is. */
+  /** Makes its parents too. A folder that exists is left as it is. */
   public static Path createFolder(Path folder) throws IOException {
-    return Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (!Files.isDirectory(folder)) {
+      Path parent = createFolder(folder.toAbsolutePath().resolveSibling(""));
+      Files.createDirectories(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncFolder(parent);
+    }
+    return folder;
   }
 
-  static void checkOwnerOnly(Path file) throws IOException {
+  public static void checkOwnerOnly(Path file) throws IOException {
     if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
       throw new IOException(
           file + " holds secrets but is open to other users; run chmod 600 on it");
+    }
+  }
+
+  static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
     }
   }
 }

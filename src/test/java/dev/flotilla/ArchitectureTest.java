@@ -1,0 +1,120 @@
+package dev.flotilla;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The shape of the program. */
+class ArchitectureTest {
+  /** Lowest first. A package may use those of its own layer and below, but never in a cycle. */
+  private static final List<List<String>> LAYERS =
+      List.of(
+          List.of("wire", "runtime"),
+          List.of("storage", "transport"),
+          List.of("fleet", "protocol"),
+          List.of("consensus", "sqlite", "session", "pages", "catalog"),
+          List.of("shard"),
+          List.of("routing", "usage"),
+          List.of("control", "object", "host"),
+          List.of("hrana", "auth", "transfer", "edge"),
+          List.of("node"),
+          List.of("client", "bench", "check"),
+          List.of("cli"));
+
+  /** The code that the simulator runs, and that must therefore replay from a seed. */
+  private static final List<String> PROTOCOL =
+      List.of(
+          "fleet",
+          "protocol",
+          "consensus",
+          "pages",
+          "catalog",
+          "shard",
+          "routing",
+          "usage",
+          "control",
+          "object",
+          "host",
+          "hrana",
+          "auth",
+          "edge");
+
+  private static final Pattern OUTSIDE_WORLD =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)",
+              "java\\.time\\.\\w+\\.(now|system\\w*)",
+              "java\\.lang\\.Thread\\.(<init>|of\\w+|start\\w*|sleep)",
+              "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|ThreadLocalRandom)\\.\\w+",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Timeout|delayedExecutor)",
+              "java\\.(lang\\.Math\\.random|util\\.UUID\\.randomUUID)",
+              "java\\.(util\\.(Splittable)?Random|security\\.SecureRandom)\\.<init>(?=\\(\\))"));
+
+  private static final JavaClasses PROGRAM =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.flotilla");
+
+  @Test
+  void everyPackageHasLayer() {
+    assertThat(PROGRAM.getPackage("dev.flotilla").getSubpackages())
+        .extracting(each -> each.getRelativeName())
+        .isSubsetOf(LAYERS.stream().flatMap(List::stream).toList());
+  }
+
+  @Test
+  void importsRunDownward() {
+    List<String> below = new ArrayList<>(LAYERS.getFirst());
+    for (List<String> layer : LAYERS.subList(1, LAYERS.size())) {
+      noClasses()
+          .that(resideInAnyPackage(packages(below)))
+          .should()
+          .dependOnClassesThat(resideInAnyPackage(packages(layer)))
+          .check(PROGRAM);
+      below.addAll(layer);
+    }
+    slices().matching("dev.flotilla.(*)..").should().beFreeOfCycles().check(PROGRAM);
+  }
+
+  @Test
+  void toolsUseThePublicApiAlone() {
+    var tools = resideInAnyPackage(packages(List.of("client", "bench", "check")));
+    noClasses()
+        .that(tools)
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.flotilla..").and(DescribedPredicate.not(tools)))
+        .check(PROGRAM);
+  }
+
+  /** The JDBC store is the catalog's disk, which the simulator replaces. */
+  @Test
+  void protocolCodeHasNoClockThreadOrRandomnessOfItsOwn() {
+    noClasses()
+        .that(resideInAnyPackage(packages(PROTOCOL)))
+        .and()
+        .haveNameNotMatching(".*\\.JdbcCatalogStore.*")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the system's clock, threads or randomness",
+                access -> OUTSIDE_WORLD.matcher(access.getTarget().getFullName()).lookingAt()))
+        .check(PROGRAM);
+  }
+
+  private static String[] packages(List<String> names) {
+    return names.stream().map(name -> "dev.flotilla." + name + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.flotilla.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.storage.PrivateFiles;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FleetFileTest {
+  private static final String SECRET = "s".repeat(32);
+  private static final String FLEET =
+      """
+      {"format": 1, "id": "test",
+       "secrets": {"admin_token": "%1$s", "node": "%1$s", "tokens": ["%1$s"]},
+       "limits": {"columns": 100},
+       "nodes": [
+         {"name": "a", "site": "ams", "region": "eu", "roles": ["edge", "routing", "host"],
+          "port": 7002, "metrics_port": 7003, "http_port": 7001},
+         {"name": "b", "site": "hub", "region": "us", "roles": ["control"],
+          "port": 7004, "metrics_port": 7005}]}
+      """
+          .formatted(SECRET);
+
+  @TempDir private Path folder;
+
+  @Test
+  void fillsInDefaultsAndOverridesOneLimit() throws IOException {
+    FleetFile fleet = read(FLEET);
+
+    assertThat(fleet.node("a").listenAddress(7001).getAddress().isLoopbackAddress()).isTrue();
+    assertThat(fleet.catalogOperationsPerSecond()).isEqualTo(3_000);
+    assertThat(fleet.effectiveLimits().columns()).isEqualTo(100);
+    assertThat(fleet.effectiveLimits().answerBytes()).isEqualTo(Limits.DEFAULT.answerBytes());
+    assertThat(fleet + " " + fleet.secrets()).doesNotContain(SECRET);
+  }
+
+  @Test
+  void readsWhatItWrites() throws IOException {
+    FleetFile fleet = read(FLEET).with("domain", "db.example.com");
+
+    fleet.write(folder.resolve("copy.json"));
+
+    assertThat(FleetFile.read(folder.resolve("copy.json"))).isEqualTo(fleet);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void readsWhatWindowsSaves(String charset) throws IOException {
+    byte[] saved = ("\uFEFF" + FLEET.replace("\n", "\r\n")).getBytes(Charset.forName(charset));
+
+    assertThat(read(saved)).isEqualTo(read(FLEET));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "format": 1        | "format": 2, "new": 1    | it has format 2
+          "id": "test",      | ''                       | id: this field is missing
+          "id": "test"       | "id": null               | a required value is null
+          "limits"           | "limts"                  | limts: there is no such field
+          "columns": 100     | "colums": 100            | there is no limit named colums
+          "columns": 100     | "columns": 0             | the limit columns must be from 1
+          "columns": 100     | "columns": 1.5           | limits.columns: it must be a whole number
+          "columns": 100     | "columns": 1,            | line 3: it is not valid JSON
+          ["control"]        | ["boss"]                 | nodes[1].roles[0]: it must be one of [edge,
+          ["control"]        | "control"                | nodes[1].roles: it must be a list
+          ["control"]        | ["host"]                 | no node has the role control
+          , "http_port": 7001| ''                       | a must have both the role edge and an http_port
+          "port": 7004       | "port": 7002             | a and b both use 127.0.0.1:7002
+          "port": 7004       | "port": 70000            | 70000 is not a port
+          "port": 7004       | "host": "x:1", "port": 1 | without a port
+          "name": "b"        | "name": "a"              | two nodes are named a
+          "name": "b"        | "name": "../b"           | is not a name
+          "site": "hub"      | "site": "ams"            | site ams is in two regions
+          "node": "s         | "node": "               | at least 32 characters
+          "node": "          | "node":                  | it is not valid JSON
+          """)
+  void namesTheCauseOfEachMistake(String right, String wrong, String explanation) {
+    assertThatIOException()
+        .isThrownBy(() -> read(FLEET.replace(right, wrong)))
+        .withMessageContainingAll("fleet.json", explanation)
+        .withMessageNotContaining(SECRET.substring(1));
+  }
+
+  @Test
+  void refusesFileThatOthersCanRead() throws IOException {
+    read(FLEET);
+    Path file = folder.resolve(FleetFile.NAME);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+    assertThatIOException().isThrownBy(() -> FleetFile.read(file)).withMessageContaining("chmod");
+  }
+
+  private FleetFile read(String text) throws IOException {
+    return read(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private FleetFile read(byte[] bytes) throws IOException {
+    PrivateFiles.write(folder.resolve(FleetFile.NAME), bytes);
+    return FleetFile.read(folder.resolve(FleetFile.NAME));
+  }
+}

@@ -1,0 +1,272 @@
+package dev.flotilla.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each state that a store's folder and its mark can be found in. */
+class RecoveryTest {
+  private static final int WRITES = 20;
+
+  @TempDir private Path root;
+
+  @TempDir(factory = RocksRig.SharedMemory.class)
+  private Path sharedMemory;
+
+  private final RocksRig rig = new RocksRig();
+  private boolean onlyCopy;
+  private long incarnation;
+
+  @BeforeEach
+  void writeSome() throws IOException {
+    incarnation = open("disk").incarnation();
+    IntStream.range(0, WRITES).forEach(this::writeAndSync);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  void whatKillLeavesKeepsTheIncarnation() throws IOException {
+    rig.onLoop(() -> {
+      rig.store().write(new Batch().put(Space.STATE, key(WRITES), value(WRITES)));
+      return CompletableFuture.completedFuture(null);
+    });
+    copy("disk", "killed");
+
+    assertOpens("killed", /* sameIncarnation= */ true, WRITES);
+  }
+
+  @Test
+  void killBetweenFsyncAndMarkKeepsTheIncarnation() throws IOException {
+    Path mark = mark();
+    byte[] before = Files.readAllBytes(mark);
+    writeAndSync(WRITES);
+    rig.stop();
+    Files.write(mark, before);
+
+    assertOpens("disk", /* sameIncarnation= */ true, WRITES + 1);
+  }
+
+  @Test
+  void copyThatMissesOneSyncIsNewIncarnation() throws IOException {
+    copy("disk", "old");
+    writeAndSync(WRITES);
+
+    assertOpens("old", /* sameIncarnation= */ false, WRITES);
+  }
+
+  @Test
+  void diskThatWasSwappedOutIsNotVouchedForAgain() throws IOException {
+    assertOpens("empty", /* sameIncarnation= */ false, 0);
+    assertOpens("disk", /* sameIncarnation= */ false, WRITES);
+  }
+
+  @Test
+  void copyFromAbandonedBranchOfHistoryIsNewIncarnation() throws IOException {
+    Path mark = mark();
+    byte[] before = Files.readAllBytes(mark);
+    copy("disk", "fork");
+    writeAndSync(WRITES);
+    writeAndSync(WRITES + 1);
+    rig.stop();
+    Files.write(mark, before);
+    assertOpens("fork", /* sameIncarnation= */ true, WRITES);
+
+    assertOpens("disk", /* sameIncarnation= */ false, WRITES + 2);
+  }
+
+  @Test
+  void rebootIsNewIncarnation() throws IOException {
+    reboot();
+
+    assertOpens("disk", /* sameIncarnation= */ false, WRITES);
+  }
+
+  @Test
+  void withoutSharedMemoryEveryStartIsNewIncarnation() throws IOException {
+    var settings = new RocksStore.Settings(root.resolve("disk"), "a", false, root.resolve("none"));
+    long first = rig.open(settings).incarnation();
+
+    assertThat(rig.open(settings).incarnation()).isNotEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tornTailIsCutOff(boolean afterReboot) throws IOException {
+    onlyCopy = true;
+    rig.stop();
+    Path log = newest(".log");
+    byte[] record = Arrays.copyOf(Files.readAllBytes(log), 200);
+    record[10] ^= 1;
+    Files.write(log, record, StandardOpenOption.APPEND);
+    if (afterReboot) {
+      reboot();
+    }
+
+    assertOpens("disk", /* sameIncarnation= */ !afterReboot, WRITES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageInSyncedLogSetsTheStoreAside(boolean afterReboot) throws IOException {
+    rig.stop();
+    damage(newest(".log"));
+    if (afterReboot) {
+      reboot();
+    }
+
+    assertOpens("disk", /* sameIncarnation= */ false, 0);
+    assertThat(root.resolve("disk")).isDirectoryContaining("glob:**/corrupt-*");
+  }
+
+  @Test
+  void damagedOnlyCopyIsRefusedAndKept() throws IOException {
+    onlyCopy = true;
+    rig.stop();
+    Path log = newest(".log");
+    byte[] whole = Files.readAllBytes(log);
+    damage(log);
+
+    assertRefused("is corrupt", "no other node");
+    Files.write(log, whole);
+    assertOpens("disk", /* sameIncarnation= */ true, WRITES);
+  }
+
+  @Test
+  void corruptTableIsNeverServedAndGoesAtTheNextStart() throws IOException {
+    open("disk"); // Recovery moves the log into tables.
+    rig.stop();
+    damage(largest(".sst"));
+    open("disk");
+
+    assertThatExceptionOfType(StoreFailure.class).isThrownBy(this::countIntact);
+    assertThat((StoreFailure) rig.halts.getFirst()).matches(StoreFailure::isHealedByRestart);
+    assertOpens("disk", /* sameIncarnation= */ false, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "CURRENT", "MANIFEST"})
+  void missingFileSetsTheStoreAside(String part) throws IOException {
+    open("disk");
+    rig.stop();
+    Files.delete(largest(part));
+
+    assertOpens("disk", /* sameIncarnation= */ false, 0);
+  }
+
+  @Test
+  void newerFormatIsRefused() throws IOException {
+    Files.createDirectory(root.resolve("disk/store-v2"));
+
+    assertRefused("newer release");
+  }
+
+  @Test
+  void anotherNodesFolderIsRefused() {
+    var settings = new RocksStore.Settings(root.resolve("disk"), "b", false, sharedMemory);
+
+    assertThatExceptionOfType(StoreFailure.class)
+        .isThrownBy(() -> rig.open(settings))
+        .withMessageContaining("holds the data of a, not of b");
+  }
+
+  private RocksStore open(String disk) throws IOException {
+    return rig.open(new RocksStore.Settings(root.resolve(disk), "a", onlyCopy, sharedMemory));
+  }
+
+  private void assertOpens(String disk, boolean sameIncarnation, int writes) throws IOException {
+    assertThat(open(disk).incarnation() == incarnation).isEqualTo(sameIncarnation);
+    assertThat(countIntact()).isEqualTo(writes);
+  }
+
+  private void assertRefused(String... words) {
+    assertThatExceptionOfType(StoreFailure.class)
+        .isThrownBy(() -> open("disk"))
+        .withMessageContainingAll(words);
+  }
+
+  private int countIntact() {
+    int count = 0;
+    try (View.Scan scan = rig.store().scan(Space.STATE, key(0), key(Integer.MAX_VALUE))) {
+      for (; scan.next(); count++) {
+        assertThat(scan.value()).isEqualTo(value(count));
+      }
+    }
+    return count;
+  }
+
+  private void writeAndSync(int number) {
+    rig.onLoop(() -> {
+      rig.store().write(new Batch().put(Space.STATE, key(number), value(number)));
+      return rig.store().sync();
+    });
+  }
+
+  private static byte[] key(int number) {
+    return new Key().int32(number).bytes();
+  }
+
+  private static byte[] value(int number) {
+    byte[] value = new byte[8192];
+    new Random(number).nextBytes(value);
+    return value;
+  }
+
+  private void reboot() throws IOException {
+    rig.stop();
+    Files.delete(mark());
+  }
+
+  private void copy(String from, String to) throws IOException {
+    try (Stream<Path> paths = Files.walk(root.resolve(from))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, root.resolve(to).resolve(root.resolve(from).relativize(path)));
+      }
+    }
+  }
+
+  private static void damage(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private Path newest(String part) throws IOException {
+    return matching(part).max(Comparator.naturalOrder()).orElseThrow();
+  }
+
+  private Path largest(String part) throws IOException {
+    return matching(part)
+        .max(Comparator.comparingLong(file -> file.toFile().length()))
+        .orElseThrow();
+  }
+
+  private Path mark() throws IOException {
+    return MoreFiles.listFiles(sharedMemory).getFirst();
+  }
+
+  private Stream<Path> matching(String part) throws IOException {
+    return MoreFiles.listFiles(root.resolve("disk/store-v1")).stream()
+        .filter(file -> file.getFileName().toString().contains(part));
+  }
+}

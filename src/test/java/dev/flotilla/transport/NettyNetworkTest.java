@@ -1,0 +1,240 @@
+package dev.flotilla.transport;
+
+import static dev.flotilla.transport.TestNode.ECHO;
+import static dev.flotilla.transport.TestNode.HOLD;
+import static dev.flotilla.transport.TestNode.NOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls have a time-out of an hour, so one that fails here was failed for another reason. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NettyNetworkTest {
+  private static final String SECRET = "the fleet's secret";
+  private static final BytesValue HELLO = text("hello");
+  private static final Duration LONGER_THAN_PATIENCE = Duration.ofMillis(1_500);
+
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final TestNode b = startB(0);
+  private final TestNode a = start("a", SECRET, b.address);
+
+  @AfterEach
+  void close() {
+    nodes.forEach(TestNode::close);
+    assertThat(nodes).allSatisfy(node -> assertThat(node.halts).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void answersFailuresAndTimeOuts(String name) throws InterruptedException {
+    TestNode server = name.equals("a") ? a : b;
+    assertThat(a.call(name, ECHO, HELLO).join()).isEqualTo(HELLO);
+
+    CompletableFuture<BytesValue> redirected = a.call(name, HOLD, HELLO);
+    CompletableFuture<BytesValue> held = server.held.take();
+    server.onLoop(() -> held.completeExceptionally(new Failure(Code.NOT_LEADER, "not me", "c")));
+    assertThat(failure(redirected))
+        .extracting(Failure::code, Failure::getMessage, Failure::hint)
+        .containsExactly(Code.NOT_LEADER, "not me", "c");
+
+    var late = a.onLoop(() -> a.network.call(name, HOLD, HELLO, Duration.ofMillis(10)));
+    assertThat(failure(late).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    var unserved = a.call(name, TestNode.method(9, Method.Lane.BULK), HELLO);
+    assertThat(failure(unserved).code()).isEqualTo(Code.UNREACHABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "nobody"})
+  void nothingCompletesInsideTheCall(String name) {
+    assertThat(a.onLoop(() -> a.network.call(name, ECHO, HELLO, Duration.ZERO).isDone())).isFalse();
+  }
+
+  @Test
+  void callToSelfIsNotEncoded() {
+    assertThat(a.call("a", ECHO, HELLO).join()).isSameAs(HELLO);
+  }
+
+  @Test
+  void messagesKeepTheirOrderFromBeforeTheConnectionExists() throws InterruptedException {
+    IntStream.range(0, 5_000)
+        .forEach(i -> a.loop.execute(() -> a.network.send("b", NOTE, text("" + i))));
+
+    for (int i = 0; i < 5_000; i++) {
+      assertThat(b.notes.take()).isEqualTo("a: " + i);
+    }
+  }
+
+  @Test
+  void messagesUpToTheLimitPassAndLargerOnesAreRefused() {
+    BytesValue large = zeros(TestNode.MAX_MESSAGE_BYTES - 16);
+    assertThat(a.call("b", ECHO, large).join().equals(large)).isTrue();
+
+    assertThat(failure(a.call("b", ECHO, zeros(TestNode.MAX_MESSAGE_BYTES))).code())
+        .isEqualTo(Code.TOO_LARGE);
+  }
+
+  @Test
+  void queueForPausedPeerIsBounded() {
+    b.pause();
+    BytesValue large = zeros(30 << 20);
+
+    var calls =
+        a.onLoop(() ->
+            IntStream.range(0, 4)
+                .mapToObj(_ -> a.network.call("b", ECHO, large, Duration.ofHours(1)))
+                .toList());
+
+    assertThat(failure(calls.getLast())).hasMessageContaining("too many messages");
+  }
+
+  @Test
+  void deadPeerIsUnknownThenUnreachableThenFoundAgain() throws InterruptedException {
+    CompletableFuture<BytesValue> sent = a.call("b", HOLD, HELLO);
+    b.held.take();
+    b.close();
+
+    assertThat(failure(sent).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(failure(a.call("b", ECHO, HELLO)).code()).isEqualTo(Code.UNREACHABLE);
+    startB(b.address.getPort());
+    awaitEcho();
+  }
+
+  @Test
+  void pausedPeerIsNoticedAndGetsNoCallUntilItIsBack() throws InterruptedException {
+    a.call("b", ECHO, HELLO).join();
+    b.pause();
+
+    assertThat(failure(a.call("b", ECHO, HELLO)))
+        .hasMessageContaining("silent")
+        .returns(Code.OUTCOME_UNKNOWN, Failure::code);
+    assertThat(failure(a.call("b", HOLD, HELLO)).code()).isEqualTo(Code.UNREACHABLE);
+    b.resume();
+    awaitEcho();
+    assertThat(b.held).isEmpty();
+  }
+
+  @Test
+  void callToPeerThatWasPausedAllAlongIsNeverSent() throws InterruptedException {
+    b.pause();
+
+    assertThat(failure(a.call("b", HOLD, HELLO)).code()).isEqualTo(Code.UNREACHABLE);
+    b.resume();
+    awaitEcho();
+    assertThat(b.held).isEmpty();
+  }
+
+  @Test
+  void slowHandlerAndOwnPauseAreNotSilence() throws InterruptedException {
+    CompletableFuture<BytesValue> call = a.call("b", HOLD, HELLO);
+    CompletableFuture<BytesValue> held = b.held.take();
+
+    Thread.sleep(LONGER_THAN_PATIENCE);
+    a.pause();
+    Thread.sleep(LONGER_THAN_PATIENCE);
+    a.resume();
+    Thread.sleep(NettyNetwork.TICK.multipliedBy(3));
+    b.onLoop(() -> held.complete(HELLO));
+
+    assertThat(call.join()).isEqualTo(HELLO);
+  }
+
+  @Test
+  void longTransferIsNotSilence() throws IOException {
+    try (ServerSocket proxy = new ServerSocket(0, 0, b.address.getAddress())) {
+      TestNode slow = start("a", SECRET, (InetSocketAddress) proxy.getLocalSocketAddress());
+      BytesValue large = zeros(1 << 20);
+      CompletableFuture<BytesValue> call = slow.call("b", ECHO, large);
+
+      try (Socket near = proxy.accept();
+          Socket far = new Socket(b.address.getAddress(), b.address.getPort())) {
+        Thread.startVirtualThread(() -> trickle(near, far));
+        Thread.startVirtualThread(() -> trickle(far, near));
+        assertThat(call.join().equals(large)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void nodeOfAnotherFleetIsTurnedAway() {
+    TestNode wrongSecret = start("a", "another secret", b.address);
+    TestNode wrongName = start("stranger", SECRET, b.address);
+
+    assertThat(failure(wrongSecret.call("b", HOLD, HELLO))).hasMessageContaining("node secret");
+    assertThat(failure(wrongName.call("b", HOLD, HELLO))).hasMessageContaining("fleet files");
+    assertThat(b.held).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1 << 20})
+  void callBeforeTheHandshakeClosesTheConnection(int bodyBytes) throws IOException {
+    try (Socket socket = new Socket(b.address.getAddress(), b.address.getPort())) {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(bodyBytes);
+      out.writeByte(Connection.CALL);
+      out.writeLong(1);
+      out.writeShort(HOLD.number());
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertThat(b.held).isEmpty();
+    }
+  }
+
+  /** Copies about half a megabyte a second. */
+  private static void trickle(Socket from, Socket to) {
+    byte[] buffer = new byte[10_000];
+    try {
+      for (int count; (count = from.getInputStream().read(buffer)) > 0; Thread.sleep(20)) {
+        to.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The test has closed the sockets.
+    }
+  }
+
+  private void awaitEcho() throws InterruptedException {
+    while (a.call("b", ECHO, HELLO).handle((_, thrown) -> thrown != null).join()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private TestNode startB(int port) {
+    nodes.add(new TestNode("b", port, SECRET, Map.of("a", new InetSocketAddress("127.0.0.1", 0))));
+    return nodes.getLast();
+  }
+
+  private TestNode start(String name, String secret, InetSocketAddress addressOfB) {
+    nodes.add(new TestNode(name, 0, secret, Map.of("b", addressOfB)));
+    return nodes.getLast();
+  }
+
+  private static Failure failure(CompletableFuture<?> call) {
+    return (Failure) call.handle((_, thrown) -> thrown).join();
+  }
+
+  private static BytesValue text(String text) {
+    return BytesValue.of(ByteString.copyFromUtf8(text));
+  }
+
+  private static BytesValue zeros(int count) {
+    return BytesValue.of(ByteString.copyFrom(new byte[count]));
+  }
+}
