@@ -3,6 +3,7 @@ package dev.flotilla.client;
 import static dev.flotilla.client.EdgeClient.segment;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.List;
@@ -40,11 +41,23 @@ public final class AccountClient {
 
   public CompletableFuture<Reply<Created>> createDatabase(
       String name, String group, String idempotencyKey) {
+    return create(Json.object().put("name", name).put("group", group), idempotencyKey);
+  }
+
+  /** Creates a copy of the database {@code source} as it is now. */
+  public CompletableFuture<Reply<Created>> createBranch(
+      String name, String group, String source, String idempotencyKey) {
+    ObjectNode body = Json.object().put("name", name).put("group", group);
+    body.putObject("seed").put("type", "database").put("name", source);
+    return create(body, idempotencyKey);
+  }
+
+  private CompletableFuture<Reply<Created>> create(ObjectNode body, String idempotencyKey) {
     return call(
         HttpMethod.POST,
         "/databases",
         idempotencyKey,
-        Json.object().put("name", name).put("group", group).put("token", true),
+        body.put("token", true),
         json -> new Created(database(json.required("database")), json.required("jwt").asText()));
   }
 
@@ -75,6 +88,12 @@ public final class AccountClient {
 
   public CompletableFuture<Reply<String>> mintGroupToken(String group, Grant grant) {
     return mint("/groups/" + segment(group), grant);
+  }
+
+  /** Revokes every token of the database's own. */
+  public CompletableFuture<Reply<JsonNode>> rotateTokens(String name) {
+    String path = "/databases/" + segment(name) + "/auth/rotate";
+    return call(HttpMethod.POST, path, "", null, json -> json);
   }
 
   public CompletableFuture<Reply<Usage>> usage() {

@@ -15,11 +15,22 @@ public final class DatabaseClient {
   private final EdgeClient edge;
   private final String path;
   private final String token;
+  private final Map<String, String> headers;
 
   DatabaseClient(EdgeClient edge, String org, String name, String token) {
+    this(edge, "/db/" + segment(org) + "/" + segment(name) + "/v2/pipeline", token, Map.of());
+  }
+
+  private DatabaseClient(EdgeClient edge, String path, String token, Map<String, String> headers) {
     this.edge = edge;
-    this.path = "/db/" + segment(org) + "/" + segment(name) + "/v2/pipeline";
+    this.path = path;
     this.token = token;
+    this.headers = headers;
+  }
+
+  /** A client whose requests carry this idempotency key. */
+  public DatabaseClient withKey(String key) {
+    return new DatabaseClient(edge, path, token, Map.of("Idempotency-Key", key));
   }
 
   /** Runs the statements on a stream of their own, each whatever became of the others. */
@@ -46,6 +57,6 @@ public final class DatabaseClient {
   }
 
   private CompletableFuture<Reply<Answer>> post(JsonNode body, Function<JsonNode, Answer> decoder) {
-    return edge.call(HttpMethod.POST, path, token, Map.of(), body, decoder);
+    return edge.call(HttpMethod.POST, path, token, headers, body, decoder);
   }
 }

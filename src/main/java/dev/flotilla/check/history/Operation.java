@@ -79,14 +79,14 @@ public sealed interface Operation {
     /** A value and its position in the log, counted from 1. A read gives the log's last. */
     public record Step(boolean appended, long position, long value) {}
 
-    /** What the client was told. */
+    /** What the client was told. Of several attempts' outcomes, the first in this list holds. */
     public enum Outcome {
       COMMITTED,
+      UNKNOWN,
       /** A statement failed, or the commit was never sent. */
       ABORTED,
       /** The request that held the commit was answered with 429 or 503. */
-      TURNED_AWAY,
-      UNKNOWN
+      TURNED_AWAY
     }
 
     public long start() {
@@ -137,6 +137,26 @@ public sealed interface Operation {
       READ
     }
   }
+
+  /**
+   * The first read of a branch, before anything was written to it.
+   *
+   * @param requested when its create was first sent
+   * @param acknowledged when that create succeeded
+   * @param last the end of the log that it was born with
+   */
+  record Branch(
+      Exchange exchange,
+      Name name,
+      String id,
+      String sourceId,
+      long requested,
+      long acknowledged,
+      Transaction.Step last)
+      implements Call {}
+
+  /** A query with a database token from before or after the latest acknowledged rotation. */
+  record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
 
   /** A call that only prepares or tidies up. */
   record Chore(Exchange exchange, String purpose) implements Call {}

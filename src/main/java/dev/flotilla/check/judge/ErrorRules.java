@@ -4,11 +4,13 @@ import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
@@ -21,7 +23,7 @@ import java.util.stream.Collectors;
 final class ErrorRules {
   /** What contention and faults can do to the workload's valid SQL. */
   private static final Set<String> SQL_ERRORS =
-      Set.of("SQLITE_BUSY", "SQLITE_BUSY_SNAPSHOT", "STREAM_EXPIRED", "TRANSACTION_TIMEOUT");
+      Set.of("SQLITE_BUSY", "SQLITE_BUSY_SNAPSHOT", "STREAM_EXPIRED", "TRANSACTION_LOST");
 
   private ErrorRules() {}
 
@@ -33,6 +35,8 @@ final class ErrorRules {
             case Transaction transaction -> withId(lives, transaction.id());
             case UsageReading reading -> withId(lives, reading.id());
             case Audit audit -> withId(lives, audit.id());
+            case Branch branch -> withId(lives, branch.id());
+            case TokenUse use -> lives.named(use.name());
             case Lookup lookup -> lives.named(lookup.name());
             case LimitProbe probe -> lives.named(probe.name());
             default -> List.of();
@@ -96,6 +100,14 @@ final class ErrorRules {
     }
   }
 
+  static void rotation(Evidence evidence, Verdict verdict) {
+    for (TokenUse use : evidence.all(TokenUse.class)) {
+      if (use.revoked()) {
+        verdict.expect(!use.exchange().answered(), "a revoked token still works: %s", use);
+      }
+    }
+  }
+
   /** Valid requests get no 500, no 401 and no error of SQLite's but for contention. */
   static void knownErrors(Evidence evidence, Verdict verdict) {
     Set<String> limited = evidence.limitedAccounts();
@@ -108,7 +120,9 @@ final class ErrorRules {
             switch (exchange.status()) {
               case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
               case 404 -> concernsOneDatabase(operation);
-              case 409 -> operation instanceof Create;
+              case 401 -> operation instanceof TokenUse use && use.revoked();
+              case 403 -> mayBlock ? exchange.blocked() : hasOldToken(operation, evidence.lives());
+              case 409 -> operation instanceof Create || followsUnknownAttempt(operation);
               default ->
                   exchange.ok()
                       || SQL_ERRORS.contains(exchange.code())
@@ -117,6 +131,18 @@ final class ErrorRules {
         verdict.expect(known, "%s", operation);
       }
     }
+  }
+
+  private static boolean hasOldToken(Operation operation, Lives lives) {
+    return operation instanceof Transaction transaction
+        && withId(lives, transaction.id()).stream()
+            .anyMatch(life -> life.earliestDeath() < transaction.end());
+  }
+
+  /** A keyed write whose first attempt was cut short has no answer to repeat. */
+  private static boolean followsUnknownAttempt(Operation operation) {
+    return operation instanceof Transaction
+        && operation.exchanges().stream().anyMatch(Exchange::unknown);
   }
 
   private static boolean concernsOneDatabase(Operation operation) {

@@ -6,6 +6,7 @@ import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
@@ -31,6 +32,13 @@ final class Evidence {
             .toList();
     timeline = new Timeline(faults);
     lives = new Lives(all(Create.class), all(Delete.class));
+    for (Branch branch : all(Branch.class)) {
+      Life source = lives.withId(branch.sourceId());
+      if (branch.exchange().ok() && source != null) {
+        logs.computeIfAbsent(branch.id(), _ -> new Log(branch.name()))
+            .inherit(logs.computeIfAbsent(branch.sourceId(), _ -> new Log(source.name())), branch);
+      }
+    }
     // Audits go first, so that a disagreement is blamed on the transaction.
     for (Audit audit : all(Audit.class)) {
       if (audit.exchange().ok()) {

@@ -1,6 +1,7 @@
 package dev.flotilla.check.judge;
 
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
@@ -27,9 +28,23 @@ final class Log {
   private final Map<Long, Transaction> writers = new HashMap<>();
   private final Map<Long, Claim> byPosition = new HashMap<>();
   private final Map<Long, Claim> byValue = new HashMap<>();
+  private final List<Branch> branches = new ArrayList<>();
+
+  /** For a branch: the log that it was born from, and how much of it. */
+  private @Nullable Log source;
+
+  private long inherited;
 
   Log(Name name) {
     this.name = name;
+  }
+
+  /** What is seen of the inherited part from now on counts as seen in the source. */
+  void inherit(Log source, Branch birth) {
+    this.source = source;
+    inherited = birth.last().position();
+    source.branches.add(birth);
+    source.add(new Claim(inherited, birth.last().value(), birth.acknowledged(), birth));
   }
 
   void add(Audit audit) {
@@ -53,9 +68,31 @@ final class Log {
   }
 
   private void add(Claim claim) {
-    claims.add(claim);
-    byPosition.putIfAbsent(claim.position(), claim);
-    byValue.putIfAbsent(claim.value(), claim);
+    Log owner = ownerOf(claim.position());
+    owner.claims.add(claim);
+    owner.byPosition.putIfAbsent(claim.position(), claim);
+    owner.byValue.putIfAbsent(claim.value(), claim);
+  }
+
+  /** This log, or the ancestor in which that position was written. */
+  Log ownerOf(long position) {
+    Log owner = this;
+    while (owner.source != null && position <= owner.inherited) {
+      owner = owner.source;
+    }
+    return owner;
+  }
+
+  /** The greatest length that clients had been shown, over time. */
+  Tally lengthShown() {
+    Tally shown = Tally.maximum();
+    shown.add(0, inherited);
+    claims.forEach(claim -> shown.add(claim.end(), claim.position()));
+    return shown;
+  }
+
+  List<Branch> branches() {
+    return branches;
   }
 
   Name name() {

@@ -3,6 +3,7 @@ package dev.flotilla.check.judge;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
@@ -50,8 +51,7 @@ final class TransactionRules {
 
   /** Nothing starts from a shorter log than some client had already been shown. */
   private static void realTimeOrder(Log log, Verdict verdict) {
-    Tally shown = Tally.maximum();
-    log.claims().forEach(claim -> shown.add(claim.end(), claim.position()));
+    Tally shown = log.lengthShown();
     for (Transaction transaction : log.transactions()) {
       long known = shown.before(transaction.start());
       if (!transaction.steps().isEmpty()) {
@@ -150,6 +150,24 @@ final class TransactionRules {
             log.name(),
             trace,
             transaction);
+      }
+    }
+  }
+
+  /** A branch is a read of its source. The other judges then see that the two go their own ways. */
+  static void branches(Evidence evidence, Verdict verdict) {
+    for (Log source : evidence.logs()) {
+      Tally shown = source.lengthShown();
+      for (Branch branch : source.branches()) {
+        long known = shown.before(branch.requested());
+        Step last = branch.last();
+        verdict.expect(
+            last.position() >= known, "position %d had been seen before %s", known, branch);
+        Transaction writer = source.ownerOf(last.position()).writerOf(last.value());
+        verdict.expect(
+            writer != null && writer.appends().getLast() == last.value(),
+            "it does not end with a whole transaction of its source's: %s",
+            branch);
       }
     }
   }

@@ -3,15 +3,17 @@ package dev.flotilla.check.workload;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The end of one phase of a run. */
-record Deadline(long nanos) {
+record Deadline(BooleanSupplier reached) {
   private static final int RETRY_MILLIS = 500;
 
   static Deadline after(Duration duration) {
-    return new Deadline(System.nanoTime() + duration.toNanos());
+    long nanos = System.nanoTime() + duration.toNanos();
+    return new Deadline(() -> System.nanoTime() - nanos >= 0);
   }
 
   /** Sleeps for a random time, up to {@code millis}. */
@@ -24,7 +26,7 @@ record Deadline(long nanos) {
   }
 
   boolean passed() {
-    return System.nanoTime() - nanos >= 0;
+    return reached.getAsBoolean();
   }
 
   /** Tries at least once, and gives the first result that is {@code done}, or else the last. */

@@ -17,9 +17,12 @@ import dev.flotilla.client.AccountClient.Created;
 import dev.flotilla.client.AccountClient.Grant;
 import dev.flotilla.client.AccountClient.Usage;
 import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Reply;
 import dev.flotilla.client.Sql;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An account of the run's own. Each method makes one call, and records it. */
@@ -70,8 +73,21 @@ final class Tenant {
   }
 
   Creation create(Name name, int generation, String key) {
-    Timed<Created> reply =
-        Edges.send(edges.any(), edge -> at(edge).createDatabase(name.database(), GROUP, key));
+    return create(
+        name, generation, key, account -> account.createDatabase(name.database(), GROUP, key));
+  }
+
+  Creation branch(Name name, String key, Database source) {
+    String from = source.name().database();
+    return create(name, 0, key, account -> account.createBranch(name.database(), GROUP, from, key));
+  }
+
+  private Creation create(
+      Name name,
+      int generation,
+      String key,
+      Function<AccountClient, CompletableFuture<Reply<Created>>> call) {
+    Timed<Created> reply = Edges.send(edges.any(), edge -> call.apply(at(edge)));
     String id = reply.map(created -> created.database().id(), "");
     edges.record(new Create(reply.exchange(), name, generation, key, id));
     Created created = reply.body();
@@ -116,6 +132,15 @@ final class Tenant {
             yield new Lookup(reply.exchange(), name, way, "");
           }
         });
+  }
+
+  Timed<String> mint(Name name) {
+    return edges.chore(
+        "mint a token", edge -> at(edge).mintDatabaseToken(name.database(), Grant.FULL));
+  }
+
+  Exchange rotate(Name name) {
+    return edges.chore("rotate tokens", edge -> at(edge).rotateTokens(name.database())).exchange();
   }
 
   Listing list(EdgeClient via) {

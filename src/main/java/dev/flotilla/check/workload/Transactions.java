@@ -15,6 +15,7 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Result;
 import dev.flotilla.client.Sql;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +29,7 @@ final class Transactions {
 
   private static final long VALUE_MASK = (1L << 40) - 1;
   private static final int THINK_MILLIS = 10;
+  private static final int KEYED_ATTEMPTS = 3;
 
   private static final Sql BEGIN = Sql.of("BEGIN");
   private static final Sql BEGIN_IMMEDIATE = Sql.of("BEGIN IMMEDIATE");
@@ -53,6 +55,8 @@ final class Transactions {
     int draw = ThreadLocalRandom.current().nextInt(100);
     if (draw < 45) {
       draft.autocommit(READ);
+    } else if (draw < 50) {
+      draft.keyed(draft.writes());
     } else if (draw < 65) {
       draft.autocommit(draft.append());
     } else if (draw < 80) {
@@ -67,6 +71,13 @@ final class Transactions {
 
   void read(Database database, EdgeClient edge) {
     new Draft(database, edge).autocommit(READ);
+  }
+
+  /** Reads the end of a log, and leaves it to the caller to record that. */
+  Transaction peek(Database database) {
+    Draft draft = new Draft(database, edges.any());
+    draft.stream(List.of(READ), /* close= */ true);
+    return draft.toTransaction(draft.outcomeOfCommit());
   }
 
   /** Keeps a transaction open during {@code event}, which runs even if the transaction cannot. */
@@ -85,6 +96,18 @@ final class Transactions {
       draft.interactive(BEGIN, once, draft.writes(), () -> {});
     }
     once.run();
+  }
+
+  private static Outcome outcomeOf(Exchange commit) {
+    if (commit.ok()) {
+      return Outcome.COMMITTED;
+    }
+    if (commit.turnedAway()) {
+      return Outcome.TURNED_AWAY;
+    }
+    // A 404 or a 403 says that the database is gone, not that the commit came too late.
+    boolean gone = commit.notFound() || commit.status() == 403;
+    return commit.unknown() || gone ? Outcome.UNKNOWN : Outcome.ABORTED;
   }
 
   private static void think() {
@@ -126,6 +149,28 @@ final class Transactions {
     Transaction batch(List<Sql> statements) {
       take(statements, Edges.send(edge, via -> database.at(via).transaction(statements)));
       return finish(outcomeOfCommit());
+    }
+
+    /** Sends a batch under one idempotency key to several edges, even after it has succeeded. */
+    void keyed(List<Sql> statements) {
+      String key = Tenant.newKey();
+      Answer first = null;
+      for (int attempt = 0; attempt < KEYED_ATTEMPTS; attempt++) {
+        Timed<Answer> reply =
+            Edges.send(edges.any(), via -> database.at(via).withKey(key).transaction(statements));
+        if (reply.exchange().ok() && (first == null || !first.equals(reply.body()))) {
+          // A second answer that differs goes on record beside the first, and contradicts it.
+          first = reply.body();
+          take(statements, reply);
+        } else {
+          exchanges.add(reply.exchange());
+        }
+      }
+      finish(
+          exchanges.stream()
+              .map(Transactions::outcomeOf)
+              .min(Comparator.naturalOrder())
+              .orElseThrow());
     }
 
     void interactive(Sql begin, Runnable beforeBody, List<Sql> body, Runnable beforeCommit) {
@@ -171,21 +216,16 @@ final class Transactions {
     }
 
     private Outcome outcomeOfCommit() {
-      Exchange commit = exchanges.getLast();
-      if (commit.ok()) {
-        return Outcome.COMMITTED;
-      }
-      if (commit.turnedAway()) {
-        return Outcome.TURNED_AWAY;
-      }
-      // A 404 says that the database is gone, not that the commit came too late.
-      return commit.unknown() || commit.notFound() ? Outcome.UNKNOWN : Outcome.ABORTED;
+      return outcomeOf(exchanges.getLast());
     }
 
     private Transaction finish(Outcome outcome) {
-      return edges.record(
-          new Transaction(
-              exchanges, database.name(), database.id(), appends, rows, steps, outcome));
+      return edges.record(toTransaction(outcome));
+    }
+
+    private Transaction toTransaction(Outcome outcome) {
+      return new Transaction(
+          exchanges, database.name(), database.id(), appends, rows, steps, outcome);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * One run against a cluster, in three accounts of its own: one whose databases last, one that
@@ -23,7 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Workload implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final int MAX_IN_FLIGHT = 2_000;
   private static final double USAGE_READINGS_PER_SECOND = 4;
@@ -54,6 +55,7 @@ public final class Workload implements AutoCloseable {
   private final Tenant reusing;
   private final Tenant limited;
   private final LimitCycle limitCycle;
+  private final Rotation rotation;
 
   /** Makes the accounts and the lasting databases, for which the cluster must be well. */
   public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
@@ -66,6 +68,7 @@ public final class Workload implements AutoCloseable {
     limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
+    rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
     for (int i = 0; i < load.databases(); i++) {
       Database database = lasting.mustCreate("db-" + i, setUp);
       checkState(
@@ -76,15 +79,21 @@ public final class Workload implements AutoCloseable {
     }
   }
 
-  /** Returns when the time is up and every request has ended. */
   public void run(Duration duration) {
-    Deadline end = Deadline.after(duration);
+    run(Deadline.after(duration).reached());
+  }
+
+  /** Returns when {@code over} says so and every request has ended. */
+  public void run(BooleanSupplier over) {
+    Deadline end = new Deadline(over);
     try (Clients onlookers = new Clients();
         Clients clients = new Clients()) {
       clients.start(() -> atRate(load.rate(), end, () -> transactions.any(anyDatabase())));
       clients.start(() -> atRate(USAGE_READINGS_PER_SECOND, end, this::readUsage));
       clients.start(() -> limitCycle.run(end));
       clients.start(() -> idleInTransactions(end));
+      clients.start(() -> new Branching(edges, lasting, transactions, this::anyDatabase).run(end));
+      clients.start(() -> rotation.run(end));
       for (int i = 0; i < load.names(); i++) {
         String prefix = "name-" + i + "-";
         clients.start(() -> reuseNames(prefix, end, onlookers));

@@ -6,6 +6,7 @@ import static dev.flotilla.check.history.Operation.Transaction.Outcome.TURNED_AW
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.UNKNOWN;
 import static dev.flotilla.check.judge.Story.ACCOUNT;
 import static dev.flotilla.check.judge.Story.EDGE;
+import static dev.flotilla.check.judge.Story.NAME;
 import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.status;
@@ -14,6 +15,7 @@ import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.TokenUse;
 import org.junit.jupiter.api.Test;
 
 class ErrorRulesTest {
@@ -93,5 +95,15 @@ class ErrorRulesTest {
     story
         .attempt(exchange(1, 2, 200, "BLOCKED"), ABORTED, 10L)
         .breaks(Judge.KNOWN_ERRORS, "BLOCKED");
+  }
+
+  @Test
+  void revokedTokenWorks() {
+    story.add(new TokenUse(ok(1), NAME, true)).breaks(Judge.ROTATION, "still works");
+  }
+
+  @Test
+  void currentTokenIsRefused() {
+    story.add(new TokenUse(status(1, 401), NAME, false)).breaks(Judge.KNOWN_ERRORS, "401");
   }
 }

@@ -1,6 +1,7 @@
 package dev.flotilla.check.judge;
 
 import static dev.flotilla.check.history.Fault.Scope.SITES;
+import static dev.flotilla.check.history.Micros.SECOND;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.ABORTED;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.COMMITTED;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.UNKNOWN;
@@ -14,10 +15,15 @@ import static dev.flotilla.check.judge.Story.saw;
 import static dev.flotilla.check.judge.Story.status;
 
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Branch;
+import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.Transaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TransactionRulesTest {
+  private static final Name BRANCH = new Name(Story.ACCOUNT, "branch");
+
   private final Story story = new Story().commit(ok(1), put(1, 10));
 
   @Test
@@ -152,5 +158,54 @@ class TransactionRulesTest {
     story
         .add(new Audit(ok(9), NAME, ID, List.of(10L), List.of("row 1 missing"), BYTES))
         .breaks(Judge.INTACT, "row 1 missing");
+  }
+
+  /** Asked for at 3 s, acknowledged at 4 s, and read at 5 s. */
+  private Story branchEndingAt(long position, long value) {
+    return story.add(
+        new Branch(ok(5), BRANCH, "branch", ID, 3 * SECOND, 4 * SECOND, saw(position, value)));
+  }
+
+  private static Audit auditOfBranch(Long... log) {
+    return new Audit(ok(9), BRANCH, "branch", List.of(log), List.of(), BYTES);
+  }
+
+  @Test
+  void aBranchGoesItsOwnWay() {
+    branchEndingAt(1, 10)
+        .commit(ok(6), put(2, 20))
+        .add(
+            new Transaction(
+                List.of(status(6, 504)), BRANCH, "branch", List.of(30L), 1, List.of(), UNKNOWN))
+        .fault(SITES, 6, 7)
+        .add(auditOfBranch(10L, 30L))
+        .isSound();
+  }
+
+  @Test
+  void branchMissesAnAcknowledgedWrite() {
+    branchEndingAt(1, 10)
+        .commit(ok(2), put(2, 20))
+        .breaks(Judge.BRANCHES, "position 2 had been seen");
+  }
+
+  @Test
+  void branchHasHalfATransaction() {
+    branchEndingAt(2, 20)
+        .commit(ok(3), put(2, 20), put(3, 21))
+        .breaks(Judge.BRANCHES, "whole transaction");
+  }
+
+  @Test
+  void sourceWritesIntoItsBranch() {
+    branchEndingAt(1, 10)
+        .commit(ok(6), put(2, 20))
+        .add(auditOfBranch(10L, 20L))
+        .breaks(Judge.LINEARIZABLE, "nobody wrote");
+  }
+
+  @Test
+  void branchLosesWhatItInherited() {
+    branchEndingAt(1, 10).add(auditOfBranch()).breaks(Judge.LINEARIZABLE, "the log ends at 0");
   }
 }

@@ -1,0 +1,83 @@
+package dev.flotilla.check.workload;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Micros;
+import dev.flotilla.check.history.Operation.Branch;
+import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation.Transaction.Step;
+import dev.flotilla.check.workload.Tenant.Creation;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chains of branches, each from the one before, which is written to and then deleted. A chain
+ * starts at a busy database, and its last branch stays for the audit, to show that it kept all the
+ * pages that it shared.
+ */
+final class Branching {
+  private static final int CHAIN = 40;
+  private static final int TRANSACTIONS = 6;
+  private static final int PAUSE_MILLIS = 400;
+
+  private final Edges edges;
+  private final Tenant tenant;
+  private final Transactions transactions;
+  private final Supplier<Database> roots;
+
+  Branching(Edges edges, Tenant tenant, Transactions transactions, Supplier<Database> roots) {
+    this.edges = edges;
+    this.tenant = tenant;
+    this.transactions = transactions;
+    this.roots = roots;
+  }
+
+  void run(Deadline end) {
+    Database tip = null;
+    for (int i = 0; !end.passed(); i++) {
+      Database source = tip == null || i % CHAIN == 0 ? roots.get() : tip;
+      boolean disposable = source.equals(tip);
+      tip = branch(tenant.name("branch-" + i), source);
+      for (int j = 0; j < TRANSACTIONS; j++) {
+        transactions.any(tip != null && j % 2 == 0 ? tip : source);
+        Deadline.dawdle(PAUSE_MILLIS);
+      }
+      if (disposable) {
+        String key = Tenant.newKey();
+        end.retry(() -> tenant.delete(source.name(), 0, key), done -> !done.inconclusive());
+      }
+    }
+  }
+
+  /** It outlasts the run if it must, because an audit cannot judge a branch of unknown origin. */
+  private @Nullable Database branch(Name name, Database source) {
+    Deadline patience = Deadline.after(Workload.PATIENCE);
+    String key = Tenant.newKey();
+    long requested = Micros.now();
+    Creation creation =
+        patience.retry(
+            () -> tenant.branch(name, key, source), done -> !done.exchange().inconclusive());
+    Database branch = creation.database();
+    if (branch == null) {
+      return null;
+    }
+    Exchange read =
+        patience.retry(
+            () -> {
+              Transaction first = transactions.peek(branch);
+              return edges
+                  .record(
+                      new Branch(
+                          first.exchanges().getFirst(),
+                          name,
+                          branch.id(),
+                          source.id(),
+                          requested,
+                          creation.exchange().end(),
+                          first.steps().stream().findFirst().orElse(new Step(false, 0, 0))))
+                  .exchange();
+            },
+            done -> !done.inconclusive());
+    return read.ok() ? branch : null;
+  }
+}

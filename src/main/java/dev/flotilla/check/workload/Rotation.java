@@ -1,0 +1,48 @@
+package dev.flotilla.check.workload;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.TokenUse;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Sql;
+
+/** Revokes one database's tokens again and again, and tries each token before and after. */
+final class Rotation {
+  private static final int PAUSE_MILLIS = 2_000;
+
+  private final Edges edges;
+  private final Tenant tenant;
+  private final Database database;
+
+  /** A rotation with an unknown outcome may yet revoke any token, so none is sure to work. */
+  private boolean inDoubt;
+
+  Rotation(Edges edges, Tenant tenant, Database database) {
+    this.edges = edges;
+    this.tenant = tenant;
+    this.database = database;
+  }
+
+  void run(Deadline end) {
+    while (!end.passed()) {
+      String token = tenant.mint(database.name()).body();
+      if (token != null) {
+        if (!inDoubt) {
+          use(edges.any(), token, /* revoked= */ false);
+        }
+        Exchange rotation = tenant.rotate(database.name());
+        inDoubt |= rotation.unknown();
+        if (rotation.ok()) {
+          edges.all().forEach(edge -> use(edge, token, /* revoked= */ true));
+        }
+      }
+      Deadline.dawdle(PAUSE_MILLIS);
+    }
+  }
+
+  private void use(EdgeClient via, String token, boolean revoked) {
+    Database bearer = new Database(database.name(), database.id(), token);
+    Exchange exchange =
+        Edges.send(via, edge -> bearer.at(edge).execute(Sql.of("SELECT 1"))).exchange();
+    edges.record(new TokenUse(exchange, database.name(), revoked));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.flotilla.faults;
+
+import static java.lang.ProcessBuilder.Redirect.appendTo;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A PostgreSQL server of the harness's own. Change its disk only while it is down. */
+final class CentralStore {
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  private final int port;
+  private final Path log;
+  private final Path home = Files.createTempDirectory(Path.of("/tmp"), "flotilla-postgres");
+  private final Disk disk = new Disk(home.resolve("data"));
+  private final Disk empty;
+  private Disk backUp;
+  private Process server;
+
+  CentralStore(int port, Path log) throws IOException, InterruptedException {
+    this.port = port;
+    this.log = log;
+    if (IS_ROOT) {
+      Shell.run("chown", "postgres", home);
+    }
+    Shell.run(command("initdb", "--username=postgres", "--auth=trust", "--no-sync").toArray());
+    empty = disk.copy();
+    start();
+  }
+
+  int port() {
+    return port;
+  }
+
+  String url(int throughPort) {
+    return "jdbc:postgresql://127.0.0.1:" + throughPort + "/postgres?user=postgres";
+  }
+
+  void start() throws IOException, InterruptedException {
+    server =
+        new ProcessBuilder(
+                command("postgres", "-p", "" + port, "-h", "127.0.0.1", "-k", "", "--fsync=off"))
+            .directory(home.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(appendTo(log.toFile()))
+            .start();
+    while (server.isAlive()) {
+      try (var _ = DriverManager.getConnection(url(port))) {
+        return;
+      } catch (SQLException _) {
+        Thread.sleep(100);
+      }
+    }
+    throw new IOException("PostgreSQL did not start; see " + log);
+  }
+
+  /** An immediate shutdown, which is a crash that leaves no stray processes. */
+  void kill() throws IOException, InterruptedException {
+    if (server.isAlive()) {
+      Shell.run("kill", "-QUIT", server.pid());
+      server.waitFor();
+    }
+  }
+
+  void backUp() throws IOException, InterruptedException {
+    backUp = backUp == null ? disk.copy() : backUp;
+  }
+
+  void restoreBackUp() throws IOException, InterruptedException {
+    if (backUp != null) {
+      disk.restore(backUp);
+    }
+    backUp = null;
+  }
+
+  void restoreEmpty() throws IOException, InterruptedException {
+    disk.restore(empty.copy());
+  }
+
+  void close() throws IOException, InterruptedException {
+    kill();
+    Shell.run("rm", "--recursive", "--force", home);
+  }
+
+  private List<String> command(String program, String... options) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (IS_ROOT) {
+      command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"));
+    }
+    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
+      Path newest = versions.max(Comparator.naturalOrder()).orElseThrow();
+      command.add(newest.resolve("bin").resolve(program).toString());
+    }
+    command.addAll(List.of("-D", disk.folder().toString()));
+    command.addAll(List.of(options));
+    return command;
+  }
+}

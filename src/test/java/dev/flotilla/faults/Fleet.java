@@ -1,0 +1,184 @@
+package dev.flotilla.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Http;
+import dev.flotilla.client.Reply;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.node.FleetFile;
+import dev.flotilla.node.NodeEntry;
+import dev.flotilla.node.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The machines, the central store and the network between them. */
+final class Fleet implements AutoCloseable {
+  /** The central store's name on the switchboard. */
+  static final String STORE = "store";
+
+  private static final Duration HEALING_TIME = Duration.ofSeconds(90);
+  private static final Duration STATUS_TIME = Duration.ofSeconds(3);
+
+  /** So little that objects keep going to sleep. */
+  private static final long OBJECT_MEMORY_BYTES = 4 << 20;
+
+  private final Switchboard network = new Switchboard();
+  private final List<Machine> machines = new ArrayList<>();
+  private final Http http = new Http();
+  private final CentralStore store;
+  private final ClusterFile cluster;
+
+  Fleet(Layout layout, int firstPort, Path run) throws IOException, InterruptedException {
+    List<NodeEntry> nodes = layout.nodes(firstPort);
+    store = new CentralStore(firstPort + 3 * nodes.size(), run.resolve("store.log"));
+    FleetFile fleet = FleetFile.generate(nodes).with("object_memory_bytes", OBJECT_MEMORY_BYTES);
+    for (NodeEntry node : nodes) {
+      String catalogUrl = store.url(network.connect(node.name(), STORE, store.port()));
+      FleetFile view = fleet.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
+      machines.add(new Machine(node, view, run));
+    }
+    List<ClusterFile.Edge> edges =
+        nodes.stream()
+            .filter(node -> node.has(Role.EDGE))
+            .map(node -> new ClusterFile.Edge(node.site(), node.httpUrl()))
+            .toList();
+    cluster = new ClusterFile(fleet.secrets().adminToken(), edges, List.of());
+    PrivateFiles.write(run.resolve(ClusterFile.NAME), cluster.toJson());
+  }
+
+  /** The nodes, each but {@code self} behind a proxy that only {@code self} uses. */
+  private List<NodeEntry> seenFrom(NodeEntry self, List<NodeEntry> nodes) throws IOException {
+    List<NodeEntry> seen = new ArrayList<>();
+    for (NodeEntry node : nodes) {
+      int port =
+          node.equals(self) ? node.port() : network.connect(self.name(), node.name(), node.port());
+      seen.add(
+          new NodeEntry(
+              node.name(),
+              node.site(),
+              node.region(),
+              node.roles(),
+              node.host(),
+              node.bind(),
+              port,
+              node.metricsPort(),
+              node.httpPort(),
+              node.publicUrl()));
+    }
+    return seen;
+  }
+
+  ClusterFile cluster() {
+    return cluster;
+  }
+
+  Switchboard network() {
+    return network;
+  }
+
+  CentralStore store() {
+    return store;
+  }
+
+  List<Machine> machines() {
+    return machines;
+  }
+
+  List<Machine> machines(Predicate<Machine> which) {
+    return machines.stream().filter(which).toList();
+  }
+
+  /** Starts those of the machines that are down, all at once. */
+  static void start(List<Machine> machines) throws IOException, InterruptedException {
+    for (Machine machine : machines) {
+      if (!machine.isRunning()) {
+        machine.launch();
+      }
+    }
+    for (Machine machine : machines) {
+      if (!machine.awaitListening()) {
+        throw new IOException(machine + " did not start; see " + machine.log());
+      }
+    }
+  }
+
+  /** From the first edge that answers. */
+  Optional<JsonNode> status() {
+    return cluster.edges().stream()
+        .map(edge -> new EdgeClient(http, edge.url(), STATUS_TIME).admin(cluster.adminToken()))
+        .map(admin -> admin.status().join())
+        .filter(Reply::ok)
+        .map(Reply::value)
+        .findFirst();
+  }
+
+  /** Waits until every replica of every shard, and of the catalog, has all that there is now. */
+  void awaitCaughtUp() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + HEALING_TIME.toNanos();
+    JsonNode goal = null;
+    while (true) {
+      Optional<JsonNode> status = status();
+      if (status.isPresent() && status.get().path("ready").asBoolean()) {
+        goal = goal == null ? status.get() : goal;
+        if (hasReached(status.get(), goal)) {
+          return;
+        }
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("the fleet has not healed in " + HEALING_TIME + ": " + status);
+      }
+      Thread.sleep(250);
+    }
+  }
+
+  private static boolean hasReached(JsonNode status, JsonNode goal) {
+    Map<Integer, Long> applied = new HashMap<>();
+    for (JsonNode shard : goal.path("shards")) {
+      for (JsonNode replica : shard.path("replicas")) {
+        applied.merge(
+            shard.path("shard").asInt(), replica.path("applied_index").asLong(), Math::max);
+      }
+    }
+    for (JsonNode shard : status.path("shards")) {
+      long wanted = applied.getOrDefault(shard.path("shard").asInt(), 0L);
+      long current =
+          shard
+              .path("replicas")
+              .valueStream()
+              .filter(replica -> replica.path("role").asText().matches("leader|follower"))
+              .filter(replica -> replica.path("applied_index").asLong() >= wanted)
+              .count();
+      if (current < shard.path("members").size()) {
+        return false;
+      }
+    }
+    long head = goal.path("feed_sequence").asLong();
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("roles").toString().contains("routing"))
+        .allMatch(node -> node.path("feed_sequence").asLong(-1) >= head);
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      for (Machine machine : machines) {
+        machine.kill();
+        machine.forgetSharedMemory();
+      }
+      network.close();
+      store.close();
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("cannot stop the fleet", e);
+    }
+  }
+}

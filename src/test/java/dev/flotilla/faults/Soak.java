@@ -1,0 +1,119 @@
+package dev.flotilla.faults;
+
+import dev.flotilla.check.history.Fault;
+import dev.flotilla.check.history.JsonLines;
+import dev.flotilla.check.history.Micros;
+import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.judge.Report;
+import dev.flotilla.check.workload.Workload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What {@code bin/soak} runs. */
+@Command(
+    name = "bin/soak",
+    description = "Breaks a fleet of local processes under load, and judges what clients saw.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false)
+final class Soak implements Callable<Integer> {
+  /** The short form: one fault of each family, and then a spell without the centre. */
+  private static final List<List<Kind>> SHORT_FORM =
+      List.of(
+          List.of(Kind.PAUSE_NODE, Kind.JUMP_CLOCK, Kind.EMPTY_STORE),
+          List.of(Kind.FORGET_WHILE_WITNESS_IS_DOWN),
+          List.of(Kind.POWER_LOSS_EVERYWHERE),
+          List.of(Kind.KILL_CENTRE));
+
+  private static final Workload.Load SHORT_LOAD = new Workload.Load(40, 6, 2);
+
+  @Parameters(hidden = true, description = "The folder that bin/soak has prepared.")
+  private Path run;
+
+  @Option(names = "--short", description = "A fixed schedule and a light load, for two cores.")
+  private boolean shortForm;
+
+  @Option(names = "--seed", description = "Fixes the schedule of faults.")
+  private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--minutes")
+  private double minutes = 10;
+
+  @Option(names = "--layout", description = "One of ${COMPLETION-CANDIDATES}.")
+  private Layout layout = Layout.THREE_SITES;
+
+  @Option(names = "--faults", split = ",", description = "Any of the default.")
+  private List<Kind> kinds = List.of(Kind.values());
+
+  @Option(names = "--overlap", description = "The most faults at a time.")
+  private int overlap = 3;
+
+  @Option(names = "--rate", description = "Transactions a second.")
+  private int rate = 200;
+
+  @Option(names = "--port", description = "The first of up to 34 ports.")
+  private int port = 7301;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Soak()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    System.out.printf("Seed %d, layout %s, records and logs in %s%n", seed, layout, run);
+    Path history = run.resolve("history.jsonl");
+    Path faults = run.resolve("faults.jsonl");
+    boolean survived;
+    try (Fleet fleet = new Fleet(layout, port, run);
+        JsonLines<Fault> windows = new JsonLines<>(faults)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
+      long start = Micros.now();
+      Fleet.start(fleet.machines());
+      fleet.awaitCaughtUp();
+      windows.add(new Fault("first start", Fault.Scope.SITES, start, Micros.now(), List.of()));
+      Workload.Load load = shortForm ? SHORT_LOAD : new Workload.Load(rate, 24, 6);
+      try (Workload workload = new Workload(fleet.cluster(), load, history)) {
+        CompletableFuture<Boolean> nemesis =
+            CompletableFuture.supplyAsync(
+                () -> survives(fleet, new Nemesis(fleet, seed, windows)),
+                Thread::startVirtualThread);
+        workload.run(nemesis::isDone);
+        survived = nemesis.join();
+        workload.audit();
+      }
+    }
+    Report report =
+        Report.of(JsonLines.read(history, Operation.class), JsonLines.read(faults, Fault.class));
+    System.out.println(report);
+    if (!survived) {
+      System.out.println("FAILED: the fleet did not come through a fault; see above");
+    }
+    return survived && report.passed() ? 0 : 1;
+  }
+
+  private boolean survives(Fleet fleet, Nemesis nemesis) {
+    try {
+      if (shortForm) {
+        for (List<Kind> episode : SHORT_FORM) {
+          nemesis.play(episode);
+        }
+      } else {
+        nemesis.playAtRandom(kinds, overlap, Duration.ofSeconds((long) (minutes * 60)));
+      }
+      fleet.awaitCaughtUp();
+      return true;
+    } catch (Exception e) {
+      e.printStackTrace(System.out);
+      return false;
+    }
+  }
+}
