@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.flotilla.control.Control;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -32,6 +33,7 @@ public record FleetFile(
     @JsonProperty(required = true) Secrets secrets,
     @Nullable String catalogUrl,
     Integer catalogOperationsPerSecond,
+    Integer hostLostAfterSeconds,
     Long objectMemoryBytes,
     @Nullable String sqliteLibrary,
     @Nullable String domain,
@@ -77,9 +79,12 @@ public record FleetFile(
     checkArgument(format == FORMAT, "it has format %s, and this release reads %s", format, FORMAT);
     checkArgument(!id.isBlank(), "id is empty");
     catalogOperationsPerSecond = requireNonNullElse(catalogOperationsPerSecond, 3_000);
+    hostLostAfterSeconds =
+        requireNonNullElse(hostLostAfterSeconds, (int) Control.DEFAULT_LOST_AFTER.toSeconds());
     objectMemoryBytes = requireNonNullElse(objectMemoryBytes, 1L << 30);
     limits = new TreeMap<>(requireNonNullElse(limits, Map.of()));
     checkArgument(catalogOperationsPerSecond > 0, "catalog_operations_per_second must be above 0");
+    checkArgument(hostLostAfterSeconds > 0, "host_lost_after_seconds must be above 0");
     checkArgument(objectMemoryBytes > 0, "object_memory_bytes must be above 0");
     checkArgument(
         catalogUrl == null || catalogUrl.matches("jdbc:(postgresql|sqlite):.+"),
@@ -92,7 +97,7 @@ public record FleetFile(
   @SuppressWarnings("NullAway") // The constructor fills in what is left out.
   public static FleetFile generate(List<NodeEntry> nodes) {
     return new FleetFile(
-        FORMAT, randomHex(8), Secrets.generate(), null, null, null, null, null, null, nodes);
+        FORMAT, randomHex(8), Secrets.generate(), null, null, null, null, null, null, null, nodes);
   }
 
   public static FleetFile read(Path file) throws IOException {

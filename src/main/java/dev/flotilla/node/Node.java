@@ -137,6 +137,7 @@ public final class Node {
         Tuning.DEFAULT,
         () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded)),
         fleet.catalogOperationsPerSecond(),
+        Duration.ofSeconds(fleet.hostLostAfterSeconds()),
         new EdgeSettings(
             fleet.secrets().adminToken(),
             fleet.secrets().tokens(),

@@ -17,6 +17,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.QuotaWatcher;
 import dev.flotilla.usage.Reporter;
 import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,7 @@ public final class Roles {
       Tuning replication,
       Supplier<CatalogStore> catalog,
       int catalogOperationsPerSecond,
+      Duration hostLostAfter,
       EdgeSettings edge) {}
 
   private final NodeContext context;
@@ -90,7 +92,11 @@ public final class Roles {
 
   private void startControl() {
     Control control =
-        new Control(context, services.catalog().get(), services.catalogOperationsPerSecond());
+        new Control(
+            context,
+            services.catalog().get(),
+            services.catalogOperationsPerSecond(),
+            services.hostLostAfter());
     control.start();
     describers.add(control::describe);
   }

@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
+import dev.flotilla.control.Control;
 import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
@@ -120,6 +121,7 @@ final class Fleet implements AutoCloseable {
         scenario.tuning(),
         () -> store,
         scenario.catalogOperationsPerSecond(),
+        Control.DEFAULT_LOST_AFTER,
         EDGE);
   }
 
