@@ -1,0 +1,105 @@
+package dev.flotilla.edge;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.api.Api;
+import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Placement;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A real edge among fake peers, in virtual time. */
+public final class EdgeRig {
+  public static final String ADMIN_TOKEN = "admin-secret";
+  public static final Claims.Api ORG = new Claims.Api(FakePeers.ACCOUNT, "acme", 1);
+
+  private static final List<String> SECRETS = List.of("signing-secret");
+
+  public final World world =
+      new World(
+          1,
+          new Topology(
+              List.of(
+                  node("edge", Role.EDGE),
+                  node("routing", Role.ROUTING),
+                  node("host", Role.HOST),
+                  node("standby", Role.CONTROL),
+                  node("sequencer", Role.CONTROL))));
+  public final FakePeers peers = new FakePeers(world);
+  public final Edge edge;
+  public final Api api;
+
+  private final NodeContext context = world.context("edge");
+  private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
+  private final HttpServer server;
+
+  public EdgeRig() {
+    this("");
+  }
+
+  public EdgeRig(String domain) {
+    edge =
+        new Edge(
+            context,
+            new EdgeSettings(ADMIN_TOKEN, SECRETS, "", domain),
+            new RoutingClient(context),
+            new ShardClient(context, new ThreeShards()),
+            _ -> false);
+    api = new Api(context, edge);
+    server = new HttpServer(context, api);
+  }
+
+  public Wire connect() {
+    return new Wire(world, server);
+  }
+
+  public String apiToken() {
+    return tokens.mint(ORG, Optional.empty());
+  }
+
+  public String token(Database database) {
+    return edge.management().databases().token(ORG, database, Terms.FULL);
+  }
+
+  public String groupToken() {
+    return world.await(edge.management().groups().token(ORG, "default", Terms.FULL));
+  }
+
+  /** Gives the id of the database that answered. */
+  public CompletableFuture<String> query(String token, String name) {
+    Queries queries = edge.queries();
+    return queries
+        .run(queries.authorize(token, new Address(ORG.slug(), name)), "", List.of())
+        .thenApply(Queries.Result::databaseId);
+  }
+
+  private static Topology.Node node(String name, Role role) {
+    return new Topology.Node(name, "site-1", "region-1", Set.of(role));
+  }
+
+  private static final class ThreeShards implements ShardClient.Directory {
+    @Override
+    public CompletableFuture<Placement> placement(int shard) {
+      return completedFuture(
+          Placement.newBuilder().setShard(shard).addMembers("host").setHomeSite("site-1").build());
+    }
+
+    @Override
+    public List<Placement> known() {
+      return Stream.of(1, 1000, 1001).map(shard -> placement(shard).join()).toList();
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.flotilla.edge.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.Wire;
+import dev.flotilla.wire.catalog.Database;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ApiTest {
+  private static final String EMPTY = "{\"requests\":[]}";
+  private static final String DATABASES = "/v1/organizations/acme/databases";
+
+  private final EdgeRig rig = new EdgeRig("db.example");
+  private final Database app = rig.peers.create("my--app", 1000);
+  private final Wire wire = rig.connect();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          database | /db/acme/my--app/v2/pipeline  | edge                          | 200
+          database | /db/acme/my--app//v3/pipeline | edge                          | 200
+          database | /db/acme/v2/pipeline          | edge                          | 200
+          database | /v2/pipeline                  | edge                          | 200
+          database | /db/acme/other/v2/pipeline    | edge                          | 403
+          database | /db/rival/my--app/v2/pipeline | edge                          | 403
+          database | /v2/pipeline                  | other--acme.db.example        | 403
+          group    | /db/acme/my--app/v2/pipeline  | edge                          | 200
+          group    | /v2/pipeline                  | My--App--acme.db.example:8080 | 200
+          group    | /v2/pipeline                  | my--app--rival.db.example     | 403
+          group    | /db/acme/other/v2/pipeline    | edge                          | 404
+          group    | /db/acme/Bad_Name/v2/pipeline | edge                          | 400
+          api      | /db/acme/my--app/v2/pipeline  | edge                          | 403
+          admin    | /db/acme/my--app/v2/pipeline  | edge                          | 401
+          none     | /db/acme/my--app/v2/pipeline  | edge                          | 401
+          """)
+  void aQueryNeedsATokenThatFitsItsUrl(String token, String path, String host, int status) {
+    Wire.Received answer = wire.call("POST", path, token(token), EMPTY, "Host: " + host);
+    assertThat(answer.status()).isEqualTo(status);
+    assertThat(answer.head().contains("Flotilla-Database-Id: " + app.getRoute().getId()))
+        .isEqualTo(status == 200);
+    assertThat(rig.peers.queries).hasSize(status == 200 ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          group | POST   | /db/acme/v2/pipeline                  | {}                           | 400 | final slash
+          group | GET    | /db/acme/app/v2/pipeline              | ''                           | 405 | use POST
+          api   | GET    | /admin/v1/status                      | ''                           | 401 | admin token
+          api   | GET    | /v1/organizations/rival/databases     | ''                           | 403 | another organization
+          group | DELETE | ~/my--app                             | ''                           | 403 | API token
+          api   | GET    | /v1/nothing                           | ''                           | 404 | no call matches
+          api   | GET    | ~/other                               | ''                           | 404 | no database named other
+          api   | GET    | ~?limit=many                          | ''                           | 400 | limit must be
+          api   | GET    | ~?cursor=%zz                          | ''                           | 400 | query string
+          api   | POST   | ~/my--app/auth/tokens?expiration=soon | ''                           | 400 | expiration must be
+          api   | POST   | ~                                     | ''                           | 400 | "name"
+          api   | POST   | ~                                     | {"name":                     | 400 | not valid JSON
+          api   | POST   | ~                                     | []                           | 400 | JSON object
+          api   | POST   | ~                                     | {"name":"A"}                 | 400 | lower-case
+          api   | POST   | ~                                     | {"name":"a","token":"yes"}   | 400 | true or false
+          api   | POST   | ~                                     | {"name":"a","schema":"b"}    | 400 | not supported
+          api   | POST   | ~                                     | {"name":"a","size_limit":-1} | 400 | 256mb
+          api   | POST   | ~ | {"name":"a","seed":{"type":"dump"}}                                | 400 | database_upload
+          api   | POST   | ~ | {"name":"a","seed":{"type":"database","name":"b","timestamp":"1"}} | 400 | a time such as
+          api   | POST   | /v1/organizations/acme/groups | {"name":"a","location":"moon"}         | 400 | one of site-1
+          admin | POST   | /admin/v1/organizations       | {"slug":"a--b"}                        | 400 | two in a row
+          admin | POST   | /admin/v1/organizations       | {"slug":"a","storage_limit_bytes":1.5} | 400 | whole number
+          admin | PATCH  | /admin/v1/organizations/acme  | {"history_seconds":0}                  | 400 | from 1
+          admin | POST   | /admin/v1/shards/1/override   | {}                                     | 400 | accept_data_loss
+          """)
+  void anErrorNamesItsCause(
+      String token, String method, String path, String body, int status, String cause) {
+    Wire.Received answer = wire.call(method, path.replace("~", DATABASES), token(token), body);
+    assertThat(answer.status()).isEqualTo(status);
+    assertThat(answer.message()).contains(cause).isEqualTo(answer.json().get("error").asText());
+    assertThat(rig.peers.creates).isEmpty();
+  }
+
+  @Test
+  void aRepeatedCreateGivesTheSameUrlAndToken() {
+    String body = "\uFEFF{\"name\":\"new\",\"token\":true,\"size_limit\":\"1.5 MiB\"}";
+    String[] headers = {"Host: edge:8080", "Idempotency-Key: k"};
+    JsonNode first = wire.call("POST", DATABASES, token("api"), body, headers).json();
+    wire.runFor(Duration.ofSeconds(5));
+    assertThat(wire.call("POST", DATABASES, token("api"), body, headers).json()).isEqualTo(first);
+    assertThat(first.at("/database/Url").asText()).isEqualTo("http://new--acme.db.example:8080");
+    assertThat(rig.peers.creates.getFirst().getConfiguration().getSizeLimitBytes())
+        .isEqualTo(3 << 19);
+    assertThat(wire.call("POST", "/v2/pipeline", first.get("jwt").asText(), EMPTY).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aListComesInPages() {
+    rig.peers.create("a", 1000);
+    rig.peers.create("b", 1000);
+    JsonNode first = wire.call("GET", DATABASES + "?limit=2", token("api"), "").json();
+    assertThat(first.findValuesAsText("Name")).containsExactly("a", "b");
+    String next = DATABASES + "?limit=2&cursor=" + first.get("next_cursor").asText();
+    JsonNode second = wire.call("GET", next, token("api"), "").json();
+    assertThat(second.findValuesAsText("Name")).containsExactly("my--app");
+    assertThat(second.get("next_cursor").isNull()).isTrue();
+  }
+
+  @Test
+  void aMintedTokenKeepsItsTerms() {
+    String mint = DATABASES + "/my--app/auth/tokens?authorization=read-only&expiration=1m";
+    String jwt = wire.call("POST", mint, token("api"), "").json().get("jwt").asText();
+    assertThat(wire.call("POST", "/v2/pipeline", jwt, EMPTY).status()).isEqualTo(200);
+    assertThat(rig.peers.queries.getFirst().getGrant().getReadOnly()).isTrue();
+    wire.runFor(Duration.ofSeconds(62));
+    assertThat(wire.call("POST", "/v2/pipeline", jwt, EMPTY).message()).contains("expired");
+  }
+
+  private String token(String kind) {
+    return switch (kind) {
+      case "database" -> rig.token(app);
+      case "group" -> rig.groupToken();
+      case "api" -> rig.apiToken();
+      case "admin" -> EdgeRig.ADMIN_TOKEN;
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,172 @@
+package dev.flotilla.edge.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.Wire;
+import dev.flotilla.fleet.Limits;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HttpServerTest {
+  private static final String PIPELINE = "/db/acme/app/v2/pipeline";
+  private static final String LIST = "/v1/organizations/acme/databases";
+  private static final int LIMIT = Limits.DEFAULT.requestBytes();
+
+  private final EdgeRig rig = new EdgeRig();
+  private final String token = rig.token(rig.peers.create("app", 1000));
+  private final Wire wire = rig.connect();
+
+  @AfterEach
+  void nothingStaysHeld() {
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(rig.api.budget().heldBytes()).isZero();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() {
+    rig.peers.queryTime = Duration.ofMillis(50);
+    wire.send(
+        query("first")
+            + Wire.request("POST", PIPELINE, "bad", "{}")
+            + Wire.request("GET", "/health", "", "").repeat(100)
+            + query("last"));
+    assertThat(wire.channel.config().isAutoRead()).isFalse();
+    assertThat(wire.receive().body()).contains("first");
+    assertThat(wire.receive().status()).isEqualTo(401);
+    IntStream.range(0, 100)
+        .forEach(_ -> assertThat(wire.receive().body()).isEqualTo("{\"ok\":true}"));
+    assertThat(wire.receive().body()).contains("last");
+    assertThat(wire.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aRequestMayArriveByteByByte() {
+    for (byte each : query("żółć").getBytes(UTF_8)) {
+      wire.send(new byte[] {each});
+    }
+    assertThat(wire.receive().body()).contains("żółć");
+  }
+
+  @Test
+  void largeRequestsAndAnswersPass() {
+    String sql = "x".repeat(3 << 20);
+    wire.send(query(sql));
+    assertThat(wire.receive().json().at("/results/0/response/result/rows/0/0/value").asText())
+        .isEqualTo(sql);
+  }
+
+  @Test
+  void aDeclaredLengthPastTheLimitIsRefusedBeforeTheBody() {
+    wire.send(head("Content-Length: " + (LIMIT + 1)));
+    Wire.Received refusal = wire.receive();
+    assertThat(refusal.status()).isEqualTo(413);
+    assertThat(refusal.message()).contains(LIMIT + " bytes");
+    assertThat(wire.channel.isOpen()).isTrue();
+    wire.send(new byte[LIMIT + 1]);
+    assertThat(wire.awaitClose()).isEmpty();
+  }
+
+  @Test
+  void aChunkedBodyIsRefusedAsItPassesTheLimit() {
+    wire.send(head("Transfer-Encoding: chunked") + Integer.toHexString(LIMIT + 1) + "\r\n");
+    wire.send(new byte[LIMIT + 1]);
+    assertThat(wire.receive().status()).isEqualTo(413);
+    assertThat(rig.api.budget().heldBytes()).isLessThan(Budget.SMALL_BYTES);
+  }
+
+  @Test
+  void largeRequestsCannotCrowdOutSmallOnes() {
+    List<Wire> slow = Stream.generate(rig::connect).limit(8).toList();
+    for (Wire other : slow) {
+      other.send(head("Content-Length: " + LIMIT));
+      other.send(new byte[LIMIT - 1]);
+    }
+    wire.send(query("x".repeat(1 << 20)));
+    Wire.Received refusal = wire.receive();
+    assertThat(refusal.status()).isEqualTo(429);
+    assertThat(refusal.head()).contains("retry-after: 1");
+    assertThat(rig.peers.queries).isEmpty();
+    wire.send(query("small"));
+    assertThat(wire.receive().status()).isEqualTo(200);
+
+    wire.runFor(Duration.ofMinutes(3));
+    assertThat(slow).noneMatch(other -> other.channel.isOpen());
+  }
+
+  @Test
+  void aClientThatWaitsToContinueIsToldTo() {
+    wire.send(head("Expect: 100-continue\r\nContent-Length: 15"));
+    assertThat(wire.receive().status()).isEqualTo(100);
+    wire.send("{\"requests\":[]}");
+    assertThat(wire.receive().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aRequestThatIsCutShortIsNotRun() {
+    wire.send(head("Content-Length: 16") + "{\"requests\":[]}");
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(rig.peers.queries).isEmpty();
+  }
+
+  @Test
+  void brokenHttpIsRefusedAndTheConnectionClosed() {
+    wire.send(head("Content-Length: many"));
+    assertThat(wire.receive().message()).startsWith("the request is not valid HTTP");
+    assertThat(wire.awaitClose()).isEmpty();
+  }
+
+  @Test
+  void browsersMayCall() {
+    assertThat(wire.call("OPTIONS", PIPELINE, "", "", "Origin: https://app.example").head())
+        .contains("204", "access-control-allow-origin: *", "Authorization");
+    assertThat(wire.call("POST", PIPELINE, "", "", "Origin: https://app.example").head())
+        .contains("401", "access-control-allow-origin: *");
+  }
+
+  @Test
+  void aLongListIsFetchedNoFasterThanItIsRead() {
+    IntStream.range(0, 2_500).forEach(i -> rig.peers.create("db-" + i, 1000));
+    wire.setReading(false);
+    wire.send(Wire.request("GET", LIST, rig.apiToken(), ""));
+    wire.runFor(Duration.ofSeconds(10));
+    assertThat(rig.peers.listPagesServed).isEqualTo(1);
+
+    wire.setReading(true);
+    assertThat(wire.receive().head()).contains("chunked");
+    String body = wire.takeThrough("\r\n0\r\n\r\n").replaceAll("(^|\r\n)[0-9a-f]+\r\n", "");
+    assertThat(Json.parse(ByteString.copyFromUtf8(body)).findValuesAsText("Name"))
+        .hasSize(2_501)
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aListThatBreaksOffNeverLooksWhole() {
+    IntStream.range(0, 1_500).forEach(i -> rig.peers.create("db-" + i, 1000));
+    rig.peers.listPagesLeft = 1;
+    wire.send(Wire.request("GET", LIST, rig.apiToken(), ""));
+    assertThat(wire.awaitClose()).contains("db-0").doesNotEndWith("\r\n0\r\n\r\n");
+  }
+
+  private String head(String headers) {
+    return "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n"
+        .formatted(PIPELINE, token, headers);
+  }
+
+  private String query(String sql) {
+    return Wire.request(
+        "POST",
+        PIPELINE,
+        token,
+        "{\"requests\":[{\"type\":\"execute\",\"stmt\":{\"sql\":\"" + sql + "\"}}]}");
+  }
+}

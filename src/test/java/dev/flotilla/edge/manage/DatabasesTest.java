@@ -1,0 +1,103 @@
+package dev.flotilla.edge.manage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.FakePeers;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Seed;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class DatabasesTest {
+  private final EdgeRig rig = new EdgeRig();
+  private final World world = rig.world;
+  private final FakePeers peers = rig.peers;
+  private final Databases databases = rig.edge.management().databases();
+
+  @Test
+  void aCreateFindsTheSequencerAndIsQueryableWithNoLookup() {
+    Database app = world.await(create());
+    assertThat(world.await(rig.query(rig.groupToken(), "app"))).isEqualTo(app.getRoute().getId());
+    assertThat(peers.lookups).isEmpty();
+  }
+
+  @Test
+  void withTheCentreDownACreateIsRefusedAndAMintWorks() {
+    Database old = peers.create("old", 1000);
+    world.machine("standby").crash();
+    world.machine("sequencer").crash();
+    world.runFor(Duration.ofSeconds(1));
+    assertFailsInTime(create(), Code.UNAVAILABLE);
+    assertThat(world.await(databases.describe(EdgeRig.ORG, "old")).getDatabase()).isEqualTo(old);
+  }
+
+  @Test
+  void aCreateWhoseAnswerIsLostIsUnknownAndIsNotResent() {
+    world.network().cut("sequencer", "edge");
+    assertFailsInTime(create(), Code.OUTCOME_UNKNOWN);
+    assertThat(peers.creates).hasSize(1);
+  }
+
+  @Test
+  void aBranchOfAnUnreachableSourceIsRefusedInTime() {
+    peers.create("main", 1001);
+    peers.leaderless.add(1001);
+    assertFailsInTime(branch("preview", "key"), Code.UNAVAILABLE);
+    assertThat(peers.objects).hasSize(1);
+  }
+
+  @Test
+  void aRepeatedBranchGivesItsFirstAnswerAfterTheSourceIsGone() {
+    Database source = peers.create("main", 1001);
+    Database first = world.await(branch("preview", "key"));
+    assertThat(peers.creates.getFirst().getSeed())
+        .extracting(Seed::getShard, Seed::getLayer, Seed::getParent)
+        .containsExactly(1001, source.getRoute().getSequence(), "main");
+    peers.delete(source);
+    assertThat(world.await(branch("preview", "key"))).isEqualTo(first);
+    assertThat(world.awaitFailure(branch("other", "other key")))
+        .hasMessage("there is no database named main");
+  }
+
+  @Test
+  void aTemplateSpreadsOverShardsUntilItsSourceChanges() {
+    peers.create("main", 1001);
+    for (int i = 0; i < 40; i++) {
+      world.await(branch("app-" + i, ""));
+    }
+    List<Integer> shards =
+        peers.creates.stream().map(create -> create.getSeed().getShard()).toList();
+    assertThat(shards.subList(0, 15)).containsOnly(1001);
+    assertThat(Collections.frequency(shards.subList(20, 40), 1000)).isEqualTo(10);
+
+    peers.sourceVersion = 2;
+    for (int i = 0; i < 2; i++) {
+      world.await(branch("later-" + i, ""));
+      assertThat(peers.creates.getLast().getSeed().getRevision().getVersion()).isEqualTo(2);
+    }
+  }
+
+  private CompletableFuture<Database> create() {
+    return databases.create(EdgeRig.ORG, "app", "default", "");
+  }
+
+  private CompletableFuture<Database> branch(String name, String key) {
+    return databases.create(
+        EdgeRig.ORG,
+        new NewDatabase(name, "default", key)
+            .branching(new NewDatabase.Source("main", Optional.empty())));
+  }
+
+  private void assertFailsInTime(CompletableFuture<?> call, Code code) {
+    long start = world.nanos();
+    assertThat(world.awaitFailure(call).code()).isEqualTo(code);
+    assertThat(Duration.ofNanos(world.nanos() - start)).isLessThan(Duration.ofSeconds(3));
+  }
+}

@@ -1,0 +1,275 @@
+package dev.flotilla.edge.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.flotilla.auth.Terms;
+import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.Wire;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Query;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SocketTest {
+  private static final int TEXT = 0x81;
+  private static final int BINARY = 0x82;
+  private static final int CLOSE = 0x88;
+  private static final String OPEN = "{'type':'open_stream','stream_id':1}";
+
+  private final EdgeRig rig = new EdgeRig();
+  private final Database app = rig.peers.create("app", 1000);
+  private final List<Query> queries = rig.peers.queries;
+  private final Wire wire = rig.connect();
+  private int lastId;
+
+  @BeforeEach
+  void shakeHands() {
+    Wire.Received answer =
+        wire.call(
+            "GET",
+            "/db/acme/app/",
+            "",
+            "",
+            "Connection: Upgrade",
+            "Upgrade: websocket",
+            "Sec-WebSocket-Version: 13",
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
+            "Sec-WebSocket-Protocol: hrana1, hrana3, hrana9");
+    assertThat(answer.head()).contains("101", "sec-websocket-protocol: hrana3");
+  }
+
+  @AfterEach
+  void nothingStaysHeld() {
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(rig.api.budget().heldBytes()).isZero();
+  }
+
+  @Test
+  void requestsThatArriveTogetherAreOnePipeline() {
+    greet();
+    send(OPEN, execute("a"), execute("b"), "{'type':'close_stream','stream_id':1}");
+    assertThat(receive(4))
+        .extracting(reply -> reply.at("/response/type").asText())
+        .containsExactly("open_stream", "execute", "execute", "close_stream");
+    assertThat(queries).extracting(Query::getRequestsCount).containsExactly(3);
+  }
+
+  @Test
+  void aLargeRequestKeepsItsPlaceInTheStream() {
+    greet();
+    String large = "x".repeat(200_000);
+    send(OPEN, execute(large), execute("small"));
+    assertThat(receive(3))
+        .extracting(reply -> reply.get("request_id").asInt())
+        .containsExactly(1, 2, 3);
+    assertThat(statements()).containsExactly(large, "small");
+  }
+
+  @Test
+  void nothingRunsOnAStreamAfterOneOfItsPipelinesFailed() {
+    greet();
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+    send(OPEN, execute("BEGIN"));
+    assertThat(receive(2).getLast().at("/error/code").asText()).isEqualTo("OVERLOADED");
+    rig.peers.queryFailure = Optional.empty();
+    send(execute("INSERT"));
+    assertThat(receive().at("/error/code").asText()).isEqualTo("STREAM_EXPIRED");
+    assertThat(statements()).containsExactly("BEGIN");
+  }
+
+  @Test
+  void aDisconnectClosesTheStreamsAndDropsWhatWasNotSent() {
+    greet();
+    rig.peers.queryTime = Duration.ofMillis(100);
+    send(OPEN, execute("BEGIN"));
+    send(execute("COMMIT"));
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(statements()).containsExactly("BEGIN");
+    assertThat(queries.getLast().getBaton()).isEqualTo("baton-1");
+    assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
+  }
+
+  @Test
+  void aStoredTextMeansWhatItDidWhenTheRequestArrived() {
+    greet();
+    String use = "{'type':'execute','stream_id':1,'stmt':{'sql_id':5}}";
+    send(OPEN, store("old"), use, "{'type':'close_sql','sql_id':5}", store("new"), use);
+    receive(6);
+    assertThat(statements()).containsExactly("old", "new");
+  }
+
+  @Test
+  void storedTextsCannotGrowARequestPastTheLimit() {
+    greet();
+    String steps = String.join(",", Collections.nCopies(1_000, "{'stmt':{'sql_id':5}}"));
+    send(
+        OPEN,
+        store("x".repeat(50_000)),
+        "{'type':'batch','stream_id':1,'batch':{'steps':[" + steps + "]}}");
+    assertThat(receive(3).getLast().at("/error/code").asText()).isEqualTo("TOO_LARGE");
+    assertThat(queries).isEmpty();
+  }
+
+  @Test
+  void fetchesSentBeforeTheCursorIsReadyGetItsEntriesInOrder() {
+    greet();
+    String fetch = "{'type':'fetch_cursor','cursor_id':2,'max_count':2}";
+    send(
+        OPEN,
+        "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}",
+        fetch,
+        fetch);
+    List<JsonNode> replies = new ArrayList<>(receive(4));
+    replies.sort(Comparator.comparing(reply -> reply.get("request_id").asInt()));
+    assertThat(replies.get(2).at("/response/entries/0/type").asText()).isEqualTo("step_begin");
+    assertThat(replies.get(2).at("/response/done").asBoolean()).isFalse();
+    assertThat(replies.get(3).at("/response/entries/0/type").asText()).isEqualTo("step_end");
+    assertThat(replies.get(3).at("/response/done").asBoolean()).isTrue();
+  }
+
+  @Test
+  void readingStopsWhileTooMuchIsUnanswered() {
+    greet();
+    send(OPEN);
+    send(Collections.nCopies(1_100, execute("a")).toArray(String[]::new));
+    assertThat(wire.channel.config().isAutoRead()).isFalse();
+    receive(1_101);
+    wire.runFor(Duration.ofMillis(1));
+    assertThat(wire.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aTokenThatExpiresStopsWorking() {
+    greet(
+        rig.edge
+            .management()
+            .databases()
+            .token(EdgeRig.ORG, app, Terms.parse("full-access", "1s")));
+    wire.runFor(Duration.ofSeconds(3));
+    send(OPEN, execute("a"));
+    assertThat(receive(2).getLast().at("/error/code").asText()).isEqualTo("UNAUTHORIZED");
+    assertThat(queries).isEmpty();
+  }
+
+  @Test
+  void aBadTokenEndsTheConversation() {
+    wire.send(Bytes.concat(hello("bad"), request(OPEN), request(execute("a"))));
+    assertThat(receive().get("type").asText()).isEqualTo("hello_error");
+    assertClosedFor("malformed");
+  }
+
+  @Test
+  void aRequestBeforeHelloEndsTheConversation() {
+    send(OPEN);
+    assertClosedFor("must be a hello");
+  }
+
+  @Test
+  void aFrameOfTheWrongTypeEndsTheConversation() {
+    wire.send(frame(BINARY, "{}"));
+    assertClosedFor("subprotocol");
+  }
+
+  @Test
+  void aSocketThatNeverSaysHelloIsClosed() {
+    wire.runFor(Duration.ofSeconds(61));
+    assertThat(wire.channel.isOpen()).isFalse();
+  }
+
+  private void greet() {
+    greet(rig.token(app));
+  }
+
+  private void greet(String token) {
+    wire.send(hello(token));
+    assertThat(receive().get("type").asText()).isEqualTo("hello_ok");
+  }
+
+  private void assertClosedFor(String reason) {
+    assertThat(takeFrame(CLOSE).toStringUtf8()).contains(reason);
+    assertThat(wire.awaitClose()).isEmpty();
+    assertThat(queries).isEmpty();
+  }
+
+  private List<String> statements() {
+    return queries.stream()
+        .flatMap(query -> query.getRequestsList().stream())
+        .filter(StreamRequest::hasExecute)
+        .map(request -> request.getExecute().getStmt().getSql())
+        .toList();
+  }
+
+  private static String execute(String sql) {
+    return "{'type':'execute','stream_id':1,'stmt':{'sql':'" + sql + "'}}";
+  }
+
+  private static String store(String sql) {
+    return "{'type':'store_sql','sql_id':5,'sql':'" + sql + "'}";
+  }
+
+  private void send(String... requests) {
+    wire.send(Bytes.concat(Stream.of(requests).map(this::request).toArray(byte[][]::new)));
+  }
+
+  private byte[] request(String request) {
+    return frame(
+        TEXT, "{'type':'request','request_id':" + ++lastId + ",'request':" + request + "}");
+  }
+
+  private static byte[] hello(String token) {
+    return frame(TEXT, "{'type':'hello','jwt':'" + token + "'}");
+  }
+
+  /** Masked with zeros. */
+  private static byte[] frame(int type, String json) {
+    byte[] payload = json.replace('\'', '"').getBytes(UTF_8);
+    ByteBuf frame = Unpooled.buffer().writeByte(type);
+    if (payload.length < 126) {
+      frame.writeByte(0x80 | payload.length);
+    } else if (payload.length < 1 << 16) {
+      frame.writeByte(0x80 | 126).writeShort(payload.length);
+    } else {
+      frame.writeByte(0x80 | 127).writeLong(payload.length);
+    }
+    return ByteBufUtil.getBytes(frame.writeInt(0).writeBytes(payload));
+  }
+
+  private List<JsonNode> receive(int count) {
+    return Stream.generate(this::receive).limit(count).toList();
+  }
+
+  private JsonNode receive() {
+    return Json.parse(takeFrame(TEXT));
+  }
+
+  private ByteString takeFrame(int type) {
+    byte[] start = wire.take(2);
+    assertThat(start[0]).isEqualTo((byte) type);
+    int length =
+        start[1] < 126
+            ? start[1]
+            : new BigInteger(1, wire.take(start[1] == 126 ? 2 : 8)).intValueExact();
+    return ByteString.copyFrom(wire.take(length));
+  }
+}
