@@ -7,14 +7,12 @@ import static java.util.Objects.requireNonNull;
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.algorithms.Algorithm;
-import com.auth0.jwt.exceptions.JWTVerificationException;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -94,14 +92,11 @@ public final class Tokens {
     DecodedJWT jwt;
     try {
       jwt = JWT.decode(token);
-      Algorithm key = keys.get(jwt.getKeyId());
-      if (key == null) {
-        throw Code.UNAUTHORIZED.because("the token was not signed with a key of this cluster");
-      }
       // The key fixes the algorithm. What the token's header claims is never consulted.
-      key.verify(jwt);
-    } catch (JWTVerificationException | DateTimeException e) {
-      throw Code.UNAUTHORIZED.because("the token is malformed, or its signature is wrong");
+      requireNonNull(keys.get(jwt.getKeyId())).verify(jwt);
+    } catch (RuntimeException e) {
+      // On some rubbish the library throws plain exceptions, and not its own.
+      throw Code.UNAUTHORIZED.because("the token is malformed, or was not signed by this cluster");
     }
     Instant expiry = jwt.getExpiresAtAsInstant();
     return new Verified(claims(jwt), expiry == null ? Long.MAX_VALUE : expiry.getEpochSecond());

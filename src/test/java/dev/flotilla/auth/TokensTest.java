@@ -51,7 +51,7 @@ class TokensTest {
   @Test
   void aSecretWorksUntilItIsDropped() {
     assertThat(signedWith("new", "secret").verify(token)).isEqualTo(DATABASE);
-    assertRefused(signedWith("new"), token, "not signed with a key of this cluster");
+    assertRefused(signedWith("new"), token, "not signed");
   }
 
   @Test
@@ -59,7 +59,7 @@ class TokensTest {
     String[] parts = token.split("\\.");
     String otherClaims =
         tokens.mint(new Claims.Api(7, "acme", 2), Optional.empty()).split("\\.")[1];
-    assertRefused(tokens, parts[0] + "." + otherClaims + "." + parts[2], "signature");
+    assertRefused(tokens, parts[0] + "." + otherClaims + "." + parts[2], "not signed");
   }
 
   @Test
@@ -69,7 +69,7 @@ class TokensTest {
             .withKeyId(JWT.decode(token).getKeyId())
             .withClaim("kind", "api")
             .sign(Algorithm.none());
-    assertRefused(tokens, unsigned, "signature");
+    assertRefused(tokens, unsigned, "not signed");
   }
 
   @ParameterizedTest

@@ -40,7 +40,7 @@ class DatabasesTest {
 
   @Test
   void aCreateWhoseAnswerIsLostIsUnknownAndIsNotResent() {
-    world.network().cut("sequencer", "edge");
+    world.network().dropIf(message -> message.from().equals("sequencer"));
     assertFailsInTime(create(), Code.OUTCOME_UNKNOWN);
     assertThat(peers.creates).hasSize(1);
   }
