@@ -44,8 +44,11 @@ final class DatabaseFile implements VfsFile {
   private boolean writing;
   private boolean snapshotIsStale;
 
-  /** SQLite's cache holds a commit that was dropped, whose change counter another will reuse. */
-  private boolean cacheIsAhead;
+  /**
+   * SQLite remembers the change counter of a commit that was dropped or refused, until it reads
+   * page 1 again, and another commit will reuse that number. So we make it discard its cache.
+   */
+  private boolean cacheIsSuspect;
 
   private long pagesTransferred;
 
@@ -97,6 +100,8 @@ final class DatabaseFile implements VfsFile {
     }
     if (reading && access == Access.NONE) {
       reading = false;
+      // An empty database has no page 1 to read.
+      cacheIsSuspect |= pageCount == 0;
       backing.endRead();
     }
   }
@@ -105,9 +110,9 @@ final class DatabaseFile implements VfsFile {
   public int read(MemorySegment into, long offset) {
     int number = (int) (offset / PAGE_BYTES) + 1;
     int bytes = (int) into.byteSize();
-    if (cacheIsAhead && offset == Header.CHANGE_COUNTER) {
-      cacheIsAhead = false;
-      into.fill((byte) -1);
+    if (cacheIsSuspect && offset == Header.CHANGE_COUNTER) {
+      cacheIsSuspect = false;
+      into.fill(Byte.MAX_VALUE);
       return bytes;
     }
     // On opening, SQLite peeks at the header with no lock. It looks again once it has one.
@@ -185,10 +190,10 @@ final class DatabaseFile implements VfsFile {
 
   private void publish(long rowsWritten) {
     sealed = false;
-    cacheIsAhead |= !staged.isEmpty();
+    cacheIsSuspect |= !staged.isEmpty();
     if (rowsWritten > 0 || changesContent()) {
       backing.commit(staged, pageCount, rowsWritten);
-      cacheIsAhead = false;
+      cacheIsSuspect = false;
     }
     unstage();
     pageCount = backing.pageCount();

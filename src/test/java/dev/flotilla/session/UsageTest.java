@@ -54,9 +54,21 @@ class UsageTest extends SessionFixture {
   }
 
   @Test
+  void refusedFirstCommitLeavesNothingInTheCache() {
+    Client client = connect();
+    database.overLimit = true;
+    assertThat(client.error("CREATE TABLE t (a)")).startsWith("BLOCKED");
+    assertThat(client.error("SELECT * FROM t")).contains("no such table");
+    database.overLimit = false;
+    connect().run("CREATE TABLE t (a)");
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("0");
+  }
+
+  @Test
   void rowsThatWereRolledBackDoNotCount() {
     Client client = connect(SCHEMA);
-    client.run("BEGIN", "INSERT INTO t VALUES (3, 0)", "SAVEPOINT a", "INSERT INTO t VALUES (4, 0)");
+    client.run(
+        "BEGIN", "INSERT INTO t VALUES (3, 0)", "SAVEPOINT a", "INSERT INTO t VALUES (4, 0)");
     client.run("SAVEPOINT b", "DELETE FROM t", "SAVEPOINT \"A\"", "RELEASE a", "ROLLBACK TO B");
     client.error("INSERT INTO t VALUES (5, 0), (1, 0)");
     client.error("INSERT OR FAIL INTO t VALUES (6, 0), (1, 0)");
@@ -90,7 +102,8 @@ class UsageTest extends SessionFixture {
 
   @Test
   void overItsLimitADatabaseCanBeUpdatedAndEmptied() {
-    connect(SCHEMA + "CREATE VIRTUAL TABLE r USING rtree (id, x0, x1); INSERT INTO r VALUES (1, 0, 1)");
+    connect(
+        SCHEMA + "CREATE VIRTUAL TABLE r USING rtree (id, x0, x1); INSERT INTO r VALUES (1, 0, 1)");
     database.overLimit = true;
     Client client = connect();
     client.run(
@@ -119,7 +132,9 @@ class UsageTest extends SessionFixture {
     Client client = connect(SCHEMA);
     database.sizeLimitBytes = 64 << 10;
     client.run("INSERT INTO t VALUES (3, zeroblob(30000))");
-    assertThat(client.error("INSERT INTO t VALUES (4, zeroblob(30000))")).startsWith("BLOCKED").contains("size_limit");
+    assertThat(client.error("INSERT INTO t VALUES (4, zeroblob(30000))"))
+        .startsWith("BLOCKED")
+        .contains("size_limit");
     client.run("BEGIN", "DELETE FROM k");
     database.writesBlocked = true;
     assertThat(client.error("COMMIT")).startsWith("BLOCKED").contains("block_writes");
