@@ -5,7 +5,9 @@ import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Membership;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,22 +61,26 @@ final class Handover {
 
   private Optional<Progress> choose() {
     Membership membership = raft.log.membership();
-    String preferred = membership.getPreferredLeader();
-    boolean mustGo =
-        raft.isLeaving()
-            || raft.condition() != Condition.SOUND
-            || !(membership.getTargetList().contains(raft.node.name())
-                || Memberships.hasLearners(membership));
-    if (!mustGo && (preferred.isEmpty() || preferred.equals(raft.node.name()))) {
-      return Optional.empty();
+    String self = raft.node.name();
+    List<String> staying = membership.getTargetList();
+    if (raft.isLeaving() || raft.condition() != Condition.SOUND) {
+      return best(_ -> true, 1);
     }
+    if (!staying.contains(self) && !Memberships.hasLearners(membership)) {
+      return best(staying::contains, 1);
+    }
+    String preferred = membership.getPreferredLeader();
+    return preferred.equals(self) ? Optional.empty() : best(preferred::equals, Timing.STABLE_TICKS);
+  }
+
+  private Optional<Progress> best(Predicate<String> acceptable, int fitTicks) {
+    Membership membership = raft.log.membership();
     return followers.stream()
+        .filter(each -> each.fitTicks() >= fitTicks && acceptable.test(each.follower()))
         .filter(each -> Memberships.isVoter(membership, each.follower()))
-        .filter(each -> membership.getTargetList().contains(each.follower()))
-        .filter(each -> mustGo || each.follower().equals(preferred))
-        .filter(each -> each.fitTicks() >= (mustGo ? 1 : Timing.STABLE_TICKS))
         .max(
-            Comparator.comparing((Progress each) -> each.follower().equals(preferred))
+            Comparator.comparing(
+                    (Progress each) -> each.follower().equals(membership.getPreferredLeader()))
                 .thenComparingLong(Progress::match));
   }
 }

@@ -81,12 +81,7 @@ final class Leader implements Role {
 
   /** Sets the voters to move to, unless an earlier change is still uncommitted. */
   void retarget(List<String> target, String preferredLeader) {
-    Membership wanted =
-        log.membership().toBuilder()
-            .clearTarget()
-            .addAllTarget(target)
-            .setPreferredLeader(preferredLeader)
-            .build();
+    Membership wanted = Memberships.retargeted(log.membership(), target, preferredLeader);
     if (mayChangeMembers() && !wanted.equals(log.membership())) {
       changeMembers(wanted);
     }

@@ -1,6 +1,7 @@
 package dev.flotilla.consensus;
 
 import dev.flotilla.wire.raft.Membership;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -27,6 +28,28 @@ final class Memberships {
     return Stream.concat(membership.getVotersList().stream(), learners(membership)).toList();
   }
 
+  /**
+   * The members, one of which knows of each promise that {@code node} has made under this
+   * membership or the next. The other voters suffice where there are two of them. But one of two
+   * voters can promote the nominee, and then form quorums with it, unknown to the other.
+   */
+  static List<String> witnesses(Membership membership, String node) {
+    List<String> witnesses = new ArrayList<>(membership.getVotersList());
+    if (witnesses.remove(node) && witnesses.size() < 2 && !membership.getNominee().isEmpty()) {
+      witnesses.add(membership.getNominee());
+    }
+    return witnesses;
+  }
+
+  static Membership retargeted(Membership now, List<String> target, String preferredLeader) {
+    return now.toBuilder()
+        .clearTarget()
+        .addAllTarget(target)
+        .setPreferredLeader(preferredLeader)
+        .setNominee(target.contains(now.getNominee()) ? now.getNominee() : "")
+        .build();
+  }
+
   static boolean isSettled(Membership membership) {
     return learners(membership).findAny().isEmpty() && leavers(membership).findAny().isEmpty();
   }
@@ -40,8 +63,10 @@ final class Memberships {
   }
 
   /**
-   * The next membership on the way to the target, if the group is ready for one. It differs by one
-   * voter, so any two quorums of the old and the new one meet. A leader never removes itself.
+   * The next membership on the way to the target, if the group is ready for one. It differs by at
+   * most one voter, so any two quorums of the old and the new one meet. A leader never removes
+   * itself. A learner is nominated before it is promoted, so that the old voters know whom to add
+   * to their {@link #witnesses}.
    *
    * <p>A voter leaves only when its replacement has caught up. A live one leaves after the
    * promotion. A silent one leaves before it, because a group of four with one member dead would
@@ -54,15 +79,18 @@ final class Memberships {
     Optional<Membership> next;
     if (!hasLearners(now)) {
       next = silentLeaver.or(() -> leavers.stream().findFirst()).map(node -> without(now, node));
-    } else {
+    } else if (now.getNominee().isEmpty()) {
       next =
           learners(now)
               .filter(isFit)
               .findFirst()
-              .map(learner ->
-                  silentLeaver.isPresent() && now.getVotersCount() > 2
-                      ? without(now, silentLeaver.get())
-                      : now.toBuilder().addVoters(learner).build());
+              .map(node -> now.toBuilder().setNominee(node).build());
+    } else if (!isFit.test(now.getNominee())) {
+      next = Optional.empty();
+    } else if (silentLeaver.isPresent() && now.getVotersCount() > 2) {
+      next = Optional.of(without(now, silentLeaver.get()));
+    } else {
+      next = Optional.of(now.toBuilder().addVoters(now.getNominee()).clearNominee().build());
     }
     return next.filter(
         step -> step.getVotersList().stream().filter(isSilent.negate()).count() >= quorum(step));

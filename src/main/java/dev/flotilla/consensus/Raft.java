@@ -85,7 +85,7 @@ final class Raft {
     } else if (message.hasProbe()) {
       answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasStanding()) {
-      leaveIfRemoved(message.getStanding().getCommitted());
+      leaveIfRemoved(message.getStanding());
     } else if (message.hasVoteRequest()) {
       onVoteRequest(from, message.getTerm(), message.getVoteRequest());
     } else if (message.getTerm() >= term()) {
@@ -267,11 +267,10 @@ final class Raft {
   /** The answer waits for the disk, so that nobody sets a floor at an entry that a crash loses. */
   void answerProbe(String from, long nonce) {
     Standing.Builder standing =
-        Standing.newBuilder()
+        committedStanding()
             .setNonce(nonce)
             .setLast(log.last())
             .setFloor(promises.floor())
-            .setCommitted(log.committedMembership())
             .setLatest(log.membership())
             .setCondition(condition);
     if (role instanceof Leader leader) {
@@ -283,7 +282,13 @@ final class Raft {
 
   /** Tells a node that may have been removed who the members are. */
   void pointToMembers(String to) {
-    send(to, message().setStanding(Standing.newBuilder().setCommitted(log.committedMembership())));
+    send(to, message().setStanding(committedStanding()));
+  }
+
+  private Standing.Builder committedStanding() {
+    return Standing.newBuilder()
+        .setCommit(log.positionAt(log.commit()))
+        .setCommitted(log.committedMembership());
   }
 
   private boolean takesPart() {
@@ -302,10 +307,13 @@ final class Raft {
     return Positions.later(log.last(), promises.floor());
   }
 
-  private void leaveIfRemoved(Membership committed) {
-    if (!Memberships.includes(committed, node.name())
-        && Positions.isBefore(reach(), committed.getPosition())) {
-      Outsider.retire(this, committed);
+  /** A replica that reaches further than the sender's commit may have been added again since. */
+  private void leaveIfRemoved(Standing standing) {
+    if (!Memberships.includes(standing.getCommitted(), node.name())
+        && Positions.isBefore(
+            reach(),
+            Positions.later(standing.getCommit(), standing.getCommitted().getPosition()))) {
+      Outsider.retire(this, standing.getCommitted());
     }
   }
 

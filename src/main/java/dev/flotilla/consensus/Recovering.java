@@ -62,7 +62,7 @@ final class Recovering implements Role {
   @Override
   public void tick() {
     if (ticks++ % PROBE_TICKS == 0) {
-      Set<String> asked = otherVoters();
+      Set<String> asked = witnesses();
       asked.addAll(informants);
       asked.forEach(this::probe);
     }
@@ -183,15 +183,14 @@ final class Recovering implements Role {
     return Memberships.isVoter(membership, raft.node.name());
   }
 
-  private Set<String> otherVoters() {
-    Set<String> voters = new LinkedHashSet<>();
-    memberships().forEach(membership -> voters.addAll(membership.getVotersList()));
-    voters.remove(raft.node.name());
-    return voters;
+  private Set<String> witnesses() {
+    Set<String> witnesses = new LinkedHashSet<>();
+    memberships().forEach(each -> witnesses.addAll(Memberships.witnesses(each, raft.node.name())));
+    return witnesses;
   }
 
   private Set<String> awaited() {
-    Set<String> awaited = otherVoters();
+    Set<String> awaited = witnesses();
     awaited.removeAll(answers.keySet());
     return awaited;
   }

@@ -118,6 +118,11 @@ public final class Replicas {
             .build(),
         turns.now());
     member.settle();
+    if (!Set.copyOf(member.members()).equals(Set.copyOf(voters))) {
+      return failedFuture(
+          Code.CONFLICT.because(
+              "shard " + request.getShard() + " exists already, with other members"));
+    }
     return turns.nextSync();
   }
 
@@ -216,7 +221,15 @@ public final class Replicas {
     if (wanted.isEmpty() || wanted.size() < request.getMembersCount()) {
       return failedFuture(Code.BAD_REQUEST.because("a shard needs members, each named once"));
     }
-    leader.retarget(request.getMembersList(), request.getPreferredLeader());
+    if (wanted.size() == 1 && !wanted.equals(Set.copyOf(member.members()))) {
+      // A lone voter could go on unknown to the others, which the restart rule relies on.
+      return failedFuture(Code.BAD_REQUEST.because("a shard cannot move to a single member"));
+    }
+    String preferred = request.getPreferredLeader();
+    if (!preferred.isEmpty() && !wanted.contains(preferred)) {
+      return failedFuture(Code.BAD_REQUEST.because("the preferred leader is not a member"));
+    }
+    leader.retarget(request.getMembersList(), preferred);
     turns.wake(member);
     Membership committed = member.raft.log.committedMembership();
     Members answer =

@@ -69,6 +69,22 @@ final class HealingTest {
   }
 
   @Test
+  void aShardDoesNotShrinkToOneCopy() {
+    assertThat(rig.world.awaitFailure(rig.changeMembers(SHARD, List.of("a"))).code())
+        .isEqualTo(Code.BAD_REQUEST);
+  }
+
+  @Test
+  void aDamagedLeaderHandsOverEvenToAMemberThatIsLeaving() {
+    rig.runSeconds(1);
+    rig.world.await(rig.changeMembers(SHARD, List.of("a", "d", "e")));
+    rig.driver("a").rebuild(SHARD);
+    rig.moveTo(SHARD, List.of("a", "d", "e"));
+    rig.awaitAgreement("a", "d", "e");
+    assertThat(rig.tally("e").count()).isEqualTo(3);
+  }
+
+  @Test
   void aChangeGoesOnAfterAFailover() {
     rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
     rig.world.await(rig.changeMembers(SHARD, List.of("b", "c", "d")));

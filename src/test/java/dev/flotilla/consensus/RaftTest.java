@@ -144,6 +144,14 @@ final class RaftTest {
     assertThat(votesFor("c", 8, Positions.of(6, 40))).isTrue();
   }
 
+  /** A floor at an entry that a crash then loses could never be reached. */
+  @Test
+  void answersAProbeOnlyAfterTheSync() {
+    step("b", message(0).setProbe(Probe.newBuilder().setNonce(5)));
+    assertThat(early).isEmpty();
+    assertThat(late.getFirst().getStanding().getNonce()).isEqualTo(5);
+  }
+
   private void start(long incarnation) {
     ReplicaRecord stored = Records.get(store, Space.LOG, Keys.record(1), ReplicaRecord.parser());
     ReplicaRecord record = stored == null ? ReplicaRecord.getDefaultInstance() : stored;

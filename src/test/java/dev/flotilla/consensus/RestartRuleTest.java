@@ -109,6 +109,25 @@ final class RestartRuleTest {
     assertThat(write).isNotDone();
   }
 
+  /** The group goes from a and b to b and d, and a learns only that d is the nominee. */
+  @Test
+  void anEmptyDiskAndAFormerMemberDoNotReviveAnOldGroupOfTwo() {
+    rig.moveTo(SHARD, List.of("b", "a"));
+    rig.awaitLeaderOtherThan("a");
+    rig.world.await(rig.changeMembers(SHARD, List.of("b", "d")));
+    rig.world.runUntil(
+        () -> rig.tally("b").member.raft.log.committedMembership().getNominee().equals("d"));
+    rig.loseMessagesOf("a");
+    rig.moveTo(SHARD, List.of("b", "d"));
+    rig.write(5);
+    rig.loseMessagesOf("d");
+    rig.restartEmpty("b");
+    rig.runSeconds(10);
+    assertThat(rig.leader()).isEmpty();
+    rig.loseNoMessages();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(8);
+  }
+
   @Test
   void twoEmptyDisksDoNotVouchForEachOther() {
     rig.restartEmpty("b");
@@ -150,6 +169,13 @@ final class RestartRuleTest {
     Found found = rig.founding(7, "c", "d", "e");
     rig.reboot("d");
     assertThat(rig.world.awaitFailure(rig.driver("d").found(found)).code())
+        .isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void aShardIsNotFoundedASecondTimeWithOtherMembers() {
+    Found other = rig.founding(SHARD, "c", "d", "e");
+    assertThat(rig.world.awaitFailure(rig.driver("c").found(other)).code())
         .isEqualTo(Code.CONFLICT);
   }
 
