@@ -8,7 +8,7 @@ import dev.flotilla.client.Reply;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
-import dev.flotilla.node.PrivateFiles;
+import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
