@@ -7,11 +7,11 @@ import java.util.random.RandomGenerator;
  * Zipf's law over databases, with a hot set that moves: time and again the least popular database
  * becomes the most popular, as a new app does, and every other drops one rank. It is immutable.
  */
-final class Popularity {
+public final class Popularity {
   private final double[] cumulative;
   private final double driftPerSecond;
 
-  Popularity(int databases, double skew, double driftPerSecond) {
+  public Popularity(int databases, double skew, double driftPerSecond) {
     this.driftPerSecond = driftPerSecond;
     this.cumulative = new double[databases];
     Arrays.setAll(cumulative, rank -> Math.pow(rank + 1.0, -skew));
@@ -19,7 +19,7 @@ final class Popularity {
   }
 
   /** The index of a database to query, this long after the start. */
-  int draw(RandomGenerator random, double seconds) {
+  public int draw(RandomGenerator random, double seconds) {
     int found =
         Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
     int rank = found >= 0 ? found : -found - 1;

@@ -1,0 +1,4 @@
+/**
+ * {@code bin/compare}: one closed-loop workload on Flotilla and on its peers, on the same cores.
+ */
+package dev.flotilla.compare;
