@@ -9,6 +9,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import com.google.common.base.VerifyException;
+import dev.flotilla.runtime.Failure;
 import java.io.UncheckedIOException;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.List;
@@ -103,7 +104,8 @@ final class Bugs implements UncaughtExceptionHandler, Consumer<Throwable>, AutoC
     protected void append(ILoggingEvent event) {
       if (Thread.currentThread().getUncaughtExceptionHandler() instanceof Bugs bugs
           && event.getLevel() == Level.ERROR
-          && event.getThrowableProxy() instanceof ThrowableProxy proxy) {
+          && event.getThrowableProxy() instanceof ThrowableProxy proxy
+          && !(proxy.getThrowable() instanceof Failure)) {
         bugs.found.add(proxy.getThrowable());
       }
     }

@@ -46,6 +46,11 @@ public final class Disk {
     restore(Image.EMPTY);
   }
 
+  /** Changes the disk behind the node's back, in a way that the store's checksums do not see. */
+  public void tamper(Batch batch) {
+    images.replaceAll(image -> image.with(batch));
+  }
+
   /** Each sync takes between half of this and all of it. The default is 400 microseconds. */
   public void setSyncTime(Duration most) {
     syncNanos = most.toNanos();

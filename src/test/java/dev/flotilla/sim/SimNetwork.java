@@ -1,6 +1,8 @@
 package dev.flotilla.sim;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
@@ -8,11 +10,9 @@ import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -36,7 +36,7 @@ public final class SimNetwork {
 
   private final World world;
   private final Map<Direction, Link> links = new LinkedHashMap<>();
-  private final Set<Direction> cuts = new HashSet<>();
+  private final Multiset<Direction> cuts = HashMultiset.create();
   private final List<Consumer<Message>> observers = new ArrayList<>();
   private Predicate<Message> doomed = _ -> false;
   private double lossRate;
@@ -74,6 +74,7 @@ public final class SimNetwork {
     reassess();
   }
 
+  /** Undoes one {@link #cut}. The direction stays cut while there are others. */
   public void mend(String from, String to) {
     cuts.remove(new Direction(from, to));
     reassess();

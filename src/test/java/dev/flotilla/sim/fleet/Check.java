@@ -28,6 +28,8 @@ enum Check {
   REFUSED_MEANS_NOTHING,
   /** A 409 needs a database that may have had the name, and a repeat gives the first answer. */
   HONEST_CONFLICT,
+  /** A branch starts as its source was at some time during the create, and stays apart from it. */
+  FAITHFUL_BRANCH,
   /** A list shows every acknowledged create and delete. */
   COMPLETE_LIST,
   /** No error is one that this workload cannot deserve, such as a 500. */
@@ -40,6 +42,9 @@ enum Check {
   APPLIED_ENTRIES_AGREE,
   /** A sequence number that any shard has been given always means the same entry. */
   ONE_FEED,
+
+  /** Scrubs and digests find drift only where it was planted. */
+  NO_FALSE_ALARM,
 
   /** Once the faults end, the fleet serves everything again. */
   PROGRESS,

@@ -7,6 +7,8 @@ import java.util.Set;
 enum Fault {
   CRASH,
   POWER_LOSS,
+  /** A node hands its shards over, and then restarts. */
+  PLANNED_RESTART,
   /** Every node, or about half of them, crashes or loses power in the same instant. */
   BLACKOUT,
   PAUSE,
@@ -24,6 +26,8 @@ enum Fault {
   /** Also stands for a corrupt disk, which the store refuses to open. */
   EMPTY_DISK,
   OLD_DISK,
+  /** Bits flip in page records, where only a page's own checksum or a scrub can notice. */
+  DAMAGED_PAGES,
   /** One node lags, a second comes back old or empty, and meanwhile the third goes down. */
   OLD_DISK_ALONE,
 

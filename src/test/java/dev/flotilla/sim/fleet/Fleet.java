@@ -1,26 +1,34 @@
 package dev.flotilla.sim.fleet;
 
+import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
-import dev.flotilla.control.Control;
 import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.node.Roles;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
 import dev.flotilla.wire.status.NodeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The production roles, running on every machine of a world. */
 final class Fleet implements AutoCloseable {
@@ -39,6 +47,7 @@ final class Fleet implements AutoCloseable {
   private final List<Machine> edges;
   private final Map<String, Roles> roles = new LinkedHashMap<>();
   private final TrackedSessions sessions = new TrackedSessions();
+  private final Set<String> damaged = new HashSet<>();
   private long healthySince = Life.NEVER;
 
   Fleet(World world, Scenario scenario) {
@@ -72,6 +81,31 @@ final class Fleet implements AutoCloseable {
     return roles.get(machine.name()).edge().orElseThrow();
   }
 
+  CompletableFuture<Void> handOver(Machine machine) {
+    return roles.get(machine.name()).handOver();
+  }
+
+  /** Flips a bit in some of the page records on the machine's disk. */
+  void damagePages(Machine machine) {
+    damaged.add(machine.name());
+    Batch damage = new Batch();
+    byte[] first = new Key().int32(Shards.FIRST_DATA_SHARD).bytes();
+    try (View.Scan scan = machine.disk().copy().scan(Space.STATE, first, new byte[] {-1})) {
+      while (scan.next()) {
+        if (scan.key()[Integer.BYTES] == 'p' && world.random().nextInt(10) == 0) {
+          byte[] record = scan.value();
+          record[world.random().nextInt(record.length)] ^= (byte) (1 << world.random().nextInt(8));
+          damage.put(Space.STATE, scan.key(), record);
+        }
+      }
+    }
+    machine.disk().tamper(damage);
+  }
+
+  boolean wasDamaged(String node) {
+    return damaged.contains(node);
+  }
+
   /** What each node that is up says of itself. */
   Map<String, NodeStatus> reports() {
     Map<String, NodeStatus> reports = new LinkedHashMap<>();
@@ -99,7 +133,12 @@ final class Fleet implements AutoCloseable {
       Health health = new Health(world, reports());
       Optional<String> ailment = health.ailment();
       if (ailment.isEmpty()) {
-        health.requireIdenticalReplicas();
+        // Damage that no query has met lasts until a scrub.
+        ailment = health.difference();
+        IDENTICAL_REPLICAS.require(
+            ailment.isEmpty() || !damaged.isEmpty(), "%s", ailment.orElse(""));
+      }
+      if (ailment.isEmpty()) {
         healthySince = Math.min(healthySince, world.nanos());
         return;
       }
@@ -121,7 +160,7 @@ final class Fleet implements AutoCloseable {
         scenario.tuning(),
         () -> store,
         scenario.catalogOperationsPerSecond(),
-        Control.DEFAULT_LOST_AFTER,
+        scenario.hostLostAfter(),
         EDGE);
   }
 

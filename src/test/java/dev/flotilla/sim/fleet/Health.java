@@ -1,7 +1,5 @@
 package dev.flotilla.sim.fleet;
 
-import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
-
 import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
@@ -62,15 +60,18 @@ final class Health {
         .findFirst();
   }
 
-  /** Call it when there is no ailment. */
-  void requireIdenticalReplicas() {
-    shards.forEach((shard, replicas) -> {
-      String first = replicas.keySet().iterator().next();
-      for (String other : replicas.keySet()) {
-        IDENTICAL_REPLICAS.require(
-            isSame(shard, first, other), "shard %s differs on %s and %s", shard, first, other);
+  /** The first two replicas whose bytes differ, if any. Call it when there is no ailment. */
+  Optional<String> difference() {
+    for (int shard : shards.keySet()) {
+      List<String> nodes = List.copyOf(shards.get(shard).keySet());
+      for (String other : nodes.subList(1, nodes.size())) {
+        if (!isSame(shard, nodes.getFirst(), other)) {
+          return Optional.of(
+              "shard %d differs on %s and %s".formatted(shard, nodes.getFirst(), other));
+        }
       }
-    });
+    }
+    return Optional.empty();
   }
 
   private static boolean isInStep(Map<String, ReplicaStatus> replicas) {

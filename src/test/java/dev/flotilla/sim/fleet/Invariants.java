@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.APPLIED_ENTRIES_AGREE;
 import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
+import static dev.flotilla.sim.fleet.Check.NO_FALSE_ALARM;
 import static dev.flotilla.sim.fleet.Check.ONE_FEED;
 import static dev.flotilla.sim.fleet.Check.ONE_LEADER_A_TERM;
 
@@ -14,6 +15,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Follow;
@@ -31,18 +33,21 @@ final class Invariants {
 
   private record Ballot(Term term, String voter) {}
 
+  private final Fleet fleet;
   private final World world;
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Ballot, String> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
   private final Map<Long, Entry> feed = new HashMap<>();
 
-  private Invariants(World world) {
-    this.world = world;
+  private Invariants(Fleet fleet) {
+    this.fleet = fleet;
+    this.world = fleet.world();
   }
 
-  static void watch(World world) {
-    Invariants invariants = new Invariants(world);
+  static void watch(Fleet fleet) {
+    Invariants invariants = new Invariants(fleet);
+    World world = fleet.world();
     world.network().observe(invariants::onMessage);
     world.machines().forEach(machine -> machine.disk().observe(invariants::onWrite));
   }
@@ -53,7 +58,16 @@ final class Invariants {
           envelope.getMessagesList().forEach(each -> onRaft(message.from(), message.to(), each));
       case Follow follow -> onPublished(follow.getEntriesList());
       case Entries entries -> onPublished(entries.getEntriesList());
-      case HeartbeatReply reply -> onPublished(reply.getMissedList());
+      case HeartbeatReply reply -> {
+        NO_FALSE_ALARM.require(reply.getMismatchedCount() == 0, "digests differ: %s", reply);
+        onPublished(reply.getMissedList());
+      }
+      case ScrubPoint point when message.method().name().equals("raft.diverged") ->
+          NO_FALSE_ALARM.require(
+              fleet.wasDamaged(message.to()),
+              "a scrub condemns the copy on %s: %s",
+              message.to(),
+              point);
       default -> {}
     }
   }
@@ -115,6 +129,8 @@ final class Invariants {
 
   private void onPublished(List<Entry> entries) {
     for (Entry entry : entries) {
+      NO_FALSE_ALARM.require(
+          !entry.hasObjectRestored() && !entry.hasObjectRemoved(), "a repair: %s", entry);
       Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
       ONE_FEED.require(first.equals(entry), "shards were given both %s and %s", first, entry);
     }

@@ -1,7 +1,9 @@
 package dev.flotilla.sim.fleet;
 
+import static dev.flotilla.sim.fleet.Check.FAITHFUL_BRANCH;
 import static dev.flotilla.sim.fleet.Check.FRESH_READS;
 import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.wire.catalog.Route;
 import java.util.ArrayList;
@@ -23,6 +25,9 @@ final class Life {
   /** Null until a caller has been told it. */
   Route route;
 
+  /** When its create was first sent, if that is known. */
+  long createSentAt;
+
   /** When its create, and its delete, were first acknowledged. */
   long createdAt = NEVER;
 
@@ -32,6 +37,9 @@ final class Life {
   long existedBy = NEVER;
 
   long existedAfter;
+
+  /** What a branch began with, once it has been read, and then its own writes. */
+  private List<Write> inherited;
 
   private final List<Write> history = new ArrayList<>();
 
@@ -44,12 +52,39 @@ final class Life {
     return createdAt != NEVER;
   }
 
+  List<Write> inherited() {
+    return inherited;
+  }
+
+  /** Whether it began with what {@code source} held at some time after the create was sent. */
+  boolean mayBeBranchOf(Life source) {
+    List<Write> whole = new ArrayList<>(requireNonNullElse(source.inherited, List.of()));
+    whole.addAll(source.history);
+    int common = Math.min(whole.size(), inherited.size());
+    return source.deletedAt > createSentAt
+        && whole.subList(0, common).equals(inherited.subList(0, common))
+        && (common == whole.size()
+            || whole.get(common).name == source.name && whole.get(common).seenAt() > createSentAt)
+        && inherited.stream().allMatch(write -> write.mayBeCommittedBy(existedBy));
+  }
+
   List<Write> history() {
     return history;
   }
 
   /** A call has found these committed writes. */
-  void observe(List<Write> seen, Reply<?> reply) {
+  void observe(List<Write> log, Reply<?> reply) {
+    List<Write> start =
+        log.stream().takeWhile(write -> name.source != null && write.name != name).toList();
+    inherited = requireNonNullElse(inherited, start);
+    FAITHFUL_BRANCH.require(
+        start.equals(inherited),
+        "%s found %s in %s, which began with %s",
+        reply,
+        log,
+        this,
+        inherited);
+    List<Write> seen = log.subList(start.size(), log.size());
     for (int i = 0; i < seen.size(); i++) {
       Write write = seen.get(i);
       if (i < history.size()) {

@@ -5,6 +5,7 @@ import static dev.flotilla.sim.fleet.Client.CHANGE_DEADLINE;
 import static dev.flotilla.sim.fleet.Client.OTHER_DEADLINE;
 
 import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.fleet.Name.Change;
@@ -14,6 +15,7 @@ import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,18 +48,21 @@ final class Management {
   }
 
   CompletableFuture<Reply<Database>> create(Machine edge, Name name, Change change) {
+    NewDatabase empty = new NewDatabase(name.text, "default", change.key);
+    NewDatabase wanted =
+        name.source == null
+            ? empty
+            : empty.branching(new NewDatabase.Source(name.source.text, Optional.empty()));
     return client
         .call(
             edge,
             change.key + " of " + name.tenant.slug(),
             CHANGE_DEADLINE,
-            it ->
-                it.management()
-                    .databases()
-                    .create(name.tenant.claims, name.text, "default", change.key))
+            it -> it.management().databases().create(name.tenant.claims, wanted))
         .thenApply(reply -> {
           EXPECTED_ERRORS.require(
-              !reply.is(Code.NOT_FOUND) && (name.tenant.hadLimit || !reply.is(Code.BLOCKED)),
+              (name.source != null || !reply.is(Code.NOT_FOUND))
+                  && (name.tenant.hadLimit || !reply.is(Code.BLOCKED)),
               "%s",
               reply);
           name.onCreate(change, reply);

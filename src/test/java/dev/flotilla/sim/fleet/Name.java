@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.COMPLETE_LIST;
 import static dev.flotilla.sim.fleet.Check.CREATED_IS_FOUND;
+import static dev.flotilla.sim.fleet.Check.FAITHFUL_BRANCH;
 import static dev.flotilla.sim.fleet.Check.HONEST_CONFLICT;
 import static dev.flotilla.sim.fleet.Check.NOTHING_AFTER_DELETE;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
@@ -42,13 +43,18 @@ final class Name {
 
   final Tenant tenant;
   final String text;
+
+  /** What its databases are branched from, or null if they start empty. */
+  final Name source;
+
   private final Map<String, Life> lives = new LinkedHashMap<>();
   private final List<Change> creates = new ArrayList<>();
   private final List<Change> deletes = new ArrayList<>();
   private final List<Reply<?>> conflicts = new ArrayList<>();
   private final List<Runnable> verdicts = new ArrayList<>();
 
-  Name(Tenant tenant, String text) {
+  Name(Tenant tenant, String text, Name source) {
+    this.source = source;
     this.tenant = tenant;
     this.text = text;
   }
@@ -91,10 +97,14 @@ final class Name {
           "%s gave another create's database, %s",
           reply,
           life);
+      life.createSentAt = create.firstSentAt;
       life.createdAt = Math.min(life.createdAt, reply.answeredAt());
       life.existedBy = Math.min(life.existedBy, reply.answeredAt());
       verdicts.add(() -> requireAlone(life, create.firstSentAt, reply));
-    } else if (reply.is(Code.CONFLICT)) {
+    } else if (source != null && reply.is(Code.NOT_FOUND)) {
+      source.onDenied(reply);
+    } else if (source == null && reply.is(Code.CONFLICT)) {
+      // Not so for a branch, which holds its name for a moment even if it cannot be made.
       conflicts.add(reply);
       verdicts.add(() ->
           HONEST_CONFLICT.require(
@@ -164,11 +174,16 @@ final class Name {
 
   /** Call it with no call in flight. */
   void judge() {
-    long unexplained = lives.values().stream().filter(life -> !life.wasAcknowledged()).count();
+    long unexplained =
+        lives.values().stream()
+            .filter(
+                life -> !life.wasAcknowledged() && (source == null || life.existedBy != Life.NEVER))
+            .count();
     REFUSED_MEANS_NOTHING.require(
         unexplained <= creates.stream().filter(Change::isUnsettled).count(),
         "no create can have made all of %s",
         lives.values());
+    lives.values().forEach(this::requireFaithful);
     verdicts.forEach(Runnable::run);
     verdicts.clear();
   }
@@ -192,6 +207,17 @@ final class Name {
       change.result = life(reply.value());
     }
     return reply.ok();
+  }
+
+  private void requireFaithful(Life life) {
+    FAITHFUL_BRANCH.require(
+        life.inherited() == null
+            || source == null
+            || source.creates.stream().anyMatch(Change::isUnsettled)
+            || source.lives().stream().anyMatch(life::mayBeBranchOf),
+        "%s began with %s",
+        life,
+        life.inherited());
   }
 
   private void requireAlone(Life life, long since, Reply<?> reply) {

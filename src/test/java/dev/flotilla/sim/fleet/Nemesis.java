@@ -74,6 +74,16 @@ final class Nemesis {
     strikeLater();
   }
 
+  /** Cuts one node off for {@code duration}, and makes other faults rarer meanwhile. */
+  void exile(Duration duration, boolean spareSites) {
+    Machine exile = any(machine -> !spareSites || isCentral(machine));
+    LOG.debug("Fault: {} is exiled", exile.name());
+    meanGapMillis *= 3;
+    Runnable mend = cutOff(machine -> machine == exile);
+    undos.add(mend);
+    step(duration, mend);
+  }
+
   /** Ends every fault. */
   void heal() {
     steps.clear();
@@ -128,6 +138,7 @@ final class Nemesis {
     switch (fault) {
       case CRASH -> stop(target, /* power= */ false);
       case POWER_LOSS -> stop(target, /* power= */ true);
+      case PLANNED_RESTART -> restartInOrder(target);
       case BLACKOUT -> blackout();
       case PAUSE -> pause(target);
       case ISOLATE_NODE -> isolate(machine -> machine == target);
@@ -156,6 +167,10 @@ final class Nemesis {
               });
       case EMPTY_DISK -> swapDisk(isCentral(target) ? target : victim, null);
       case OLD_DISK -> rollBack(isCentral(target) ? target : victim);
+      case DAMAGED_PAGES -> {
+        victimLostData = true;
+        fleet.damagePages(victim);
+      }
       case OLD_DISK_ALONE -> leaveOldDiskAlone();
       case CENTRE_CUT_OFF -> isolate(Nemesis::isCentral);
       case SEQUENCER_PAUSE -> pause(control);
@@ -179,6 +194,23 @@ final class Nemesis {
     during(power ? machine::powerLoss : machine::crash, () -> revive(machine));
   }
 
+  private void restartInOrder(Machine machine) {
+    if (machine.isUp() && !machine.isPaused()) {
+      Runnable restart = machine::restart;
+      undos.add(restart);
+      fleet
+          .handOver(machine)
+          .thenRun(() ->
+              step(
+                  Duration.ZERO,
+                  () -> {
+                    if (undos.remove(restart)) {
+                      stop(machine, /* power= */ false);
+                    }
+                  }));
+    }
+  }
+
   private void blackout() {
     boolean power = random.nextBoolean();
     boolean all = random.nextBoolean();
@@ -196,6 +228,11 @@ final class Nemesis {
   }
 
   private void isolate(Predicate<Machine> inside) {
+    during(() -> {}, cutOff(inside));
+  }
+
+  /** Gives what mends the cuts. */
+  private Runnable cutOff(Predicate<Machine> inside) {
     List<Runnable> mends = new ArrayList<>();
     for (Machine from : world.machines()) {
       for (Machine to : world.machines()) {
@@ -204,7 +241,7 @@ final class Nemesis {
         }
       }
     }
-    during(() -> {}, () -> mends.forEach(Runnable::run));
+    return () -> mends.forEach(Runnable::run);
   }
 
   private void cutLinks(Machine machine) {
@@ -222,9 +259,9 @@ final class Nemesis {
     return () -> network.mend(from.name(), to.name());
   }
 
-  /** Two days ahead expires a host's history. A sequencer keeps idempotency keys for only one. */
+  /** Two days ahead expires the history of a host's databases. */
   private void jumpClock(Machine machine) {
-    Duration by = isCentral(machine) ? upTo(600_000) : ofHours(random.nextInt(1, 72));
+    Duration by = random.nextBoolean() ? upTo(600_000) : ofHours(random.nextInt(1, 72));
     machine.jumpWallClock(random.nextInt(3) == 0 ? by.negated() : by);
   }
 

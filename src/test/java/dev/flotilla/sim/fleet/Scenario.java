@@ -20,13 +20,17 @@ import java.util.random.RandomGenerator;
 /**
  * The fleet and the kinds of fault for one seed. Each seed leaves most kinds out, since a run with
  * all of them seldom gets far enough to test any.
+ *
+ * @param isLong the storm is long enough for the feed to be trimmed while one node is away
  */
 record Scenario(
     Topology topology,
     Set<Fault> faults,
     Tuning tuning,
     long objectMemoryBytes,
-    int catalogOperationsPerSecond) {
+    int catalogOperationsPerSecond,
+    Duration hostLostAfter,
+    boolean isLong) {
 
   /** Short time-outs, so that a run of seconds meets them. */
   static final Limits LIMITS = shortened(Limits.DEFAULT);
@@ -46,10 +50,14 @@ record Scenario(
     return new Scenario(
         topology,
         faults,
-        random.nextInt(4) == 0 ? Tuning.DEFAULT : drawTuning(random),
+        !faults.contains(Fault.DAMAGED_PAGES) && random.nextInt(4) == 0
+            ? Tuning.DEFAULT
+            : drawTuning(random),
         // The smallest puts objects to sleep all the time.
         1L << random.nextInt(17, 25),
-        random.nextInt(8) == 0 ? 20 : 3_000);
+        random.nextInt(8) == 0 ? 20 : 3_000,
+        Duration.ofSeconds(random.nextBoolean() ? random.nextInt(1, 6) : 300),
+        random.nextInt(12) == 0);
   }
 
   boolean sparesSites() {
@@ -99,7 +107,7 @@ record Scenario(
         /* absentSegments= */ random.nextInt(4),
         /* catchUpSegments= */ random.nextInt(8, 64),
         /* chunkBytes= */ 1 << random.nextInt(12, 17),
-        /* scrubPeriod= */ Duration.ofSeconds(random.nextInt(5, 60)));
+        /* scrubPeriod= */ Duration.ofSeconds(random.nextInt(3, 12)));
   }
 
   private static Limits shortened(Limits limits) {

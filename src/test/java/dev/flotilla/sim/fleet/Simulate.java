@@ -4,6 +4,7 @@ import ch.qos.logback.classic.Level;
 import dev.flotilla.sim.Logs;
 import dev.flotilla.sim.fleet.Simulation.Summary;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -100,7 +101,10 @@ public final class Simulate implements Callable<Integer> {
     String what =
         cause instanceof Check.Violation
             ? cause.getMessage()
-            : "EXCEPTION: " + cause + " at " + cause.getStackTrace()[0];
+            : "EXCEPTION: "
+                + cause
+                + " at "
+                + Arrays.stream(cause.getStackTrace()).limit(2).toList();
     System.out.printf("seed %d fails %s%n", seed, what.replaceAll("\\s+", " "));
   }
 

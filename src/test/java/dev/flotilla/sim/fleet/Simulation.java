@@ -34,10 +34,10 @@ final class Simulation implements AutoCloseable {
     this.client = new Client(fleet);
     Management management = new Management(fleet, client);
     Transactions transactions = new Transactions(fleet, client);
-    this.workload = new Workload(fleet, client, management, transactions);
+    this.workload = new Workload(fleet, client, management, transactions, scenario.isLong());
     this.nemesis = new Nemesis(fleet, scenario.faults());
     this.audit = new Audit(fleet, management, transactions);
-    Invariants.watch(world);
+    Invariants.watch(fleet);
   }
 
   /** Throws an {@link AssertionError} if a check fails or a node has a bug. */
@@ -61,7 +61,7 @@ final class Simulation implements AutoCloseable {
       workload.start();
       world.runFor(Duration.ofMillis(random.nextInt(1_500)));
     }
-    for (int storms = random.nextInt(4) == 0 ? 2 : 1; storms > 0; storms--) {
+    for (int storms = !scenario.isLong() && random.nextInt(4) == 0 ? 2 : 1; storms > 0; storms--) {
       storm();
       recover();
     }
@@ -81,6 +81,11 @@ final class Simulation implements AutoCloseable {
     }
     workload.start();
     nemesis.startStorm();
+    if (scenario.isLong()) {
+      Duration exile = Duration.ofSeconds(random.nextInt(30, 50));
+      nemesis.exile(exile, scenario.sparesSites());
+      world.runFor(exile);
+    }
     world.runFor(Duration.ofMillis(random.nextInt(4_000, 12_000)));
     LOG.debug("Healing");
     nemesis.heal();

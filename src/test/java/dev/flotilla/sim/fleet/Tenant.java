@@ -18,6 +18,9 @@ import java.util.function.Predicate;
 final class Tenant {
   static final Duration MAX_LAG = Duration.ofSeconds(5);
 
+  /** A name that ends in this is always created as a branch of the name without it. */
+  static final String BRANCH = "-branch";
+
   /** A number of transactions, and of the rows that they changed. */
   record Counts(long writes, long rows) {
     static Counts of(Usage usage) {
@@ -51,7 +54,9 @@ final class Tenant {
   }
 
   Name name(String text) {
-    return names.computeIfAbsent(text, _ -> new Name(this, text));
+    Name source =
+        text.endsWith(BRANCH) ? name(text.substring(0, text.length() - BRANCH.length())) : null;
+    return names.computeIfAbsent(text, _ -> new Name(this, text, source));
   }
 
   List<Name> names() {

@@ -38,12 +38,18 @@ final class Workload {
   private final List<Supplier<CompletableFuture<Reply<Database>>>> unsettled = new ArrayList<>();
 
   private final int names;
+  private final boolean branches;
   private final int largestRow;
   private final long meanGapNanos;
   private int accountsTried;
   private boolean running;
 
-  Workload(Fleet fleet, Client client, Management management, Transactions transactions) {
+  Workload(
+      Fleet fleet,
+      Client client,
+      Management management,
+      Transactions transactions,
+      boolean sparse) {
     this.fleet = fleet;
     this.world = fleet.world();
     this.random = world.random();
@@ -51,9 +57,10 @@ final class Workload {
     this.management = management;
     this.transactions = transactions;
     this.names = LASTING_NAMES + random.nextInt(1, 7);
+    this.branches = random.nextInt(3) == 0;
     // The largest makes a commit that is split over several log entries.
     this.largestRow = random.nextInt(12) == 0 ? 700_000 : 12_000;
-    this.meanGapNanos = random.nextLong(15_000_000, 60_000_000);
+    this.meanGapNanos = random.nextLong(15_000_000, 60_000_000) * (sparse ? 3 : 1);
 
     weigh(8, 16, () -> transactions.read(fleet.anyEdge(), anyTarget()));
     weigh(3, 10, () -> thenRead(transactions.write(fleet.anyEdge(), anyTarget(), anySize())));
@@ -180,6 +187,11 @@ final class Workload {
   }
 
   private Name anyName(int first) {
+    if (branches && random.nextInt(3) == 0) {
+      String suffix = Tenant.BRANCH.repeat(random.nextInt(4) == 0 ? 2 : 1);
+      return anyTenant()
+          .name("db-" + random.nextInt(LASTING_NAMES - 1, LASTING_NAMES + 1) + suffix);
+    }
     return anyTenant().name("db-" + random.nextInt(first, names));
   }
 
