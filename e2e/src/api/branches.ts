@@ -1,0 +1,91 @@
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import { Database, type Created } from "../support/account.js";
+import { assertError, ok, type Reply } from "../support/http.js";
+import { eventually, sleep, times } from "../support/wait.js";
+import { cluster } from "./cluster.js";
+
+const SEEDED = "CREATE TABLE t (x); INSERT INTO t VALUES ('first')";
+const ROWS = "SELECT x FROM t";
+
+interface Options {
+  timestamp?: string;
+  key?: string;
+  edge?: number;
+}
+
+function tryBranch(source: Database, name: string, options: Options = {}): Promise<Reply<Created>> {
+  const seed = { type: "database", name: source.name, timestamp: options.timestamp };
+  const headers: Record<string, string> = options.key ? { "Idempotency-Key": options.key } : {};
+  return source.account.call(
+    "/databases",
+    { body: { name, seed, token: true }, headers },
+    options.edge,
+  );
+}
+
+async function branch(source: Database, name: string, options: Options = {}): Promise<Database> {
+  const { database, jwt = "" } = ok(await tryBranch(source, name, options));
+  return new Database(source.account, name, database.DbId, jwt);
+}
+
+describe("a branch", () => {
+  it("starts as its source, goes its own way, and outlives it", async () => {
+    const source = await cluster.newDatabase(SEEDED);
+    const { databases } = source.account.api(1);
+    await databases.create("preview", {
+      group: "default",
+      seed: { type: "database", name: "app" },
+    });
+    const preview = new Database(source.account, "preview", "", await source.account.groupToken());
+    await source.column("INSERT INTO t VALUES ('source')");
+    await preview.column("INSERT INTO t VALUES ('preview')");
+    assert.deepEqual(await source.column(ROWS), ["first", "source"]);
+    const second = await branch(preview, "second");
+    await databases.delete("app");
+    await databases.delete("preview");
+    assert.deepEqual(await second.column(ROWS, 2), ["first", "preview"]);
+    const shown = await source.account.call<{ database: { parent: { name: string } } }>(
+      "/databases/second",
+    );
+    assert.equal(ok(shown).database.parent.name, "preview");
+  });
+
+  it("can start from a time in the past, but not from before its source", async () => {
+    const source = await cluster.newDatabase(SEEDED);
+    await sleep(20);
+    const timestamp = new Date().toISOString();
+    await sleep(20);
+    await source.column("DROP TABLE t");
+    assert.deepEqual(await (await branch(source, "restored", { timestamp })).column(ROWS), [
+      "first",
+    ]);
+    assertError(await tryBranch(source, "ancient", { timestamp: "2001-01-01T00:00:00Z" }), 400);
+  });
+
+  it("gives its first answer to a repeat, even once the source is gone", async () => {
+    const source = await cluster.newDatabase(SEEDED);
+    const first = ok(await tryBranch(source, "preview", { key: "k" }));
+    ok(await source.account.tryDelete("app"));
+    assert.deepEqual(ok(await tryBranch(source, "preview", { key: "k" })), first);
+    assertError(await tryBranch(source, "other", { key: "other" }), 404, /app/);
+  });
+
+  it("of a template moves to its creator's site, and still sees the template's changes", async () => {
+    const template = await cluster.newDatabase(SEEDED);
+    const home = (await cluster.locate(template)).shard;
+    await times(16, (index) => branch(template, `early-${index}`, { edge: 1 }));
+    let made = 0;
+    const moved = await eventually(async () => {
+      const database = await branch(template, `late-${++made}`, { edge: 1 });
+      assert.notEqual((await cluster.locate(database)).shard, home);
+      return database;
+    });
+    await template.column("INSERT INTO t VALUES ('second')");
+    assert.deepEqual(await moved.column(ROWS), ["first"]);
+    assert.deepEqual(await (await branch(template, "last", { edge: 1 })).column(ROWS), [
+      "first",
+      "second",
+    ]);
+  });
+});

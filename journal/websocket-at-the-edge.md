@@ -1,0 +1,25 @@
+# WebSocket and cursors end at the edge
+
+**Problem.** Hrana over WebSocket has connection-wide state: streams, stored SQL and cursors. Hosts know
+only pipelines and batons. The options were reasoned about, and the result was checked with the clients'
+own test suites (see `docs/api.md`).
+
+| Option | Verdict |
+|---|---|
+| Tunnel the socket to the shard's leader | A second protocol on hosts, and a failover would drop the connection and not just its open streams. |
+| One pipeline for each request | `@libsql/client` sends open, execute and close together. That would be two round trips to the leader, and a session held between them. Pipelined writes would each wait for a commit. |
+| Send what a stream has waiting as one pipeline | Chosen. The usual call is one message to the leader, as over HTTP. The requests share one time limit and one answer limit, so a pipeline is capped at 128. |
+
+**A failed pipeline ends its stream,** even after a 503 that applied nothing. The client has already sent the
+next statements. If `BEGIN` was refused and they went on, they would run in autocommit.
+
+**Stored SQL is written into each request** when it arrives, because an id can be closed and reused while
+earlier requests still wait. Replaying `store_sql` on each stream would keep messages smaller, but adds
+results to strip and state to track. Expansion can turn 20 KB into gigabytes, so it counts against the request limit.
+
+**A cursor is a batch.** No row may leave before everything that it could have seen is durable, so streaming from
+the host would need the output gate for each piece, and would let a slow reader hold a SQL worker or a snapshot. The cost
+is that a cursor cannot read more than one answer's limit.
+
+**Protobuf needed a guard that JSON did not.** Two bytes make an object of about fifty, so a legal 16 MiB request could take
+hundreds of MiB to parse. A pass that builds nothing counts the messages first.
