@@ -20,12 +20,20 @@ final class Outsider implements Role {
     raft.become(new Outsider(raft));
   }
 
+  /** The shard has no members from now on, so this node never joins it again. */
+  static void abandon(Raft raft) {
+    retire(raft, Membership.newBuilder().setPosition(Positions.NONE).build());
+  }
+
   @Override
   public void tick() {}
 
   /** The sender takes this node for a member, and only the group can say whether it is. */
   @Override
   public void receive(String from, RaftMessage message) {
+    if (isAbandoned()) {
+      return;
+    }
     if (message.hasHeartbeat() || message.hasProbe() || message.hasVoteRequest()) {
       if (raft.log.membership().hasPosition()) {
         raft.pointToMembers(from);
@@ -34,6 +42,10 @@ final class Outsider implements Role {
       recovering.noteSender(from, message);
       raft.become(recovering);
     }
+  }
+
+  private boolean isAbandoned() {
+    return raft.log.membership().hasPosition() && raft.log.membership().getVotersCount() == 0;
   }
 
   @Override

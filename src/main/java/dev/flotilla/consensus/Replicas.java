@@ -126,6 +126,24 @@ public final class Replicas {
     return turns.nextSync();
   }
 
+  /** The shards that this node takes part in without holding any state of theirs. */
+  public List<Integer> unused() {
+    return members.keySet().stream().filter(this::isUnused).toList();
+  }
+
+  /**
+   * Leaves, for good, a shard whose founding failed and that will never be placed. It does nothing
+   * to a replica that holds state.
+   */
+  public void abandon(int shard) {
+    if (isUnused(shard)) {
+      LOG.info("Shard {} was never placed, and is dropped", shard);
+      Member member = member(shard);
+      Outsider.abandon(member.raft);
+      member.settle();
+    }
+  }
+
   /** The failure for a call to a shard that has no state machine open here. */
   public Failure notLeader(int shard) {
     Member member = members.get(shard);
@@ -172,6 +190,15 @@ public final class Replicas {
 
   private Member member(int shard) {
     return members.computeIfAbsent(shard, _ -> load(shard, ReplicaRecord.getDefaultInstance()));
+  }
+
+  private boolean isUnused(int shard) {
+    if (member(shard).raft.role() instanceof Outsider) {
+      return false;
+    }
+    try (View.Scan state = context.store().scanPrefix(Space.STATE, Keys.state(shard))) {
+      return !state.next();
+    }
   }
 
   private Member load(int shard, ReplicaRecord record) {

@@ -202,6 +202,25 @@ final class RestartRuleTest {
     assertThat(rig.tally("e", 7).orElseThrow().count()).isEqualTo(1);
   }
 
+  @Test
+  void aFoundingThatFailedIsAbandonedForGoodButNoStateIs() {
+    rig.world.await(rig.driver("c").found(rig.founding(7, "c", "d", "e")));
+    rig.runSeconds(5);
+    assertThat(rig.driver("c").unused()).containsExactly(7);
+    assertThat(rig.driver("d").unused()).containsExactly(7);
+    for (String node : List.of("d", "e", "c")) {
+      rig.driver(node).abandon(7);
+      rig.driver(node).abandon(SHARD);
+      rig.runSeconds(1);
+      rig.world.await(rig.world.context(node).store().sync());
+      rig.reboot(node);
+    }
+    rig.runSeconds(5);
+    assertThat(rig.status("d").getReplicasList()).isEmpty();
+    assertThat(rig.status("c").getReplicasList()).hasSize(1);
+    assertThat(rig.tally("c").count()).isEqualTo(3);
+  }
+
   /** Five writes are acknowledged by a and b while c is cut off, and then b loses them. */
   private void loseTheOnlySecondCopy(boolean empty) {
     Image old = rig.machine("b").disk().copy();

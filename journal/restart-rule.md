@@ -1,0 +1,68 @@
+# The restart rule, and what the fault test did to it
+
+## The problem
+
+Raft assumes that a disk remembers. Ours may come back old or empty. Then a replica and a lagging
+peer can elect a leader that lacks an acknowledged write: with the rule switched off, eight
+scenarios of `RestartRuleTest` fail.
+
+## Options
+
+All but the last were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Rejoin as a new member, through a membership change | It needs a leader, so three machines that lost power never recover. |
+| Stay silent until a leader has caught the replica up | The same. |
+| Ask a majority of the group | The one member that holds the forgotten write may be the one not asked. |
+| Ask every other voter; take their highest term as voted in, and their best log as a floor for votes | Chosen. Each promise was made to one of them. |
+
+Three details follow from it.
+
+- A probe is answered after a sync. A leader sends entries before it has synced them, and a floor
+  at an entry that a crash then loses could never be reached.
+- A heartbeat names the commit by term and index. The usual `min(commit, match)` trusts what the
+  follower once acknowledged, and an old disk may have another entry at that index.
+- A new learner cannot ask a member that is lost, which is when it is needed. The word of a leader
+  under a lease, that the learner has no vote, is enough for it.
+
+## Wrong guesses
+
+`RandomFaultsTest` found each of these. The first 40 seeds showed two of them, and the worst
+showed once in 2,000.
+
+**"The other voters know of every promise."** Not in a group of two. From {a, b}, b can promote c
+and commit that with c alone, and then remove a. When b's disk was emptied it heard from a, asked
+only a, and the two revived the old group, without the writes since. Every replacement of a dead
+member passes through a group of two.
+
+- The first fix also asked all learners. It was safe, but 4 seeds in 2,000 then waited for ever: the
+  emptied voter and a learner that had not joined yet each waited for the other.
+- A joint quorum for the promotion would work too (only reasoned about), but elections would then
+  need the votes of members that are already removed.
+- Now a learner that has caught up is first *nominated*, in an entry that both voters must hold, and
+  one of two voters also asks the nominee. A group may not shrink to one voter, who has no witness.
+
+**"A damaged replica must never stand."** It goes on acknowledging entries, so it may have the only
+log that the others would vote for. In 3 of the first 40 seeds the shard never had a leader again.
+It now stands after 3 s without a leader, serves nothing, spreads its log and hands over.
+
+**"Probe whoever speaks to you."** Two removed members woke each other for ever.
+
+**"One lost disk never needs an operator."** This was the test's mistake. If a reboots and takes its
+floor from an entry that only b has, and b's disk is then lost, nobody can tell that from two lost
+disks. The test keeps those schedules, allows the override after them alone, and checks that it
+loses no acknowledged write.
+
+## The override
+
+It moves the term up by 2^32. That puts the new history above any term that an absent member can
+have reached, and lets that member tell, when it returns, why a leader contradicts an entry that it
+has committed. Within one such era, a contradiction is a bug and stops the node.
+
+## How strong the tests are
+
+Twelve bugs were planted one at a time, among them an acknowledgement before the sync, no floor, no
+vote hold after a start, an unchecked lease, and a commit of an earlier term's entry. Eleven were
+caught. The twelfth, a probe answered before the sync, now has a test. The 40 default seeds alone
+caught only five of the twelve, so the named scenarios are not redundant.
