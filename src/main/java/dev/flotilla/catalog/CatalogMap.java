@@ -126,8 +126,9 @@ public final class CatalogMap {
     return latest(Keys.CHECKPOINT);
   }
 
+  /** The last published entry about the numbers of shards. */
   public @Nullable Entry shardNumbers() {
-    return latest(Keys.SHARD_NUMBERS);
+    return stored(Keys.SHARD_NUMBERS);
   }
 
   /** The published entry that last placed each shard. */

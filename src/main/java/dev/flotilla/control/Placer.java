@@ -1,6 +1,5 @@
 package dev.flotilla.control;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.Role;
@@ -10,6 +9,7 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.catalog.Founding;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.ShardNumbers;
 import dev.flotilla.wire.shard.Found;
@@ -18,26 +18,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Predicate;
 
 /**
  * Founds the shards that the fleet lacks.
  *
- * <p>A number is published as taken before any host hears of it, and a shard is published only once
- * every founder has it on disk. So a founding that fails half-way leaves an unused shard behind,
- * and never two shards with one number, whatever happens to the central store.
+ * <p>A founding is published before any host hears of it, so every sequencer repeats the same one,
+ * and no number is used twice whatever happens to the central store. The shard is placed, and gets
+ * entries, only once every founder has it on disk.
  */
 final class Placer {
-  private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
   private static final Duration PERIOD = Duration.ofMillis(500);
-  private static final Duration MAX_BACKOFF = Duration.ofMinutes(1);
-  private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(3);
   private static final int DATA_SHARDS_PER_HOST = 4;
   private static final int MAX_LEDGER_SHARDS = 8;
 
   /** A checkpoint lists every shard, and must fit in one write to the store. */
   private static final int MAX_SHARDS = 6_000;
+
+  /** So that their entry fits in one write too. */
+  private static final int MAX_FOUNDINGS = 100;
+
+  private static final ShardNumbers UNUSED =
+      ShardNumbers.newBuilder().setNextLedger(1).setNextData(Shards.FIRST_DATA_SHARD).build();
 
   private record Wanted(Node home, boolean ledger) {}
 
@@ -45,11 +49,12 @@ final class Placer {
   private final Sequencer sequencer;
   private final Network network;
   private final List<Node> hosts;
-  private Duration backoff = PERIOD;
+  private long plannedNanos;
 
   Placer(Term term, Sequencer sequencer) {
     this.term = term;
     this.sequencer = sequencer;
+    this.plannedNanos = term.nanoTime();
     this.network = term.context.network();
     this.hosts = term.context.topology().with(Role.HOST);
   }
@@ -91,78 +96,103 @@ final class Placer {
   }
 
   private void inquire() {
-    if (wanted().isEmpty()) {
-      return;
+    if (!wanted().isEmpty()) {
+      term.after(Roll.call(term.context), this::step);
     }
-    term.after(Roll.call(term.context), this::plan);
   }
 
-  private void plan(Roll roll) {
+  private void step(Roll roll) {
+    Entry earlier = term.log.map().shardNumbers();
+    ShardNumbers numbers = earlier == null ? UNUSED : earlier.getShardNumbers();
+    List<Founding> underWay = underWay(numbers);
+    ShardNumbers next = underWay.isEmpty() ? plan(numbers, roll) : giveUpHopeless(numbers, roll);
+    if (next.equals(numbers)) {
+      found(underWay);
+    } else {
+      plannedNanos = term.nanoTime();
+      Entry entry = sequencer.append(Sequencer.replacing(earlier).setShardNumbers(next));
+      term.after(sequencer.settling(entry), _ -> found(underWay(next)));
+    }
+  }
+
+  private List<Founding> underWay(ShardNumbers numbers) {
+    return numbers.getFoundingsList().stream()
+        .filter(founding -> !term.log.map().placementEntries().containsKey(founding.getShard()))
+        .toList();
+  }
+
+  private ShardNumbers plan(ShardNumbers numbers, Roll roll) {
+    ShardNumbers.Builder next = numbers.toBuilder().clearFoundings();
     Spread spread = new Spread(hosts, term.log.map().placements());
-    Entry taken = term.log.map().shardNumbers();
-    int nextLedger = taken == null ? 1 : taken.getShardNumbers().getNextLedger();
-    int nextData = taken == null ? Shards.FIRST_DATA_SHARD : taken.getShardNumbers().getNextData();
-    List<Found> foundings = new ArrayList<>();
     for (Wanted wanted : wanted()) {
-      if (roll.answered(wanted.home().name())
-          && (!wanted.ledger() || Shards.isLedger(nextLedger))) {
-        List<Node> members = spread.found(wanted.home(), roll.answering()).orElse(List.of());
-        if (!members.isEmpty()) {
-          foundings.add(founding(wanted.ledger() ? nextLedger++ : nextData++, members, roll));
-        }
+      if (next.getFoundingsCount() < MAX_FOUNDINGS
+          && roll.answered(wanted.home().name())
+          && (!wanted.ledger() || Shards.isLedger(next.getNextLedger()))) {
+        spread
+            .found(wanted.home(), roll.answering())
+            .map(members -> members.stream().map(roll::founder).toList())
+            .ifPresent(founders ->
+                next.addFoundings(
+                    Founding.newBuilder()
+                        .setShard(takeNumber(next, wanted.ledger()))
+                        .addAllFounders(founders)));
       }
     }
-    if (foundings.isEmpty()) {
-      start();
-      return;
+    return next.build();
+  }
+
+  private static int takeNumber(ShardNumbers.Builder numbers, boolean ledger) {
+    return ledger
+        ? numbers.setNextLedger(numbers.getNextLedger() + 1).getNextLedger() - 1
+        : numbers.setNextData(numbers.getNextData() + 1).getNextData() - 1;
+  }
+
+  /** A founder must still have the disk that it had, and must not stay away for long. */
+  private ShardNumbers giveUpHopeless(ShardNumbers numbers, Roll roll) {
+    boolean overdue = term.nanoTime() - plannedNanos > PATIENCE.toNanos();
+    Predicate<Founder> gone = it -> roll.answered(it.getNode()) ? !roll.hasDiskOf(it) : overdue;
+    List<Founding> hopeful = new ArrayList<>(underWay(numbers));
+    List<Founding> givenUp =
+        hopeful.stream().filter(it -> it.getFoundersList().stream().anyMatch(gone)).toList();
+    hopeful.removeAll(givenUp);
+    if (givenUp.isEmpty()) {
+      return numbers;
     }
-    Entry numbers =
-        sequencer.append(
-            Sequencer.replacing(taken)
-                .setShardNumbers(
-                    ShardNumbers.newBuilder().setNextLedger(nextLedger).setNextData(nextData)));
-    term.after(sequencer.settling(numbers), _ -> found(foundings));
+    return numbers.toBuilder()
+        .clearFoundings()
+        .addAllFoundings(hopeful)
+        .addAllAbandoned(givenUp.stream().map(Founding::getShard).toList())
+        .build();
   }
 
-  private static Found founding(int shard, List<Node> members, Roll roll) {
-    Found.Builder found =
-        Found.newBuilder().setShard(shard).setPreferredLeader(members.getFirst().name());
-    for (Node member : members) {
-      long incarnation = roll.incarnation(member);
-      found.addFounders(Founder.newBuilder().setNode(member.name()).setIncarnation(incarnation));
-    }
-    return found.build();
+  private void found(List<Founding> foundings) {
+    term.after(all(foundings.stream().map(this::found).toList()), _ -> start(), _ -> start());
   }
 
-  private void found(List<Found> foundings) {
-    List<CompletableFuture<Void>> published = foundings.stream().map(this::found).toList();
-    term.after(
-        all(published),
-        _ -> start(),
-        failure -> {
-          // Each attempt uses up numbers, so a host that keeps failing must not be tried too often.
-          LOG.warn("A shard could not be founded: {}", failure.getMessage());
-          backoff = Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF);
-          term.after(backoff, this::inquire);
-        });
-  }
-
-  private CompletableFuture<Void> found(Found found) {
-    List<String> members = found.getFoundersList().stream().map(Founder::getNode).toList();
-    Placement.Builder placement =
-        Placement.newBuilder()
-            .setShard(found.getShard())
-            .addAllMembers(members)
-            .setHomeSite(term.context.topology().node(members.getFirst()).site());
+  private CompletableFuture<Void> found(Founding founding) {
+    List<String> members = founding.getFoundersList().stream().map(Founder::getNode).toList();
+    Found found =
+        Found.newBuilder()
+            .setShard(founding.getShard())
+            .addAllFounders(founding.getFoundersList())
+            .setPreferredLeader(members.getFirst())
+            .build();
     CompletableFuture<Entry> placed = new CompletableFuture<>();
     term.after(
         all(
             members.stream()
                 .map(member -> network.call(member, ShardCalls.FOUND, found, FOUNDING_TIMEOUT))
                 .toList()),
-        _ -> placed.complete(sequencer.append(Entry.newBuilder().setPlacement(placement))),
+        _ -> placed.complete(place(founding.getShard(), members)),
         placed::completeExceptionally);
     return placed.thenCompose(sequencer::settling);
+  }
+
+  private Entry place(int shard, List<String> members) {
+    String home = term.context.topology().node(members.getFirst()).site();
+    Placement.Builder placement =
+        Placement.newBuilder().setShard(shard).addAllMembers(members).setHomeSite(home);
+    return sequencer.append(Entry.newBuilder().setPlacement(placement));
   }
 
   private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {

@@ -7,10 +7,12 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.wire.catalog.Founder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The hosts that answered a roll call, and the incarnations of their disks. */
@@ -42,7 +44,13 @@ record Roll(List<Node> hosts, Map<String, Long> incarnations) {
     return hosts.stream().filter(host -> answered(host.name())).toList();
   }
 
-  long incarnation(Node host) {
-    return requireNonNull(incarnations.get(host.name()));
+  /** A host that answered, with the disk that it has now. */
+  Founder founder(Node host) {
+    long incarnation = requireNonNull(incarnations.get(host.name()));
+    return Founder.newBuilder().setNode(host.name()).setIncarnation(incarnation).build();
+  }
+
+  boolean hasDiskOf(Founder founder) {
+    return Objects.equals(incarnations.get(founder.getNode()), founder.getIncarnation());
   }
 }

@@ -52,6 +52,10 @@ final class Heartbeats {
         reply.addMismatched(reported.getShard());
       }
     }
+    Entry numbers = log.map().shardNumbers();
+    if (numbers != null) {
+      reply.addAllAbandoned(numbers.getShardNumbers().getAbandonedList());
+    }
     return reply.build();
   }
 

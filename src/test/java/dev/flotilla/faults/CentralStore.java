@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A PostgreSQL server of the harness's own. Change its disk only while it is down. */
-final class CentralStore {
+public final class CentralStore {
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   private final int port;
@@ -24,7 +24,7 @@ final class CentralStore {
   private Disk backUp;
   private Process server;
 
-  CentralStore(int port, Path log) throws IOException, InterruptedException {
+  public CentralStore(int port, Path log) throws IOException, InterruptedException {
     this.port = port;
     this.log = log;
     if (IS_ROOT) {
@@ -35,15 +35,15 @@ final class CentralStore {
     start();
   }
 
-  int port() {
+  public int port() {
     return port;
   }
 
-  String url(int throughPort) {
+  public String url(int throughPort) {
     return "jdbc:postgresql://127.0.0.1:" + throughPort + "/postgres?user=postgres";
   }
 
-  void start() throws IOException, InterruptedException {
+  public void start() throws IOException, InterruptedException {
     server =
         new ProcessBuilder(
                 command("postgres", "-p", "" + port, "-h", "127.0.0.1", "-k", "", "--fsync=off"))
@@ -62,7 +62,7 @@ final class CentralStore {
   }
 
   /** An immediate shutdown, which is a crash that leaves no stray processes. */
-  void kill() throws IOException, InterruptedException {
+  public void kill() throws IOException, InterruptedException {
     if (server.isAlive()) {
       Shell.run("kill", "-QUIT", server.pid());
       server.waitFor();
@@ -84,7 +84,7 @@ final class CentralStore {
     disk.restore(empty.copy());
   }
 
-  void close() throws IOException, InterruptedException {
+  public void close() throws IOException, InterruptedException {
     kill();
     Shell.run("rm", "--recursive", "--force", home);
   }

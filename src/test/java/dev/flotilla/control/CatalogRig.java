@@ -1,0 +1,220 @@
+package dev.flotilla.control;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingReplica;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.control.CreateAccount;
+import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.routing.Candidates;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.routing.ListDatabases;
+import dev.flotilla.wire.routing.Lookup;
+import dev.flotilla.wire.routing.Name;
+import dev.flotilla.wire.routing.PlacementsQuery;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Real control nodes and routing replicas in a simulated world, with fake shards and store. */
+final class CatalogRig {
+  static final String CLIENT = "client";
+  static final Duration LOST_AFTER = Duration.ofSeconds(20);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  final World world;
+  final MemoryCatalogStore store;
+  final FakeShards shards = new FakeShards();
+  final List<String> replicas;
+  final List<String> controls;
+  Account account;
+
+  private final Map<String, Consumer<NodeStatus.Builder>> describers = new HashMap<>();
+  private final int operationsPerSecond;
+
+  CatalogRig(long seed, Topology fleet, int operationsPerSecond) {
+    List<Node> nodes = new ArrayList<>(fleet.nodes());
+    nodes.add(new Node(CLIENT, "site-1", "region-1", Set.of(Role.EDGE)));
+    this.world = new World(seed, new Topology(nodes));
+    this.store = new MemoryCatalogStore(world);
+    this.operationsPerSecond = operationsPerSecond;
+    this.replicas = fleet.with(Role.ROUTING).stream().map(Node::name).toList();
+    this.controls = fleet.with(Role.CONTROL).stream().map(Node::name).toList();
+    world.boot(this::startRoles);
+  }
+
+  /** Three sites of one node, two control nodes, their shards, and an account. */
+  static CatalogRig started() {
+    return new CatalogRig(1, Topologies.fleet(3, 1, 2), 3_000).withAccount();
+  }
+
+  CatalogRig withAccount() {
+    awaitHealth();
+    account = createAccount("quillmark");
+    return this;
+  }
+
+  private void startRoles(NodeContext context) {
+    if (context.self().has(Role.CONTROL)) {
+      Control control = new Control(context, store, operationsPerSecond, LOST_AFTER);
+      control.start();
+      describers.put(context.name(), control::describe);
+    }
+    if (context.self().has(Role.ROUTING)) {
+      RoutingReplica replica = new RoutingReplica(context);
+      replica.start();
+      describers.put(context.name(), replica::describe);
+    }
+    if (context.self().has(Role.HOST)) {
+      shards.serve(context);
+    }
+  }
+
+  NodeStatus status(String node) {
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    if (world.machine(node).isUp() && describers.containsKey(node)) {
+      describers.get(node).accept(status);
+    }
+    return status.build();
+  }
+
+  List<String> stuck() {
+    return world.machines().stream()
+        .flatMap(machine -> status(machine.name()).getStuckList().stream())
+        .toList();
+  }
+
+  /** The running sequencer with the latest epoch. */
+  Optional<String> findSequencer() {
+    return controls.stream()
+        .filter(node -> status(node).hasSequencerEpoch() && !world.machine(node).isPaused())
+        .max((one, other) -> Long.compare(epoch(one), epoch(other)));
+  }
+
+  String sequencer() {
+    await(() -> findSequencer().isPresent());
+    return findSequencer().orElseThrow();
+  }
+
+  void awaitHealth() {
+    await(() -> findSequencer().isPresent() && stuck().isEmpty());
+  }
+
+  /** Looks ten times a second, since the conditions are too costly for every event. */
+  void await(BooleanSupplier condition) {
+    for (int i = 0; !condition.getAsBoolean(); i++) {
+      if (i == 3_000) {
+        throw new AssertionError(world.describe() + ": still waiting; stuck: " + stuck());
+      }
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  void runSeconds(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, Method<Q, A> method, Q request) {
+    return world.context(CLIENT).network().call(node, method, request, TIMEOUT);
+  }
+
+  <Q extends MessageLite, A extends MessageLite> A manage(Method<Q, A> method, Q request) {
+    return world.await(call(sequencer(), method, request));
+  }
+
+  Account createAccount(String slug) {
+    return manage(ControlCalls.CREATE_ACCOUNT, CreateAccount.newBuilder().setSlug(slug).build());
+  }
+
+  CreateDatabase.Builder creating(String name) {
+    return CreateDatabase.newBuilder()
+        .setAccount(account.getId())
+        .setName(name)
+        .setGroup("default")
+        .setNearSite("site-1");
+  }
+
+  DeleteDatabase.Builder deleting(String name) {
+    return DeleteDatabase.newBuilder().setAccount(account.getId()).setName(name);
+  }
+
+  CompletableFuture<Database> send(CreateDatabase.Builder create) {
+    return call(sequencer(), ControlCalls.CREATE_DATABASE, create.build());
+  }
+
+  CompletableFuture<Database> send(DeleteDatabase.Builder delete) {
+    return call(sequencer(), ControlCalls.DELETE_DATABASE, delete.build());
+  }
+
+  Database create(String name) {
+    return world.await(send(creating(name)));
+  }
+
+  Database delete(String name) {
+    return world.await(send(deleting(name)));
+  }
+
+  /** Creates and deletes so many databases. */
+  void churn(int databases) {
+    for (int i = 0; i < databases; i++) {
+      create("churn");
+      delete("churn");
+    }
+  }
+
+  CompletableFuture<Candidates> askAfterRound(String replica, String name) {
+    Lookup lookup =
+        Lookup.newBuilder()
+            .addNames(Name.newBuilder().setAccount(account.getId()).setName(name))
+            .setAfterRound(true)
+            .build();
+    return call(replica, RoutingCalls.LOOKUP, lookup).thenApply(located -> located.getAnswers(0));
+  }
+
+  Candidates lookUp(String replica, String name) {
+    return world.await(askAfterRound(replica, name));
+  }
+
+  /** The account's whole list, read in small pages. */
+  List<Database> list(String replica) {
+    List<Database> all = new ArrayList<>();
+    ListDatabases.Builder query = ListDatabases.newBuilder().setAccount(account.getId());
+    DatabasePage page;
+    do {
+      query.setLimit(20).setAfterName(all.isEmpty() ? "" : all.getLast().getName());
+      page = world.await(call(replica, RoutingCalls.LIST, query.build()));
+      all.addAll(page.getDatabasesList());
+    } while (page.getMore());
+    return all;
+  }
+
+  List<Placement> placements() {
+    PlacementsQuery query = PlacementsQuery.newBuilder().setAfterRound(true).build();
+    world.runFor(Duration.ofMillis(300));
+    return world.await(call(replicas.getFirst(), RoutingCalls.PLACEMENTS, query)).getShardsList();
+  }
+
+  private long epoch(String node) {
+    return status(node).getSequencerEpoch();
+  }
+}

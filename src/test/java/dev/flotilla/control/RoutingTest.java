@@ -1,0 +1,157 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.catalog.FeedCalls;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.routing.ShardDirectory;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.Candidates;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What routing replicas answer when they have missed entries, or lost them. */
+class RoutingTest {
+  private final CatalogRig rig = CatalogRig.started();
+  private final World world = rig.world;
+
+  @Test
+  void aSiteThatMissedACreateFindsItAfterTheCentreDiesAtTheAcknowledgement() {
+    rig.controls.forEach(control -> world.network().cut(control, "site-3-a"));
+    Database app = rig.create("app");
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+    world.machine("site-1-a").powerLoss();
+
+    assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
+    assertThat(rig.list("site-3-a")).containsExactly(app);
+  }
+
+  @Test
+  void aReplicaAloneGivesWhatItHasAndNeverClaimsThatANameIsFree() {
+    Database app = rig.create("app");
+    rig.runSeconds(1);
+    world.network().isolate("site-3-a", CatalogRig.CLIENT);
+
+    assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
+    assertThat(rig.lookUp("site-3-a", "other").getComplete()).isFalse();
+    AccountQuery unknown = AccountQuery.newBuilder().setSlug("other").build();
+    assertThat(world.awaitFailure(rig.call("site-3-a", RoutingCalls.ACCOUNT, unknown)).code())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aReplicaWithAnOldDiskDoesNotCountWhileTheOnlyOtherCopyIsDown() {
+    Machine restored = world.machine("site-2-a");
+    Image backup = restored.disk().copy();
+    world.network().isolate("site-3-a");
+    Database app = rig.create("app");
+    rig.controls.forEach(control -> world.machine(control).crash());
+    world.machine("site-1-a").crash();
+    restored.crash();
+    restored.disk().restore(backup);
+    restored.restart();
+    world.network().heal();
+    rig.runSeconds(3);
+
+    assertThat(rig.lookUp("site-2-a", "app").getComplete()).isFalse();
+    assertThat(rig.lookUp("site-3-a", "app").getComplete()).isFalse();
+    assertThat(rig.stuck()).singleElement().asString().contains("disk is new or may be old");
+
+    world.machine("site-1-a").restart();
+    rig.await(() -> rig.stuck().isEmpty());
+    world.machine("site-1-a").crash();
+    assertThat(rig.list("site-3-a")).containsExactly(app);
+  }
+
+  @Test
+  void theFleetComesBackFromAPowerCutEverywhereWithoutItsCentre() {
+    Database app = rig.create("app");
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+    rig.replicas.forEach(replica -> world.machine(replica).powerLoss());
+    rig.replicas.forEach(replica -> world.machine(replica).restart());
+    rig.await(() -> rig.stuck().isEmpty());
+
+    assertThat(rig.list("site-2-a")).containsExactly(app);
+  }
+
+  @Test
+  void aReplicaThatIsBehindTheTrimmedEntriesCopiesAPeer() {
+    rig.create("deleted-meanwhile");
+    rig.runSeconds(1);
+    world.machine("site-3-a").crash();
+    rig.delete("deleted-meanwhile");
+    List<CompletableFuture<Database>> creates =
+        IntStream.range(0, 1_200).mapToObj(i -> rig.send(rig.creating("app-" + i))).toList();
+    creates.forEach(world::await);
+    rig.runSeconds(45);
+    rig.controls.forEach(control -> world.machine(control).crash());
+
+    world.machine("site-3-a").restart();
+    rig.runSeconds(3);
+    world.machine("site-1-a").crash();
+
+    assertThat(rig.list("site-3-a")).containsExactlyInAnyOrderElementsOf(rig.shards.objects());
+    assertThat(rig.stuck()).isEmpty();
+  }
+
+  @Test
+  void aFloodOfUnknownNamesSharesItsRoundsAndNeverReachesTheCentre() {
+    AtomicInteger inquiries = new AtomicInteger();
+    world
+        .network()
+        .observe(message -> {
+          if (message.from().equals("site-1-a")
+              && message.method() == FeedCalls.INQUIRE
+              && !rig.controls.contains(message.to())) {
+            inquiries.incrementAndGet();
+          }
+        });
+    long operationsBefore = rig.store.operations();
+
+    List<CompletableFuture<Candidates>> answers =
+        IntStream.range(0, 5_000).mapToObj(i -> rig.askAfterRound("site-1-a", "no-" + i)).toList();
+
+    assertThat(answers.stream().map(world::await))
+        .allMatch(it -> it.getComplete() && it.getDatabasesCount() == 0);
+    assertThat(inquiries).hasValueBetween(1, 50);
+    assertThat(rig.store.operations() - operationsBefore).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void theDirectoryFindsAShardThatOnlyAnotherSiteKnowsAndThenKeepsIt() {
+    CatalogRig fresh = new CatalogRig(1, Topologies.fleet(3, 1, 1), 3_000);
+    fresh.sequencer();
+    fresh.world.runFor(Duration.ofMillis(250));
+    fresh
+        .world
+        .network()
+        .dropIf(message -> message.method() == FeedCalls.APPEND && message.to().equals("site-1-a"));
+    fresh.awaitHealth();
+    fresh.world.runFor(Duration.ofMillis(150));
+    NodeContext client = fresh.world.context(CatalogRig.CLIENT);
+    ShardDirectory directory = new ShardDirectory(client, new RoutingClient(client));
+
+    Placement placement = fresh.world.await(directory.placement(Shards.FIRST_DATA_SHARD));
+    assertThat(fresh.world.awaitFailure(directory.placement(9_999)).code())
+        .isEqualTo(Code.UNAVAILABLE);
+
+    directory.start();
+    fresh.replicas.forEach(replica -> fresh.world.machine(replica).crash());
+    fresh.runSeconds(5);
+    assertThat(directory.known()).contains(placement);
+  }
+}
