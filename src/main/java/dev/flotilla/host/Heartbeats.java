@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.flotilla.consensus.Replicas;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
@@ -26,10 +27,13 @@ final class Heartbeats {
   private final NodeContext context;
   private final RoutingClient routing;
   private final Map<Integer, Shard> shards;
+  private final Replicas replicas;
   private final Counter sent;
   private List<Integer> mismatched = List.of();
 
-  Heartbeats(NodeContext context, RoutingClient routing, Map<Integer, Shard> shards) {
+  Heartbeats(
+      NodeContext context, RoutingClient routing, Map<Integer, Shard> shards, Replicas replicas) {
+    this.replicas = replicas;
     this.context = context;
     this.routing = routing;
     this.shards = shards;
@@ -61,6 +65,7 @@ final class Heartbeats {
 
   private void onReply(HeartbeatReply reply) {
     mismatched = reply.getMismatchedList();
+    reply.getAbandonedList().forEach(replicas::abandon);
     reply.getMissedList().stream()
         .collect(groupingBy(Entry::getShard))
         .forEach((number, entries) -> {

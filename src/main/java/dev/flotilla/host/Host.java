@@ -65,7 +65,7 @@ public final class Host {
             new Retention(routing),
             this::rebuild);
     this.replicas = new Replicas(context, this::open, tuning);
-    this.heartbeats = new Heartbeats(context, routing, shards);
+    this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
 
   public void start() {

@@ -2,7 +2,6 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -12,6 +11,7 @@ import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.feed.Append;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +36,9 @@ class CentralFaultsTest {
 
   @Test
   void aNewSequencerFinishesAHalfMadeCreate() {
-    world.network().dropIf(message -> message.method() == FeedCalls.APPEND);
+    world
+        .network()
+        .dropIf(message -> message.body() instanceof Append it && it.getEntriesCount() > 0);
     CreateDatabase.Builder create = rig.creating("app").setIdempotencyKey("k");
     CompletableFuture<Database> cutOff = rig.send(create);
     world.runFor(Duration.ofMillis(50));
