@@ -118,7 +118,7 @@ final class Recovering implements Role {
     }
     answers.put(from, standing);
     highestTerm = Math.max(highestTerm, term);
-    if (standing.getLeased() && memberships().noneMatch(this::hasVote)) {
+    if (standing.getLeased() && !mayVote(raft.node.name())) {
       // The true leader says that no quorum counts on this node, so a learner can join a group
       // that has lost a member.
       finish(highestTerm, bestReach());
@@ -136,7 +136,7 @@ final class Recovering implements Role {
   /** Settles for the best log that comes with a state. */
   private void finishByOverride() {
     Optional<Position> best =
-        answers.values().stream()
+        votersAnswers()
             .filter(answer -> answer.getCondition() != Condition.ABSENT)
             .map(Standing::getLast)
             .reduce(Positions::later);
@@ -165,7 +165,7 @@ final class Recovering implements Role {
   }
 
   private Position bestReach() {
-    return answers.values().stream()
+    return votersAnswers()
         .flatMap(answer -> Stream.of(answer.getLast(), answer.getFloor()))
         .reduce(raft.promises.floor(), Positions::later);
   }
@@ -179,8 +179,15 @@ final class Recovering implements Role {
         Stream.of(committed), latest.filter(each -> Memberships.isNewer(each, committed)));
   }
 
-  private boolean hasVote(Membership membership) {
-    return Memberships.isVoter(membership, raft.node.name());
+  private boolean mayVote(String node) {
+    return memberships().anyMatch(membership -> Memberships.isVoter(membership, node));
+  }
+
+  /** A learner's log commits nothing, and may end at an entry that no candidate has. */
+  private Stream<Standing> votersAnswers() {
+    return answers.entrySet().stream()
+        .filter(answer -> mayVote(answer.getKey()))
+        .map(Map.Entry::getValue);
   }
 
   private Set<String> witnesses() {

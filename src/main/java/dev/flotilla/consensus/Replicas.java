@@ -126,11 +126,6 @@ public final class Replicas {
     return turns.nextSync();
   }
 
-  /** The shards that this node takes part in without holding any state of theirs. */
-  public List<Integer> unused() {
-    return members.keySet().stream().filter(this::isUnused).toList();
-  }
-
   /**
    * Leaves, for good, a shard whose founding failed and that will never be placed. It does nothing
    * to a replica that holds state.

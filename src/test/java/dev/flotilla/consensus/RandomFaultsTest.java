@@ -121,7 +121,7 @@ final class RandomFaultsTest {
 
     private void strike(Machine machine) {
       String other = nodes.get(random.nextInt(nodes.size()));
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(21)) {
         case 0 -> machine.crash();
         case 1 -> machine.restart();
         case 2 -> reboot(machine.name());
@@ -145,6 +145,7 @@ final class RandomFaultsTest {
         case 14 -> rig.changeMembers(SHARDS.get(random.nextInt(SHARDS.size())), drawMembers());
         case 15 -> world.network().heal();
         case 16 -> revive(machine);
+        case 17 -> loseTheOnlySecondCopy(SHARDS.get(random.nextInt(SHARDS.size())));
         default -> {
           heal();
           if (awaitWholeGroups()) {
@@ -154,6 +155,26 @@ final class RandomFaultsTest {
           }
         }
       }
+    }
+
+    /** The worst time for a loss: one follower lags, and the leader has just been cut off. */
+    private void loseTheOnlySecondCopy(int shard) {
+      String leader = rig.leader(shard).orElse(null);
+      if (leader == null || !mayLoseData) {
+        return;
+      }
+      List<String> followers =
+          new ArrayList<>(rig.tally(leader, shard).orElseThrow().member.members());
+      followers.remove(leader);
+      Collections.shuffle(followers, random);
+      Machine victim = world.machine(followers.getFirst());
+      backups.put(victim.name(), victim.disk().copy());
+      rig.loseMessagesOf(followers.getLast());
+      world.runFor(Duration.ofMillis(300));
+      rig.loseMessagesOf(leader);
+      loseData(victim);
+      world.runFor(Duration.ofMillis(random.nextInt(3_000)));
+      rig.loseNoMessages();
     }
 
     private void reboot(String node) {

@@ -206,8 +206,7 @@ final class RestartRuleTest {
   void aFoundingThatFailedIsAbandonedForGoodButNoStateIs() {
     rig.world.await(rig.driver("c").found(rig.founding(7, "c", "d", "e")));
     rig.runSeconds(5);
-    assertThat(rig.driver("c").unused()).containsExactly(7);
-    assertThat(rig.driver("d").unused()).containsExactly(7);
+    assertThat(rig.status("d").getStuck(0)).startsWith("shard 7 waits");
     for (String node : List.of("d", "e", "c")) {
       rig.driver(node).abandon(7);
       rig.driver(node).abandon(SHARD);
