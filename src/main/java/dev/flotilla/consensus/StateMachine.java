@@ -15,6 +15,11 @@ public interface StateMachine {
   /** Opens a shard's state machine on what the store holds for it, which may be nothing. */
   interface Factory {
     StateMachine open(Replica replica);
+
+    /** False if a record of a shard's state is known to be damaged. For any thread. */
+    default boolean isSound(byte[] key, byte[] value) {
+      return true;
+    }
   }
 
   /**

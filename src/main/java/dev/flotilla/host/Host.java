@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.consensus.Replicas;
@@ -10,6 +11,7 @@ import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.object.Residents;
+import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
@@ -64,7 +66,7 @@ public final class Host {
             meter,
             new Retention(routing),
             this::rebuild);
-    this.replicas = new Replicas(context, this::open, tuning);
+    this.replicas = new Replicas(context, new Opener(), tuning);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
 
@@ -146,16 +148,6 @@ public final class Host {
         });
   }
 
-  private StateMachine open(Replica replica) {
-    int number = replica.shard();
-    Shard shard =
-        Shards.isLedger(number)
-            ? new LedgerShard(context, replica)
-            : new DataShard(services, replica);
-    shards.put(number, shard);
-    return shard;
-  }
-
   private void rebuild(int shard) {
     replicas.rebuild(shard);
   }
@@ -178,5 +170,23 @@ public final class Host {
       throw replicas.notLeader(number);
     }
     return kind.cast(shard);
+  }
+
+  private final class Opener implements StateMachine.Factory {
+    @Override
+    public StateMachine open(Replica replica) {
+      int number = replica.shard();
+      Shard shard =
+          Shards.isLedger(number)
+              ? new LedgerShard(context, replica)
+              : new DataShard(services, replica);
+      shards.put(number, shard);
+      return shard;
+    }
+
+    @Override
+    public boolean isSound(byte[] key, byte[] value) {
+      return Shards.isLedger(Ints.fromByteArray(key)) || Volumes.isSound(key, value);
+    }
   }
 }

@@ -9,15 +9,18 @@ import java.util.zip.CRC32C;
  * page of zeros (an image).
  *
  * <pre>
- * 0  u8   format: 1 for an image, 2 for a delta
- * 1  u32  CRC-32C of the whole page that results, XOR the page's number
- * 5  runs of: u16 offset, u16 length, the bytes
+ * 0  u32  CRC-32C of the rest of the record, so that a copy can be checked on its own
+ * 4  u8   format: 1 for an image, 2 for a delta
+ * 5  u32  CRC-32C of the whole page that results, XOR the page's number
+ * 9  runs of: u16 offset, u16 length, the bytes
  * </pre>
  */
 final class PageCodec {
   private static final byte IMAGE = 1;
   private static final byte DELTA = 2;
-  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  private static final int FORMAT_OFFSET = 4;
+  private static final int PAGE_CRC_OFFSET = 5;
+  private static final int HEADER_BYTES = 9;
   private static final int RUN_HEADER_BYTES = 2 * Short.BYTES;
   private static final byte[] ZEROS = new byte[Page.BYTES];
 
@@ -32,7 +35,12 @@ final class PageCodec {
   }
 
   static boolean isImage(byte[] record) {
-    return record.length > 0 && record[0] == IMAGE;
+    return record.length >= HEADER_BYTES && record[FORMAT_OFFSET] == IMAGE;
+  }
+
+  static boolean isIntact(byte[] record) {
+    return record.length >= HEADER_BYTES
+        && ByteBuffer.wrap(record).getInt() == crc(record, FORMAT_OFFSET, record.length);
   }
 
   /** Lays a record's runs over {@code page}. False if the record is malformed. */
@@ -54,13 +62,13 @@ final class PageCodec {
 
   /** Whether {@code page} is the one that the record was made from. */
   static boolean describes(byte[] record, int number, byte[] page) {
-    return ByteBuffer.wrap(record).getInt(1) == checksum(number, page);
+    return ByteBuffer.wrap(record).getInt(PAGE_CRC_OFFSET) == checksum(number, page);
   }
 
   private static byte[] encode(byte format, int number, byte[] before, byte[] after) {
     // A run ends only at a gap as long as a run's header, so no record is longer than a single run.
     ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + RUN_HEADER_BYTES + Page.BYTES);
-    record.put(format).putInt(checksum(number, after));
+    record.position(FORMAT_OFFSET).put(format).putInt(checksum(number, after));
     int end = 0;
     int skipped;
     while ((skipped = Arrays.mismatch(before, end, Page.BYTES, after, end, Page.BYTES)) >= 0) {
@@ -73,12 +81,17 @@ final class PageCodec {
       }
       record.putChar((char) start).putChar((char) (end - start)).put(after, start, end - start);
     }
+    record.putInt(0, crc(record.array(), FORMAT_OFFSET, record.position()));
     return Arrays.copyOf(record.array(), record.position());
   }
 
   private static int checksum(int number, byte[] page) {
+    return crc(page, 0, page.length) ^ number;
+  }
+
+  private static int crc(byte[] bytes, int from, int until) {
     CRC32C crc = new CRC32C();
-    crc.update(page);
-    return (int) crc.getValue() ^ number;
+    crc.update(bytes, from, until - from);
+    return (int) crc.getValue();
   }
 }

@@ -34,6 +34,10 @@ record PageKeys(int shard) {
     return layerKey(family, page, layer).bytes();
   }
 
+  static boolean isRecord(byte[] key) {
+    return key[Integer.BYTES] == 'p';
+  }
+
   static long layerOfRecord(byte[] key) {
     long layer = ~ByteBuffer.wrap(key).getLong(PREFIX_BYTES + Integer.BYTES);
     return layer == 0 ? ByteBuffer.wrap(key).getLong(PREFIX_BYTES - Long.BYTES) : layer;

@@ -35,6 +35,11 @@ public final class Volumes {
     return startingAt(Revision.newBuilder().setTimeMillis(timeMillis).build()).build();
   }
 
+  /** False if this key and value of a data shard are a page record that has been altered. */
+  public static boolean isSound(byte[] key, byte[] value) {
+    return !PageKeys.isRecord(key) || PageCodec.isIntact(value);
+  }
+
   public PageReader reader(long layer, Volume volume) {
     return new PageReader(store, keys, layer, ancestry(layer, volume));
   }

@@ -25,13 +25,26 @@ class PageCodecTest {
     assertThat(PageCodec.apply(delta, before)).isTrue();
     assertThat(before).isEqualTo(after);
     assertThat(PageCodec.describes(delta, 7, before)).isTrue();
-    assertThat(delta.length).isLessThanOrEqualTo(5 + Math.min(5 * edits, 4 + Page.BYTES));
+    assertThat(delta.length).isLessThanOrEqualTo(9 + Math.min(5 * edits, 4 + Page.BYTES));
   }
 
   @Property(seed = "2")
   void anyBytesAreAppliedOrRefusedWithoutAnException(@ForAll byte[] record) {
     byte[] page = new byte[Page.BYTES];
     assertThat(PageCodec.apply(record, page) && PageCodec.describes(record, 1, page)).isFalse();
+  }
+
+  @Test
+  void anyFlippedBitShowsInTheRecordAlone() {
+    byte[] page = new byte[Page.BYTES];
+    page[100] = 1;
+    byte[] record = PageCodec.image(2, page);
+    assertThat(PageCodec.isIntact(record)).isTrue();
+    for (int bit = 0; bit < record.length * Byte.SIZE; bit++) {
+      byte[] flipped = record.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      assertThat(PageCodec.isIntact(flipped)).isFalse();
+    }
   }
 
   @Test
