@@ -10,4 +10,5 @@ import "./api/deletes.js";
 import "./api/guards.js";
 import "./api/sizes.js";
 import "./api/usage.js";
+import "./api/cli.js";
 import "./api/bench.js";

@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
-import dev.flotilla.client.ClusterFile;
 import dev.flotilla.node.FleetFile;
 import java.io.File;
 import java.io.IOException;
@@ -33,10 +32,6 @@ record ClusterFolder(Path path) {
 
   Path fleetFile() {
     return path.resolve(FleetFile.NAME);
-  }
-
-  Path clusterFile() {
-    return path.resolve(ClusterFile.NAME);
   }
 
   Path dataDir(String node) {

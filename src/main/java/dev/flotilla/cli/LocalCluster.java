@@ -7,10 +7,9 @@ import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
-import dev.flotilla.fleet.Role;
+import dev.flotilla.node.Authority;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
-import dev.flotilla.storage.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -57,9 +55,11 @@ final class LocalCluster {
   ClusterFile start() throws IOException {
     folder.installProgram();
     Files.createDirectories(folder.logs());
-    List<ClusterFile.Edge> edges = new ArrayList<>();
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (NodeEntry node : fleet.nodes()) {
+      if (fleet.nodesUseTls()) {
+        new Authority(fleet, folder.path()).issue(node, folder.path());
+      }
       List<String> command = folder.command(node.name());
       ProcessBuilder builder = new ProcessBuilder("setsid"); // It execs, so the pid is the JVM's.
       builder.command().addAll(command);
@@ -71,22 +71,10 @@ final class LocalCluster {
               .redirectOutput(folder.output(node.name()).toFile())
               .start();
       processes.put(node.name(), process);
-      nodes.add(
-          new ClusterFile.Node(
-              node.name(),
-              node.site(),
-              node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
-              process.pid(),
-              folder.dataDir(node.name()).toString(),
-              node.metricsUrl(),
-              command));
-      if (node.has(Role.EDGE)) {
-        edges.add(new ClusterFile.Edge(node.site(), node.httpUrl()));
-      }
+      String dataDir = folder.dataDir(node.name()).toString();
+      nodes.add(ClusterFiles.node(node, process.pid(), dataDir, command));
     }
-    ClusterFile cluster = new ClusterFile(fleet.secrets().adminToken(), edges, nodes);
-    PrivateFiles.write(folder.clusterFile(), cluster.toJson());
-    return cluster;
+    return ClusterFiles.write(folder.path(), fleet, nodes);
   }
 
   /** Waits until every edge finds the fleet ready. Throws if a node dies or the time runs out. */

@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       UpCommand.class,
       DownCommand.class,
+      FleetCommand.class,
       NodeCommand.class,
       OrgCommand.class,
       GroupCommand.class,

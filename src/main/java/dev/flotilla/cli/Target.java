@@ -9,6 +9,7 @@ import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
+import dev.flotilla.client.Reply;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
  */
 final class Target {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   /** An organization, and its API token. */
   record Organization(String slug, String token) {}
@@ -145,13 +146,15 @@ final class Target {
   }
 
   private URI firstLiveEdge(Http http) throws IOException {
+    String reason = "";
     for (ClusterFile.Edge candidate : cluster().edges()) {
-      if (http.getText(candidate.url().resolve("/health"), PROBE_TIMEOUT).join().ok()) {
+      Reply<String> health = http.getText(candidate.url().resolve("/health"), PROBE_TIMEOUT).join();
+      if (health.ok()) {
         return candidate.url();
       }
+      reason = health.message();
     }
-    throw new IOException(
-        "no edge of the cluster answers; start it with `flotilla up" + dir.asArguments() + "`");
+    throw new IOException("no edge answers; is the cluster up?\n" + reason);
   }
 
   private ClusterFile cluster() throws IOException {
@@ -165,7 +168,9 @@ final class Target {
   private static URI parse(String url) {
     URI parsed = URI.create(CharMatcher.is('/').trimTrailingFrom(url.strip()));
     checkArgument(
-        parsed.getHost() != null && "http".equals(parsed.getScheme()) && parsed.getPath().isEmpty(),
+        parsed.getHost() != null
+            && String.valueOf(parsed.getScheme()).matches("https?")
+            && parsed.getPath().isEmpty(),
         "'%s' is not an edge's URL, such as http://127.0.0.1:7001",
         url);
     return parsed;

@@ -66,6 +66,12 @@ final class UpCommand implements Callable<Integer> {
   private @Nullable Long objectMemoryBytes;
 
   @Option(
+      names = "--node-tls",
+      negatable = true,
+      description = "Use mutual TLS between the nodes, as a real fleet does.")
+  private @Nullable Boolean nodeTls;
+
+  @Option(
       names = "--detach",
       description = "Return once the cluster is ready, and leave it running.")
   private boolean detach;
@@ -116,6 +122,9 @@ final class UpCommand implements Callable<Integer> {
             : FleetFile.generate(layout(LocalLayout.DEFAULT).nodes());
     if (catalog != null) {
       fleet = fleet.with("catalog_url", catalog);
+    }
+    if (nodeTls != null) {
+      fleet = fleet.with("node_tls", nodeTls);
     }
     if (objectMemoryBytes != null) {
       fleet = fleet.with("object_memory_bytes", objectMemoryBytes);

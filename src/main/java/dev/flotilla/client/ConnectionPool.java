@@ -1,6 +1,7 @@
 package dev.flotilla.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -17,6 +18,9 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   private static final int MAX_ANSWER_BYTES = 1 << 30;
   private static final int HTTP_PORT = 80;
+  private static final int HTTPS_PORT = 443;
 
   /** A request and its future reply. */
   static final class Exchange {
@@ -54,18 +59,25 @@ final class ConnectionPool {
   private int connecting;
   private int open;
 
-  ConnectionPool(EventLoop loop, URI server, int limit) {
+  ConnectionPool(EventLoop loop, URI server, @Nullable SslContext tls, int limit) {
     this.server = server;
     this.limit = limit;
+    int usualPort = tls == null ? HTTP_PORT : HTTPS_PORT;
+    int port = server.getPort() < 0 ? usualPort : server.getPort();
     this.bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(EpollSocketChannel.class)
-            .remoteAddress(server.getHost(), server.getPort() < 0 ? HTTP_PORT : server.getPort())
+            .remoteAddress(server.getHost(), port)
             .handler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel
+                          .pipeline()
+                          .addLast(tls.newHandler(channel.alloc(), server.getHost(), port));
+                    }
                     channel
                         .pipeline()
                         .addLast(
@@ -103,19 +115,28 @@ final class ConnectionPool {
       connecting++;
       ChannelFuture attempt = bootstrap.connect();
       // Later rather than inline, so that a run of instant failures cannot recurse.
-      attempt.addListener(_ -> bootstrap.config().group().execute(() -> onConnect(attempt)));
+      attempt.addListener(_ -> bootstrap.config().group().execute(() -> awaitTls(attempt)));
     }
   }
 
-  private void onConnect(ChannelFuture attempt) {
+  /** A request waits for the handshake, so that one that fails is known to have sent nothing. */
+  private void awaitTls(ChannelFuture connected) {
+    SslHandler tls = connected.channel().pipeline().get(SslHandler.class);
+    if (tls == null || !connected.isSuccess()) {
+      onConnect(connected.channel(), connected);
+    } else {
+      tls.handshakeFuture().addListener(handshake -> onConnect(connected.channel(), handshake));
+    }
+  }
+
+  private void onConnect(Channel channel, Future<?> attempt) {
     connecting--;
     if (attempt.isSuccess()) {
-      Channel channel = attempt.channel();
       open++;
       idle.add(channel);
       channel.closeFuture().addListener(_ -> onClose(channel));
     } else if (!waiting.isEmpty()) {
-      String cause = attempt.cause().getMessage();
+      String cause = Throwables.getRootCause(attempt.cause()).getMessage();
       waiting.removeFirst().reply.complete(Reply.notSent("cannot reach " + server + ": " + cause));
     }
     dispatch();

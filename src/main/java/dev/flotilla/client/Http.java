@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * HTTP/1.1 on one thread, with a pool of connections to each server. Any thread may send, and
@@ -66,19 +68,22 @@ public final class Http implements AutoCloseable {
 
   CompletableFuture<Reply<byte[]>> send(URI server, FullHttpRequest request, Duration timeout) {
     request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
+    SslContext tls = server.getScheme().equals("https") ? Trust.CONTEXT.get() : null;
     ConnectionPool.Exchange exchange = new ConnectionPool.Exchange(request);
     if (loop.inEventLoop()) {
-      start(server, exchange, timeout);
+      start(server, tls, exchange, timeout);
     } else {
-      loop.execute(() -> start(server, exchange, timeout));
+      loop.execute(() -> start(server, tls, exchange, timeout));
     }
     return exchange.reply;
   }
 
-  private void start(URI server, ConnectionPool.Exchange exchange, Duration timeout) {
+  private void start(
+      URI server, @Nullable SslContext tls, ConnectionPool.Exchange exchange, Duration timeout) {
     ConnectionPool pool =
         pools.computeIfAbsent(
-            server.getRawAuthority(), _ -> new ConnectionPool(loop, server, connectionsPerServer));
+            server.getRawAuthority(),
+            _ -> new ConnectionPool(loop, server, tls, connectionsPerServer));
     Future<?> timer =
         loop.schedule(() -> pool.expire(exchange, timeout), timeout.toNanos(), NANOSECONDS);
     exchange.reply.thenRun(() -> timer.cancel(false));

@@ -68,9 +68,11 @@ final class ConfigJson {
     return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
   }
 
-  static FleetFile with(FleetFile fleet, String field, Object value) {
-    ObjectNode tree = JSON.valueToTree(fleet);
-    return convert(tree.set(field, JSON.valueToTree(value)), FleetFile.class);
+  /** The fields of {@code base}, each replaced whole by the one in {@code changes}, if any. */
+  static <T> T merge(Class<T> type, Object base, Object changes) {
+    ObjectNode tree = JSON.valueToTree(base);
+    tree.setAll(JSON.<ObjectNode>valueToTree(changes));
+    return convert(tree, type);
   }
 
   static Limits override(Limits defaults, Map<String, Long> overrides) {

@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -37,6 +39,9 @@ public record FleetFile(
     Long objectMemoryBytes,
     @Nullable String sqliteLibrary,
     @Nullable String domain,
+    @Nullable Boolean nodeTls,
+    @Nullable Boolean edgeTls,
+    @Nullable Https https,
     Map<String, Long> limits,
     @JsonProperty(required = true) List<NodeEntry> nodes) {
 
@@ -75,6 +80,11 @@ public record FleetFile(
     }
   }
 
+  /** PEM files that edges present to clients. The paths are relative to the fleet file. */
+  public record Https(
+      @JsonProperty(required = true) String certificate,
+      @JsonProperty(required = true) String key) {}
+
   public FleetFile {
     checkArgument(format == FORMAT, "it has format %s, and this release reads %s", format, FORMAT);
     checkArgument(!id.isBlank(), "id is empty");
@@ -94,10 +104,27 @@ public record FleetFile(
   }
 
   /** A new fleet, with fresh secrets and every default. */
-  @SuppressWarnings("NullAway") // The constructor fills in what is left out.
   public static FleetFile generate(List<NodeEntry> nodes) {
-    return new FleetFile(
-        FORMAT, randomHex(8), Secrets.generate(), null, null, null, null, null, null, null, nodes);
+    return ConfigJson.merge(FleetFile.class, identityOf(null), Map.of("nodes", nodes));
+  }
+
+  /**
+   * Reads a topology file: a fleet file that leaves out the format, the id and the secrets. They
+   * are taken from the {@code earlier} version of the fleet, or made if there is none.
+   */
+  public static FleetFile fromTopology(Path file, @Nullable FleetFile earlier) throws IOException {
+    try {
+      return ConfigJson.merge(
+          FleetFile.class, identityOf(earlier), ConfigJson.read(file, ObjectNode.class));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Map<String, Object> identityOf(@Nullable FleetFile fleet) {
+    return fleet == null
+        ? Map.of("format", FORMAT, "id", randomHex(8), "secrets", Secrets.generate())
+        : Map.of("format", FORMAT, "id", fleet.id(), "secrets", fleet.secrets());
   }
 
   public static FleetFile read(Path file) throws IOException {
@@ -115,7 +142,24 @@ public record FleetFile(
 
   /** A copy with one field, named as in the file, changed. */
   public FleetFile with(String field, Object value) {
-    return ConfigJson.with(this, field, value);
+    return ConfigJson.merge(FleetFile.class, this, Map.of(field, value));
+  }
+
+  /** Unless the file says otherwise, whenever any node is off loopback. */
+  public boolean nodesUseTls() {
+    return requireNonNullElse(nodeTls, !nodes.stream().allMatch(NodeEntry::staysOnLoopback));
+  }
+
+  /** Unless the file says otherwise, when it has a certificate or the edge is off loopback. */
+  public boolean servesHttps(NodeEntry edge) {
+    return requireNonNullElse(edgeTls, https != null || !edge.staysOnLoopback());
+  }
+
+  /** Where clients reach an edge. */
+  public URI edgeUrl(NodeEntry edge) {
+    return edge.publicUrl() != null
+        ? URI.create(edge.publicUrl())
+        : edge.httpUrl(servesHttps(edge) ? "https" : "http");
   }
 
   public NodeEntry node(String name) {

@@ -19,12 +19,13 @@ import dev.flotilla.session.Sessions;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
+import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -93,8 +94,9 @@ public final class Node {
       addresses.put(node.name(), InetSocketAddress.createUnresolved(node.host(), node.port()));
     }
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
-    this.network =
-        new NettyNetwork(loop, name, addresses, fleet.secrets().node(), maxMessageBytes, metrics);
+    Identity.Tls tls = fleet.nodesUseTls() ? certificates().betweenNodes(name) : null;
+    Identity identity = new Identity(name, fleet.secrets().node(), tls);
+    this.network = new NettyNetwork(loop, identity, addresses, maxMessageBytes, metrics);
     this.context =
         new NodeContext(
             topology.node(name),
@@ -114,8 +116,9 @@ public final class Node {
     listen(self.port(), network::bind);
     if (roles.edge().isPresent()) {
       HttpServer http = onLoop(() -> new HttpServer(context, new Api(context, roles.edge().get())));
-      var bootstrap = new ServerBootstrap().group(loop.group()).channel(loop.serverChannel());
-      listen(requireNonNull(self.httpPort()), address -> http.listen(bootstrap, address));
+      SslContext tls =
+          fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
+      listen(requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
     }
     probeLag(metrics.timer("flotilla.loop.lag"));
     InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
@@ -141,8 +144,18 @@ public final class Node {
         new EdgeSettings(
             fleet.secrets().adminToken(),
             fleet.secrets().tokens(),
-            requireNonNullElse(self.publicUrl(), ""),
+            publicUrl(),
             requireNonNullElse(fleet.domain(), "")));
+  }
+
+  /** Empty has the edge take it from each request, which cannot show that it came under TLS. */
+  private String publicUrl() {
+    boolean known = self.has(Role.EDGE) && (self.publicUrl() != null || fleet.servesHttps(self));
+    return known ? fleet.edgeUrl(self).toString() : "";
+  }
+
+  private Certificates certificates() {
+    return new Certificates(fleetPath.toAbsolutePath().resolveSibling(""));
   }
 
   private Sqlite loadSqlite() {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import java.net.InetSocketAddress;
@@ -54,6 +55,11 @@ public record NodeEntry(
         !host.isBlank() && !HostAndPort.fromString(host).hasPort(),
         "the host of %s must be a name or an address, without a port",
         name);
+    checkArgument(
+        publicUrl == null
+            || (publicUrl.matches("https?://[^/]+") && URI.create(publicUrl).getHost() != null),
+        "the public_url of %s must be like https://db.example.com, with no path",
+        name);
     for (int each : ports(port, metricsPort, httpPort)) {
       checkArgument(each > 0 && each < 65_536, "%s is not a port, from 1 to 65535", each);
     }
@@ -71,9 +77,12 @@ public record NodeEntry(
     return new InetSocketAddress(requireNonNullElse(bind, host), onPort);
   }
 
-  /** For an edge only. */
-  public URI httpUrl() {
-    return URI.create("http://" + HostAndPort.fromParts(host, requireNonNull(httpPort)));
+  boolean staysOnLoopback() {
+    return isLoopback(host) && (bind == null || isLoopback(bind));
+  }
+
+  URI httpUrl(String scheme) {
+    return URI.create(scheme + "://" + HostAndPort.fromParts(host, requireNonNull(httpPort)));
   }
 
   public URI metricsUrl() {
@@ -82,6 +91,11 @@ public record NodeEntry(
 
   Topology.Node inTopology() {
     return new Topology.Node(name, site, region, Set.copyOf(roles));
+  }
+
+  private static boolean isLoopback(String host) {
+    return host.equals("localhost")
+        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
   }
 
   private static List<Integer> ports(int port, int metricsPort, @Nullable Integer httpPort) {

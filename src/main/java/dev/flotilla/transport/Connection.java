@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.NettyLoop;
@@ -9,8 +10,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,15 @@ final class Connection extends ByteToMessageDecoder {
     this.loop = loop;
     this.channel = channel;
     this.owner = owner;
+  }
+
+  /** Throws if the connection has TLS, and the other end's certificate is not that node's. */
+  void checkCertificate(String node) throws IOException {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null
+        && !tls.engine().getSession().getPeerPrincipal().equals(Identity.subject(node))) {
+      throw new IOException("its certificate is another node's");
+    }
   }
 
   /** Lifts the tiny limit that holds until the peer has proved who it is. */
@@ -143,7 +155,7 @@ final class Connection extends ByteToMessageDecoder {
     while (!closed && in.readableBytes() >= HEADER_BYTES) {
       int length = in.getInt(in.readerIndex());
       if (length < 0 || length > maxBodyBytes) {
-        throw new IOException("it sent a frame that is too long, or is not a Flotilla node");
+        throw new IOException("it sent a frame that is too long, or differs on node_tls");
       }
       int missing = HEADER_BYTES + length - in.readableBytes();
       if (missing > 0) {
@@ -167,7 +179,15 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    end(String.valueOf(cause.getMessage()));
+    end(explain(cause));
+  }
+
+  /** Netty puts the name of a system call before the kernel's own words. */
+  static String explain(Throwable failure) {
+    String words = String.valueOf(Throwables.getRootCause(failure).getMessage());
+    boolean tls =
+        Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance);
+    return tls ? "TLS failed (" + words + ")" : words.replaceFirst(".*\\): ", "");
   }
 
   private void end(String reason) {

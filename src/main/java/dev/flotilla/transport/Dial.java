@@ -1,10 +1,11 @@
 package dev.flotilla.transport;
 
-import com.google.common.base.Throwables;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.wire.transport.Hello;
+import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -70,14 +71,16 @@ final class Dial implements Connection.Owner {
 
   private void onConnected(ChannelFuture connecting, long startNanos) {
     if (!connecting.isSuccess()) {
-      Throwable cause = Throwables.getRootCause(connecting.cause());
-      // Netty puts the name of a system call before the kernel's own words.
-      onClosed(String.valueOf(cause.getMessage()).replaceFirst(".*\\): ", ""));
+      onClosed(Connection.explain(connecting.cause()));
     } else if (abandoned) {
       connecting.channel().close();
     } else {
-      connection = new Connection(endpoint.loop(), connecting.channel(), this);
-      connecting.channel().pipeline().addLast(connection);
+      Channel channel = connecting.channel();
+      if (endpoint.tls() != null) {
+        channel.pipeline().addLast(endpoint.tls().dialling().newHandler(channel.alloc()));
+      }
+      connection = new Connection(endpoint.loop(), channel, this);
+      channel.pipeline().addLast(connection);
       connection.write(Connection.HELLO, 0, 0, hello);
       link.onConnected(endpoint.loop().nanoTime() - startNanos);
     }
@@ -99,9 +102,10 @@ final class Dial implements Connection.Owner {
     if (kind != Connection.WELCOME || connection == null) {
       throw new IOException("it skipped the handshake");
     }
-    connection.write(
-        Connection.PROOF, 0, 0, endpoint.handshake().prove(hello, Welcome.parseFrom(body)));
+    connection.checkCertificate(hello.getTo());
+    Proof proof = endpoint.handshake().prove(hello, Welcome.parseFrom(body));
     connection.trust(endpoint.maxMessageBytes());
+    connection.write(Connection.PROOF, 0, 0, proof);
     trusted = true;
     link.onOpen(connection);
   }

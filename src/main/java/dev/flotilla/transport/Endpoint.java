@@ -1,9 +1,15 @@
 package dev.flotilla.transport;
 
 import dev.flotilla.runtime.NettyLoop;
+import org.jspecify.annotations.Nullable;
 
 /** What all the connections of one node share. */
-record Endpoint(NettyLoop loop, Handshake handshake, Handlers handlers, int maxMessageBytes) {
+record Endpoint(
+    NettyLoop loop,
+    Identity.@Nullable Tls tls,
+    Handshake handshake,
+    Handlers handlers,
+    int maxMessageBytes) {
   /** A connection with more than this waiting for its socket takes no more messages. */
   static final long MAX_BACKLOG_BYTES = 64 << 20;
 }

@@ -16,7 +16,7 @@ import java.util.Set;
 /**
  * Two nodes prove to each other that they hold the fleet's secret, without sending it. Each signs
  * both nonces, both names and its own side, so a proof is of no use on another connection or in the
- * other direction. Later frames are neither signed nor encrypted.
+ * other direction. Later frames are protected only by TLS, if the connection has it.
  */
 final class Handshake {
   private static final int VERSION = 1;

@@ -80,6 +80,7 @@ final class Inbound implements Connection.Owner {
   }
 
   private void onHello(Hello hello) throws IOException {
+    connection.checkCertificate(hello.getFrom());
     Welcome welcome = endpoint.handshake().welcome(hello);
     connection.write(Connection.WELCOME, 0, 0, welcome);
     if (!welcome.getRefusal().isEmpty()) {

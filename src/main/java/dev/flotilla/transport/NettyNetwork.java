@@ -8,10 +8,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.wire.transport.Hello;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -34,21 +31,19 @@ public final class NettyNetwork implements Network {
    * Makes no connection until one is needed.
    *
    * @param addresses of every node, by name; they may be unresolved
-   * @param secret what the nodes of one fleet share
    */
   public NettyNetwork(
       NettyLoop loop,
-      String self,
+      Identity identity,
       Map<String, InetSocketAddress> addresses,
-      String secret,
       int maxMessageBytes,
       MeterRegistry metrics) {
-    this.self = self;
+    this.self = identity.name();
     this.loop = loop;
     this.handlers = new Handlers(self, metrics);
     this.ownCalls = new OpenCalls(self);
-    Handshake handshake = new Handshake(self, peers.keySet(), secret);
-    this.endpoint = new Endpoint(loop, handshake, handlers, maxMessageBytes);
+    Handshake handshake = new Handshake(self, peers.keySet(), identity.secret());
+    this.endpoint = new Endpoint(loop, identity.tls(), handshake, handlers, maxMessageBytes);
     addresses.forEach((name, address) -> peers.put(name, new Peer(endpoint, name, address)));
     peers.remove(self);
     metrics.gauge(
@@ -60,18 +55,14 @@ public final class NettyNetwork implements Network {
 
   /** Starts to accept connections. Call it once every handler is in place. */
   public ChannelFuture bind(InetSocketAddress address) {
-    return new ServerBootstrap()
-        .group(loop.group())
-        .channel(loop.serverChannel())
-        .childHandler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                Inbound inbound = new Inbound(endpoint, channel, NettyNetwork.this::onAccepted);
-                channel.pipeline().addLast(inbound.connection());
-              }
-            })
-        .bind(address);
+    Identity.Tls tls = endpoint.tls();
+    return loop.listen(
+        address,
+        tls == null ? null : tls.accepting(),
+        channel ->
+            channel
+                .pipeline()
+                .addLast(new Inbound(endpoint, channel, this::onAccepted).connection()));
   }
 
   @Override

@@ -48,7 +48,7 @@ final class Fleet implements AutoCloseable {
     List<ClusterFile.Edge> edges =
         nodes.stream()
             .filter(node -> node.has(Role.EDGE))
-            .map(node -> new ClusterFile.Edge(node.site(), node.httpUrl()))
+            .map(node -> new ClusterFile.Edge(node.site(), fleet.edgeUrl(node)))
             .toList();
     cluster = new ClusterFile(fleet.secrets().adminToken(), edges, List.of());
     PrivateFiles.write(run.resolve(ClusterFile.NAME), cluster.toJson());

@@ -89,7 +89,7 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
     List<String> edges =
         stopped.stream()
             .filter(machine -> machine.entry().has(Role.EDGE))
-            .map(machine -> machine.entry().httpUrl().getAuthority())
+            .map(machine -> machine.entry().host() + ":" + machine.entry().httpPort())
             .toList();
     long start = Micros.now();
     System.out.printf("%s begin %s%n", Micros.timeOfDay(start), description);

@@ -45,6 +45,22 @@ class FleetFileTest {
     assertThat(fleet + " " + fleet.secrets()).doesNotContain(SECRET);
   }
 
+  @ParameterizedTest
+  @CsvSource({"host, 192.0.2.1", "host, node.example", "bind, 0.0.0.0"})
+  void usesTlsOffLoopbackUnlessToldNotTo(String field, String address) throws IOException {
+    FleetFile local = read(FLEET);
+    FleetFile open =
+        read(
+            FLEET.replace(
+                "\"port\": 7002", "\"%s\": \"%s\", \"port\": 7002".formatted(field, address)));
+
+    assertThat(local.nodesUseTls() || local.servesHttps(local.node("a"))).isFalse();
+    assertThat(open.nodesUseTls()).isTrue();
+    assertThat(open.edgeUrl(open.node("a"))).hasScheme("https");
+    assertThat(open.with("node_tls", false).nodesUseTls()).isFalse();
+    assertThat(open.with("edge_tls", false).edgeUrl(open.node("a"))).hasScheme("http");
+  }
+
   @Test
   void readsWhatItWrites() throws IOException {
     FleetFile fleet = read(FLEET).with("domain", "db.example.com");

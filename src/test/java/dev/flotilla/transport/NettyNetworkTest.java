@@ -217,12 +217,16 @@ class NettyNetworkTest {
   }
 
   private TestNode startB(int port) {
-    nodes.add(new TestNode("b", port, SECRET, Map.of("a", new InetSocketAddress("127.0.0.1", 0))));
+    nodes.add(
+        new TestNode(
+            new Identity("b", SECRET, null),
+            port,
+            Map.of("a", new InetSocketAddress("127.0.0.1", 0))));
     return nodes.getLast();
   }
 
   private TestNode start(String name, String secret, InetSocketAddress addressOfB) {
-    nodes.add(new TestNode(name, 0, secret, Map.of("b", addressOfB)));
+    nodes.add(new TestNode(new Identity(name, secret, null), 0, Map.of("b", addressOfB)));
     return nodes.getLast();
   }
 

@@ -33,9 +33,8 @@ final class TestNode implements AutoCloseable {
   final InetSocketAddress address;
   private final CountDownLatch resumed = new CountDownLatch(1);
 
-  TestNode(String name, int port, String secret, Map<String, InetSocketAddress> peers) {
-    network =
-        new NettyNetwork(loop, name, peers, secret, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
+  TestNode(Identity identity, int port, Map<String, InetSocketAddress> peers) {
+    network = new NettyNetwork(loop, identity, peers, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
     network.serve(ECHO, (_, request) -> completedFuture(request));
     network.serve(
         HOLD,

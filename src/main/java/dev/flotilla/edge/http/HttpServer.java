@@ -3,14 +3,9 @@ package dev.flotilla.edge.http;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -38,21 +33,6 @@ public final class HttpServer {
     context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
     context.metrics().gauge("flotilla.edge.held.bytes", service.budget(), Budget::heldBytes);
     context.loop().repeat(SWEEP, SWEEP, this::closeOverdue);
-  }
-
-  /** The group of {@code bootstrap} must be the node's loop. */
-  public ChannelFuture listen(ServerBootstrap bootstrap, InetSocketAddress address) {
-    return bootstrap
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.TCP_NODELAY, true)
-        .childHandler(
-            new ChannelInitializer<Channel>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                serve(channel);
-              }
-            })
-        .bind(address);
   }
 
   /** Speaks HTTP on a channel that runs on the loop. */

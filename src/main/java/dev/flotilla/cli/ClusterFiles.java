@@ -1,0 +1,35 @@
+package dev.flotilla.cli;
+
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.node.FleetFile;
+import dev.flotilla.node.NodeEntry;
+import dev.flotilla.storage.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+
+/** Writes {@code cluster.json}, which is a fleet as its tools see it. */
+final class ClusterFiles {
+  private ClusterFiles() {}
+
+  static ClusterFile.Node node(NodeEntry node, long pid, String dataDir, List<String> command) {
+    List<String> roles =
+        node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
+    return new ClusterFile.Node(
+        node.name(), node.site(), roles, pid, dataDir, node.metricsUrl(), command);
+  }
+
+  static ClusterFile write(Path folder, FleetFile fleet, List<ClusterFile.Node> nodes)
+      throws IOException {
+    List<ClusterFile.Edge> edges =
+        fleet.nodes().stream()
+            .filter(node -> node.has(Role.EDGE))
+            .map(node -> new ClusterFile.Edge(node.site(), fleet.edgeUrl(node)))
+            .toList();
+    ClusterFile cluster = new ClusterFile(fleet.secrets().adminToken(), edges, nodes);
+    PrivateFiles.write(folder.resolve(ClusterFile.NAME), cluster.toJson());
+    return cluster;
+  }
+}
