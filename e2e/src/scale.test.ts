@@ -38,19 +38,19 @@ describe("at scale", () => {
       route_misses: number;
       traffic: Traffic;
     }
-    const figures = await scenario<Record<"no_queries" | "centre_up" | "centre_down", Phase>>(
+    const figures = await scenario<Record<"centre_up" | "centre_down", Phase>>(
       "cold-caches --databases 200 --zipf 0 --rate 200 --missing 100 --seconds 3",
       ...catalog,
     );
-    const { no_queries: idle, centre_up: up, centre_down: down } = figures;
+    const { centre_up: up, centre_down: down } = figures;
 
     for (const { route_misses, traffic } of [up, down]) {
       assert.ok(route_misses > 200 && traffic.waits.missing_name.count > 200);
       assert.deepEqual(traffic.errors, {});
     }
-    // The sequencer has chores: it probes the store once a second, and trims the feed now and then.
-    assert.ok(up.store.operations <= up.store.seconds + 10, JSON.stringify(up.store));
-    assert.deepEqual(Object.keys(up.control_calls), Object.keys(idle.control_calls));
+    assert.deepEqual(up.control_calls, {});
+    // The sequencer's chores go on: a probe and up to two reads of a scrub each second, and a trim.
+    assert.ok(up.store.operations <= 3 * up.store.seconds + 10, JSON.stringify(up.store));
     assert.equal(down.store.operations, 0);
   });
 

@@ -1,5 +1,6 @@
 package dev.flotilla.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,6 +63,7 @@ final class BigTenant extends Scenario {
 
   @Override
   Outcome run(Stage stage) throws IOException, InterruptedException, SQLException {
+    checkArgument(seconds > 0, "--seconds must be at least 1");
     Account account = stage.population().accounts().getFirst();
     Tally tally = new Tally(workload.timeout());
     FlakyCreates creates = new FlakyCreates(stage.workers(), stage.population(), account, tally);

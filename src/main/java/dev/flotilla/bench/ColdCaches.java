@@ -1,5 +1,8 @@
 package dev.flotilla.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.flotilla.client.ClusterFile.Node;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -47,10 +50,12 @@ final class ColdCaches extends Scenario {
 
   @Override
   Outcome run(Stage stage) throws IOException, InterruptedException, SQLException {
+    checkArgument(seconds > 0, "--seconds must be at least 1");
     store.read();
     fill(stage);
     LocalFleet fleet = stage.fleet();
     List<Node> control = fleet.withRole("control");
+    checkState(!fleet.callsServedBy("control").isEmpty(), "control's metrics show no creates");
 
     terminal.progress("With no queries");
     restartEdges(fleet);
