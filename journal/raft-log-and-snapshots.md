@@ -29,6 +29,11 @@ that is bad on all three copies would then destroy a shard of thousands of datab
 replica keeps its state until another starts to arrive, and keeps its log throughout. For the same
 reason a damaged leader goes on leading until it has a sound successor.
 
+A wrong guess: that a scrub's majority is always right. The fleet simulator flipped one bit on one
+disk. That node sent a snapshot, and the next scrub condemned the only sound copy by two votes to
+one. Snapshots and scrubs now check each record that has a checksum of its own. Records without one
+still rest on RocksDB's block checksums, which see damage on disk but not in memory.
+
 ## Idle shards
 
 A heartbeat lists every shard that the sender leads, at about 30 bytes each, in one message for each

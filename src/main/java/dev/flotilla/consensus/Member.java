@@ -13,8 +13,10 @@ import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +27,13 @@ final class Member implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
 
   final Raft raft;
+
+  /**
+   * Keys whose records came damaged from the last copy that there was. They condemn no copy, or the
+   * members would go on replacing each other's for ever. After a restart they are found out anew.
+   */
+  final Set<ByteString> beyondRepair = new HashSet<>();
+
   private final NodeContext context;
   private final StateMachine.Factory factory;
   private final Turns turns;
@@ -135,6 +144,27 @@ final class Member implements Replica {
         .orElseGet(() -> failedFuture(Code.NOT_FOUND.because("this copy missed that scrub")));
   }
 
+  /** Reads the state as it is now. */
+  StateReader reader() {
+    return new StateReader(context, factory, shard());
+  }
+
+  boolean isOnlyVoter() {
+    return members().equals(List.of(context.name()));
+  }
+
+  /** See {@link Replicas#rebuild}. */
+  void markDamaged() {
+    if (isOnlyVoter()) {
+      LOG.error("Shard {} is damaged, and has no other copy", shard());
+    } else if (raft.condition() == Condition.SOUND) {
+      LOG.warn("Shard {} is damaged on this node, and will be copied from a peer", shard());
+      context.metrics().counter("flotilla.raft.rebuilds").increment();
+      raft.setCondition(Condition.DAMAGED);
+      turns.wake(this);
+    }
+  }
+
   long logEntries() {
     return raft.log.lastIndex() - raft.log.base().getIndex();
   }
@@ -153,6 +183,9 @@ final class Member implements Replica {
             .setAppliedIndex(raft.log.applied())
             .setLogEntries(logEntries()));
     raft.role().stuck().ifPresent(reason -> status.addStuck("shard " + shard() + " " + reason));
+    if (!beyondRepair.isEmpty()) {
+      status.addStuck("shard " + shard() + " has a record that is damaged on every copy");
+    }
     if (raft.condition() == Condition.DAMAGED) {
       status.addStuck("shard " + shard() + " is damaged on this node, and waits for a sound copy");
     } else if (raft.condition() == Condition.ABSENT && raft.role() instanceof Leader) {
@@ -209,7 +242,7 @@ final class Member implements Replica {
     raft.log.markApplied(batch);
     context.store().write(batch);
     if (entry.hasScrub()) {
-      hashes.start(shard(), index);
+      hashes.start(this, index);
     }
     if (tenure != null) {
       tenure.onApplied(index);

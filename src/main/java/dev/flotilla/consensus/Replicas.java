@@ -14,7 +14,6 @@ import dev.flotilla.storage.View;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.raft.ChangeMembers;
-import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Membership;
@@ -154,17 +153,9 @@ public final class Replicas {
    */
   public void rebuild(int shard) {
     Member member = members.get(shard);
-    if (member == null || member.raft.condition() != Condition.SOUND) {
-      return;
+    if (member != null) {
+      member.markDamaged();
     }
-    if (member.members().equals(List.of(node.name()))) {
-      LOG.error("Shard {} is damaged, and has no other copy", shard);
-      return;
-    }
-    LOG.warn("Shard {} is damaged on this node, and will be copied from a peer", shard);
-    context.metrics().counter("flotilla.raft.rebuilds").increment();
-    member.raft.setCondition(Condition.DAMAGED);
-    turns.wake(member);
   }
 
   /**

@@ -37,6 +37,7 @@ final class SnapshotReceiver {
     if (chunk.hasHeader()
         && raft.role() instanceof Follower follower
         && follower.acceptSnapshot(chunk.getHeader())) {
+      member.beyondRepair.clear();
       transfers.put(raft.shard, new Transfer(chunk.getTransfer(), chunk.getHeader(), follower));
     }
     member.settle();
@@ -44,6 +45,7 @@ final class SnapshotReceiver {
     if (transfer == null || transfer.id != chunk.getTransfer() || transfer.role != raft.role()) {
       return completedFuture(SnapshotReply.getDefaultInstance());
     }
+    member.beyondRepair.addAll(chunk.getBeyondRepairList());
     Batch batch = new Batch();
     raft.writeTo(batch);
     for (int i = 0; i < chunk.getKeysCount(); i++) {

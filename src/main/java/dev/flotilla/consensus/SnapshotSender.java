@@ -60,13 +60,15 @@ final class SnapshotSender {
     private final Leader leader;
     private final String follower;
     private final StateReader reader;
+    private final boolean isLastResort;
     private final long id = context.random().nextLong();
 
     Transfer(Member member, Leader leader, String follower) {
       this.member = member;
       this.leader = leader;
       this.follower = follower;
-      this.reader = new StateReader(context, member.shard());
+      this.reader = member.reader();
+      this.isLastResort = member.raft.condition() == Condition.DAMAGED || member.isOnlyVoter();
     }
 
     void start() {
@@ -106,11 +108,19 @@ final class SnapshotSender {
           reader.step(
               chunkBytes,
               (key, value) -> chunk.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value))),
-          (last, thrown) -> {
-            if (last == null) {
+          (step, thrown) -> {
+            if (step == null) {
               throw new IllegalStateException("a snapshot could not be read", thrown);
             }
-            send(chunk.setLast(last));
+            if (isLastResort || member.beyondRepair.containsAll(step.damaged())) {
+              send(chunk.addAllBeyondRepair(step.damaged()).setLast(step.isLast()));
+            } else {
+              // Passed on, the damage would outvote the last sound copy at the next scrub.
+              if (member.raft.role() == leader) {
+                member.markDamaged();
+              }
+              end();
+            }
           });
     }
 

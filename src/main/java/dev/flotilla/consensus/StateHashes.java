@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Hashes this node's copies of shards at their scrub entries, slowly and one at a time. */
 final class StateHashes {
@@ -17,16 +19,17 @@ final class StateHashes {
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   private final class Job {
-    final int shard;
+    final Member member;
     final long index;
     final StateReader reader;
     final Hasher hasher = Hashing.murmur3_128().newHasher();
+    final Set<ByteString> damaged = new HashSet<>();
     ByteString hash = ByteString.EMPTY;
 
-    Job(int shard, long index) {
-      this.shard = shard;
+    Job(Member member, long index) {
+      this.member = member;
       this.index = index;
-      this.reader = new StateReader(context, shard);
+      this.reader = member.reader();
     }
 
     void add(byte[] key, byte[] value) {
@@ -47,9 +50,9 @@ final class StateHashes {
   }
 
   /** The store must hold the shard's state as it is at {@code index}. */
-  void start(int shard, long index) {
-    Job job = new Job(shard, index);
-    latest.put(shard, job);
+  void start(Member member, long index) {
+    Job job = new Job(member, index);
+    latest.put(member.shard(), job);
     queue.add(job);
     if (queue.size() == 1) {
       step();
@@ -67,18 +70,30 @@ final class StateHashes {
         .map(job -> job.hash);
   }
 
+  private boolean isEndedBy(Job job, StateReader.Step step) {
+    job.damaged.addAll(step.damaged());
+    if (!job.member.beyondRepair.containsAll(step.damaged())) {
+      // A copy that is known to be damaged has no say in which of the others is right.
+      forget(job.member.shard());
+      job.member.markDamaged();
+      return true;
+    }
+    if (step.isLast()) {
+      job.hash = ByteString.copyFrom(job.hasher.hash().asBytes());
+      job.member.beyondRepair.retainAll(job.damaged);
+    }
+    return step.isLast();
+  }
+
   private void step() {
     Job job = queue.getFirst();
     turns.after(
         job.reader.step(chunkBytes, job::add),
-        (last, thrown) -> {
-          if (last == null) {
+        (step, thrown) -> {
+          if (step == null) {
             throw new IllegalStateException("a scrub could not read the store", thrown);
           }
-          if (last) {
-            job.hash = ByteString.copyFrom(job.hasher.hash().asBytes());
-          }
-          if (last || latest.get(job.shard) != job) {
+          if (latest.get(job.member.shard()) != job || isEndedBy(job, step)) {
             queue.removeFirst().reader.close();
           }
           if (!queue.isEmpty()) {

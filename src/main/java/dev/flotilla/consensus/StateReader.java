@@ -1,11 +1,14 @@
 package dev.flotilla.consensus;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -14,12 +17,17 @@ final class StateReader implements AutoCloseable {
   /** What a key costs beyond its bytes, so that a step of tiny records is short too. */
   private static final int OVERHEAD_BYTES = 128;
 
+  /** What one step found. {@code damaged} has the keys of the records that failed their check. */
+  record Step(boolean isLast, List<ByteString> damaged) {}
+
   private final NodeContext context;
+  private final StateMachine.Factory checker;
   private final Store.Snapshot snapshot;
   private final byte[] until;
   private byte[] from;
 
-  StateReader(NodeContext context, int shard) {
+  StateReader(NodeContext context, StateMachine.Factory checker, int shard) {
+    this.checker = checker;
     this.context = context;
     this.snapshot = context.store().snapshot();
     this.from = Keys.state(shard);
@@ -27,10 +35,10 @@ final class StateReader implements AutoCloseable {
   }
 
   /**
-   * Gives the next keys and values to {@code sink}, on a background thread, and tells whether they
-   * were the last. Wait for one step before the next, and before closing.
+   * Gives the next keys and values to {@code sink}, on a background thread. Wait for one step
+   * before the next, and before closing.
    */
-  CompletableFuture<Boolean> step(int maxBytes, BiConsumer<byte[], byte[]> sink) {
+  CompletableFuture<Step> step(int maxBytes, BiConsumer<byte[], byte[]> sink) {
     return context.offload(() -> read(maxBytes, sink));
   }
 
@@ -39,20 +47,24 @@ final class StateReader implements AutoCloseable {
     snapshot.close();
   }
 
-  private boolean read(int maxBytes, BiConsumer<byte[], byte[]> sink) {
+  private Step read(int maxBytes, BiConsumer<byte[], byte[]> sink) {
+    List<ByteString> damaged = new ArrayList<>();
     try (View.Scan scan = snapshot.scan(Space.STATE, from, until)) {
       long bytes = 0;
       while (scan.next()) {
         byte[] key = scan.key();
         byte[] value = scan.value();
+        if (!checker.isSound(key, value)) {
+          damaged.add(ByteString.copyFrom(key));
+        }
         sink.accept(key, value);
         bytes += key.length + value.length + OVERHEAD_BYTES;
         if (bytes >= maxBytes) {
           from = Arrays.copyOf(key, key.length + 1);
-          return false;
+          return new Step(false, damaged);
         }
       }
-      return true;
+      return new Step(true, damaged);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
@@ -154,6 +155,36 @@ final class HealingTest {
     assertThat(rig.awaitLeader()).isEqualTo("c");
     assertThat(rig.tally("c").count()).isEqualTo(8);
     rig.awaitAgreement("b", "c");
+  }
+
+  @Test
+  void aLeaderDoesNotPassOnARecordThatFailsItsCheck() {
+    corrupt("a", Rig.BAD_CHECKSUM);
+    rig.restartEmpty("b");
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.state("b", SHARD))
+        .doesNotContainKey(ByteString.copyFrom(Tally.slotKey(SHARD, 39)));
+  }
+
+  @Test
+  void twoCopiesThatFailTheirCheckDoNotOutvoteTheThird() {
+    corrupt("a", Rig.BAD_CHECKSUM);
+    corrupt("b", Rig.BAD_CHECKSUM);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.counter("c", "rebuilds")).isZero();
+  }
+
+  @Test
+  void aRecordThatIsDamagedEverywhereIsReportedAndThenLeftAlone() {
+    List<String> nodes = List.of("a", "b", "c");
+    nodes.forEach(node -> corrupt(node, Rig.BAD_CHECKSUM));
+    rig.runSeconds(200);
+    assertThat(nodes).allMatch(node -> rig.counter(node, "rebuilds") == 1);
+    assertThat(rig.status("a").getStuckList())
+        .containsExactly("shard 1000 has a record that is damaged on every copy");
+    rig.write(40);
+    rig.runSeconds(40);
+    assertThat(rig.status("a").getStuckList()).isEmpty();
   }
 
   private void corrupt(String node, int value) {

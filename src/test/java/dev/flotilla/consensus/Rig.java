@@ -24,6 +24,7 @@ import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ import java.util.function.Predicate;
 final class Rig {
   /** The shard of the tests that need only one. */
   static final int SHARD = 1_000;
+
+  /** A value of just this byte fails the check of records. */
+  static final byte BAD_CHECKSUM = -1;
 
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -277,10 +281,18 @@ final class Rig {
     Map<Integer, Tally> open = new TreeMap<>();
     tallies.put(context.name(), open);
     StateMachine.Factory factory =
-        replica -> {
-          Tally tally = new Tally(replica, context.store(), history(replica.shard()));
-          open.put(replica.shard(), tally);
-          return tally;
+        new StateMachine.Factory() {
+          @Override
+          public StateMachine open(Replica replica) {
+            Tally tally = new Tally(replica, context.store(), history(replica.shard()));
+            open.put(replica.shard(), tally);
+            return tally;
+          }
+
+          @Override
+          public boolean isSound(byte[] key, byte[] value) {
+            return !Arrays.equals(value, new byte[] {BAD_CHECKSUM});
+          }
         };
     drivers.put(context.name(), new Replicas(context, factory, tuning));
     driver(context.name()).start();
