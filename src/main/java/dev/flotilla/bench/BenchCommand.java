@@ -17,7 +17,14 @@ import picocli.CommandLine.Option;
     description = "Put a running cluster under load, check every answer, and report the waits.",
     showDefaultValues = true,
     sortOptions = false,
-    subcommands = {ColdCaches.class, MassRestart.class, BigTenant.class, Failover.class})
+    subcommands = {
+      ColdCaches.class,
+      MassRestart.class,
+      BigTenant.class,
+      Failover.class,
+      Churn.class,
+      Branching.class
+    })
 public final class BenchCommand implements Callable<Integer> {
   @Mixin Terminal terminal = new Terminal();
 

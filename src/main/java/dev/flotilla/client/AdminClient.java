@@ -5,6 +5,7 @@ import static dev.flotilla.client.EdgeClient.segment;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,12 @@ public final class AdminClient {
   /** Gives the account. A null limit lifts it. */
   public CompletableFuture<Reply<JsonNode>> setStorageLimit(String org, @Nullable Long bytes) {
     ObjectNode body = Json.object().put("storage_limit_bytes", bytes);
+    return call(HttpMethod.PATCH, "/organizations/" + segment(org), body, json -> json);
+  }
+
+  /** Gives the account. */
+  public CompletableFuture<Reply<JsonNode>> setHistory(String org, Duration period) {
+    ObjectNode body = Json.object().put("history_seconds", period.toSeconds());
     return call(HttpMethod.PATCH, "/organizations/" + segment(org), body, json -> json);
   }
 
