@@ -14,6 +14,7 @@ import dev.flotilla.usage.Quotas;
 /** Everything that an edge serves, as typed calls. Use it on the loop only. */
 public final class Edge {
   private final EdgeSettings settings;
+  private final ShardClient shards;
   private final Queries queries;
   private final Management management;
 
@@ -28,6 +29,7 @@ public final class Edge {
     Locator locator = new Locator(context, reads);
     GroupCache groups = new GroupCache(context.loop(), reads);
     this.settings = settings;
+    this.shards = shards;
     this.queries = new Queries(context, tokens, locator, groups, shards);
     this.management =
         new Management(
@@ -36,6 +38,10 @@ public final class Edge {
 
   public EdgeSettings settings() {
     return settings;
+  }
+
+  public ShardClient shards() {
+    return shards;
   }
 
   public Queries queries() {

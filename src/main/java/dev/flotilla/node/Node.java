@@ -7,9 +7,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.JdbcCatalogStore;
+import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.edge.api.Api;
+import dev.flotilla.edge.api.TransferApi;
 import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -19,6 +22,7 @@ import dev.flotilla.session.Sessions;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
+import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
 import io.micrometer.core.instrument.Timer;
@@ -34,6 +38,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -115,7 +120,7 @@ public final class Node {
     Roles roles = onLoop(() -> Roles.start(context, services()));
     listen(self.port(), network::bind);
     if (roles.edge().isPresent()) {
-      HttpServer http = onLoop(() -> new HttpServer(context, new Api(context, roles.edge().get())));
+      HttpServer http = onLoop(() -> new HttpServer(context, api(roles.edge().get())));
       SslContext tls =
           fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
       listen(requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
@@ -129,6 +134,18 @@ public final class Node {
     }
     LOG.info("Node {} is listening", self.name());
     return roles;
+  }
+
+  private Service api(Edge edge) {
+    Executor threads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform()
+                .name("transfer-", 1)
+                .stackSize(Sqlite.STACK_BYTES)
+                .daemon()
+                .factory());
+    Transfers transfers = new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
+    return new TransferApi(new Api(context, edge), edge, transfers, context.limits());
   }
 
   private Roles.Services services() {

@@ -39,7 +39,7 @@ final class Compiler {
     if (sql.indexOf('\0') >= 0) {
       throw SQLITE_ERROR.because("the SQL text holds a NUL character; pass it in an argument");
     }
-    return new Script(sql);
+    return Script.of(sql);
   }
 
   /** The one statement of a text, to be run. */
@@ -111,7 +111,7 @@ final class Compiler {
       return prepared;
     }
     prepared.release();
-    try (Script other = new Script(substitute)) {
+    try (Script other = Script.of(substitute)) {
       return compile(other, applySettings);
     }
   }

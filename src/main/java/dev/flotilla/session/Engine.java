@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * client's own ROLLBACK.
  */
 final class Engine {
-  /** Matching takes time in proportion to pattern times text, and cannot be interrupted. */
-  private static final int MAX_PATTERN_BYTES = 1024;
-
   /** An idle connection drops its cached pages once it may hold more than this many. */
   private static final int IDLE_PAGES = 8;
 
@@ -53,8 +50,6 @@ final class Engine {
     connection.setLimit(Limit.STATEMENT_BYTES, limits.statementBytes());
     connection.setLimit(Limit.COLUMNS, limits.columns());
     connection.setLimit(Limit.PARAMETERS, limits.parameters());
-    connection.setLimit(Limit.PATTERN_BYTES, MAX_PATTERN_BYTES);
-    connection.setLimit(Limit.HELPER_THREADS, 0);
     this.compiler = new Compiler(connection, sandbox.guard(), file, limits, schemaCookie);
   }
 

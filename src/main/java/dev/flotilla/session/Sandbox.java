@@ -4,6 +4,7 @@ import static dev.flotilla.session.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_READONLY;
 
 import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
@@ -56,7 +57,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public VfsFile createTemporaryFile() throws IOException {
-    return new TemporaryFile(tempDir, temporaryFiles);
+    return new DiskFile(tempDir, temporaryFiles::take);
   }
 
   @Override

@@ -19,6 +19,9 @@ final class Api {
   final NativeFunction dropModules;
   final NativeFunction createFunction;
   final NativeFunction resultInt64;
+  final NativeFunction resultText;
+  final NativeFunction resultError;
+  final NativeFunction valueText;
   final NativeFunction setAuthorizer;
   final NativeFunction progressHandler;
   final NativeFunction preupdateHook;
@@ -71,6 +74,9 @@ final class Api {
     dropModules = find(library, "sqlite3_drop_modules");
     createFunction = find(library, "sqlite3_create_function");
     resultInt64 = find(library, "sqlite3_result_int64");
+    resultText = find(library, "sqlite3_result_text");
+    resultError = find(library, "sqlite3_result_error");
+    valueText = find(library, "sqlite3_value_text");
     setAuthorizer = find(library, "sqlite3_set_authorizer");
     progressHandler = find(library, "sqlite3_progress_handler");
     preupdateHook = find(library, "sqlite3_preupdate_hook");

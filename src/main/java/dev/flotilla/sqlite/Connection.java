@@ -37,6 +37,10 @@ public final class Connection implements AutoCloseable {
   private static final int DBCONFIG_DEFENSIVE = 1010;
   private static final int DBCONFIG_DQS_DML = 1013;
   private static final int DBCONFIG_DQS_DDL = 1014;
+
+  /** Matching takes time in proportion to pattern times text, and cannot be interrupted. */
+  private static final int MAX_PATTERN_BYTES = 1024;
+
   private static final int INSTRUCTIONS_PER_CHECK = 1000;
   private static final int ALLOCATIONS_PER_CHECK = 256;
   private static final int LARGE_ALLOCATION_BYTES = 64 << 10;
@@ -90,6 +94,8 @@ public final class Connection implements AutoCloseable {
     long code = api.open.call(DATABASE_NAME, result, OPEN_READWRITE_CREATE_NOMUTEX, NULL);
     handle = Memory.getLong(result);
     check(code);
+    setLimit(Limit.PATTERN_BYTES, MAX_PATTERN_BYTES);
+    setLimit(Limit.HELPER_THREADS, 0);
     configure(DBCONFIG_DEFENSIVE, true);
     configure(DBCONFIG_ENABLE_FTS3_TOKENIZER, false);
     configure(DBCONFIG_ENABLE_LOAD_EXTENSION, false);
@@ -100,8 +106,8 @@ public final class Connection implements AutoCloseable {
     execute("PRAGMA secure_delete = OFF");
     check(api.dropModules.call(handle, MODULES));
     // SQLite cannot reset these two counters, so the SQL functions read ours.
-    defineFunction(CHANGES, Hooks.CHANGES);
-    defineFunction(TOTAL_CHANGES, Hooks.TOTAL_CHANGES);
+    defineFunction(CHANGES, 0, Hooks.CHANGES);
+    defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
     execute("PRAGMA journal_mode = MEMORY");
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
@@ -111,8 +117,18 @@ public final class Connection implements AutoCloseable {
     check(api.dbConfig.callVariadic(handle, option, on ? 1 : 0, NULL));
   }
 
-  private void defineFunction(long name, long body) {
-    check(api.createFunction.call(handle, name, 0, UTF8_INNOCUOUS, NULL, body, NULL, NULL));
+  private void defineFunction(long name, int arguments, long body) {
+    check(api.createFunction.call(handle, name, arguments, UTF8_INNOCUOUS, NULL, body, NULL, NULL));
+  }
+
+  /**
+   * Admits what dumps hold: direct writes to the schema and to the tables behind virtual ones, with
+   * which SQL can corrupt its own database, and {@code unistr()}, which SQLite has only from 3.50.
+   */
+  public void admitDumps() {
+    enter();
+    configure(DBCONFIG_DEFENSIVE, false);
+    defineFunction(Unistr.NAME, 1, Unistr.BODY);
   }
 
   public void setLimit(Limit limit, int value) {
@@ -131,7 +147,7 @@ public final class Connection implements AutoCloseable {
 
   /** Runs one statement of our own, which takes no lock that could be busy. */
   public void execute(String sql) {
-    try (Script script = new Script(sql);
+    try (Script script = Script.of(sql);
         Statement statement = requireNonNull(prepareNext(script))) {
       if (statement.step() == Statement.Step.BUSY) {
         throw error(ResultCode.BUSY);

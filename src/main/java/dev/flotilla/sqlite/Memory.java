@@ -13,6 +13,9 @@ final class Memory {
   static final long NULL = 0;
   static final int WORD_BYTES = Long.BYTES;
 
+  /** The destructor that tells SQLite to make its own copy of a value. */
+  static final long TRANSIENT = -1;
+
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private Memory() {}

@@ -1,10 +1,15 @@
 package dev.flotilla.sqlite;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 
-/** SQL text in native memory, and how far into it {@link Connection#prepareNext} has come. */
+/**
+ * SQL text that holds no NUL, in native memory, and how far into it {@link Connection#prepareNext}
+ * has come. The memory is not an {@link Arena}'s, because a script may move between threads and
+ * closing a shared arena stops them all.
+ */
 public final class Script implements AutoCloseable {
   private static final NativeFunction MALLOC = NativeFunction.libc("malloc");
   private static final NativeFunction FREE = NativeFunction.libc("free");
@@ -14,25 +19,47 @@ public final class Script implements AutoCloseable {
   private long previous;
   private long position;
 
-  /**
-   * Copies text that holds no NUL. The memory is not an {@link Arena}'s, because a script may move
-   * between threads and closing a shared arena stops them all.
-   */
-  public Script(String sql) {
-    byte[] utf8 = sql.getBytes(StandardCharsets.UTF_8);
-    start = MALLOC.callLeaf(utf8.length + 1L, 0);
+  private Script(long bytes) {
+    start = MALLOC.callLeaf(bytes + 1, 0);
     if (start == Memory.NULL) {
       throw new OutOfMemoryError("no native memory for SQL text");
     }
-    end = start + utf8.length;
+    end = start + bytes;
     previous = start;
     position = start;
-    Memory.slice(start, utf8.length).copyFrom(MemorySegment.ofArray(utf8));
     Memory.slice(end, 1).fill((byte) 0);
+  }
+
+  public static Script of(String sql) {
+    byte[] utf8 = sql.getBytes(StandardCharsets.UTF_8);
+    Script script = new Script(utf8.length);
+    script.text().copyFrom(MemorySegment.ofArray(utf8));
+    return script;
+  }
+
+  /** A part of a file of UTF-8. */
+  public static Script read(VfsFile file, long offset, long bytes) throws IOException {
+    Script script = new Script(bytes);
+    try {
+      file.read(script.text(), offset);
+      return script;
+    } catch (IOException e) {
+      script.close();
+      throw e;
+    }
+  }
+
+  private MemorySegment text() {
+    return Memory.slice(start, end - start);
   }
 
   public boolean isFinished() {
     return position == end;
+  }
+
+  /** The bytes that have been prepared so far. */
+  public long offset() {
+    return position - start;
   }
 
   /** Goes back to the start of the statement that was last prepared, or that failed to be. */

@@ -27,7 +27,6 @@ public final class Statement implements AutoCloseable {
   }
 
   private static final Type[] TYPES = Type.values();
-  private static final long TRANSIENT = -1;
   private static final int STATUS_FULLSCAN_STEP = 1;
   private static final int STATUS_REPREPARE = 5;
   private static final int STATUS_MEMUSED = 99;
@@ -97,7 +96,7 @@ public final class Statement implements AutoCloseable {
       MemorySegment buffer, NativeFunction bind, int parameter, MemorySegment bytes) {
     buffer.copyFrom(bytes);
     connection.check(
-        bind.call(handle, parameter, buffer.address(), bytes.byteSize(), TRANSIENT, 0));
+        bind.call(handle, parameter, buffer.address(), bytes.byteSize(), Memory.TRANSIENT, 0));
   }
 
   public Step step() {

@@ -10,7 +10,12 @@ import java.io.IOException;
 public interface Supervisor {
   VfsFile database();
 
-  /** A new, empty file for a sort or a temporary table. */
+  /** The file for a second database, such as {@code VACUUM INTO} writes, whatever its name. */
+  default VfsFile attachedDatabase() {
+    throw new SqliteException(ResultCode.CANTOPEN, "no other database can be opened", null);
+  }
+
+  /** A new, empty file for a sort, a temporary table or a journal. */
   VfsFile createTemporaryFile() throws IOException;
 
   /**

@@ -15,8 +15,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /**
- * The only file system that SQLite can reach: the calling connection's database, and nameless
- * temporary files. A callback declares only the leading arguments that it uses.
+ * The only file system that SQLite can reach: whatever the calling connection's supervisor hands
+ * out. Names mean nothing. A callback declares only the leading arguments that it uses.
  */
 final class Vfs {
   static final String DATABASE_NAME = "main";
@@ -85,12 +85,12 @@ final class Vfs {
     Memory.putLong(file, NULL);
     Connection connection = CallingThread.caller();
     VfsFile opened;
-    if (name == NULL) {
+    if ((flags & OPEN_MAIN_DB) == 0) {
       opened = connection.supervisor().createTemporaryFile();
-    } else if ((flags & OPEN_MAIN_DB) != 0 && connection.files().isEmpty()) {
+    } else if (connection.files().isEmpty()) {
       opened = connection.supervisor().database();
     } else {
-      return CANTOPEN;
+      opened = connection.supervisor().attachedDatabase();
     }
     Memory.putLong(file + WORD_BYTES, connection.files().add(opened));
     Memory.putLong(file, IO_METHODS);

@@ -1,12 +1,13 @@
 package dev.flotilla.sqlite;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
 /**
  * A file as SQLite sees it. An exception becomes an I/O error, which rolls the transaction back.
  */
-public interface VfsFile {
+public interface VfsFile extends Closeable {
   /** SQLite's five lock levels, of which only three differ when readers have snapshots. */
   enum Access {
     NONE,
@@ -33,6 +34,4 @@ public interface VfsFile {
 
   /** Every write of a transaction has been made. Throwing is the last chance to roll it back. */
   default void commit() {}
-
-  void close() throws IOException;
 }

@@ -27,7 +27,7 @@ import java.util.function.Function;
  * pipeline and a cursor.
  */
 final class HranaEndpoints {
-  private static final AsciiString DATABASE_ID = AsciiString.cached("Flotilla-Database-Id");
+  static final AsciiString DATABASE_ID = AsciiString.cached("Flotilla-Database-Id");
 
   private static final Encoding JSON = new JsonEncoding();
   private static final Map<String, Encoding> VERSIONS =

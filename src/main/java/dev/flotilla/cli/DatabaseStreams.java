@@ -1,0 +1,90 @@
+package dev.flotilla.cli;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.flotilla.client.EdgeClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+
+/** The calls on one database whose bodies are too large to hold in memory. */
+final class DatabaseStreams implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** An answer that is not a success. */
+  static final class RefusedException extends IOException {
+    private final int status;
+
+    RefusedException(int status, String message) {
+      super(message);
+      this.status = status;
+    }
+
+    boolean appliedNothing() {
+      return status < 500 || status == 503;
+    }
+  }
+
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
+  private final URI base;
+  private final String token;
+
+  DatabaseStreams(Target target, String name) throws IOException {
+    String slug = EdgeClient.segment(target.organization().slug());
+    this.base = target.edge().url().resolve("/db/" + slug + "/" + EdgeClient.segment(name) + "/");
+    this.token = target.databaseToken(name);
+  }
+
+  /** {@code length} is 0 if it is not known. */
+  void upload(InputStream body, long length) throws IOException {
+    BodyPublisher stream = BodyPublishers.ofInputStream(() -> body);
+    BodyPublisher sized = length == 0 ? stream : BodyPublishers.fromPublisher(stream, length);
+    send(HttpRequest.newBuilder(base.resolve("v1/upload")).POST(sized)).body().close();
+  }
+
+  HttpResponse<InputStream> download(String path) throws IOException {
+    return send(HttpRequest.newBuilder(base.resolve(path)));
+  }
+
+  private HttpResponse<InputStream> send(HttpRequest.Builder request) throws IOException {
+    HttpResponse<InputStream> response;
+    try {
+      request.header("Authorization", "Bearer " + token);
+      response = http.send(request.build(), BodyHandlers.ofInputStream());
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    } catch (IOException e) {
+      throw new IOException("the connection to " + base.getAuthority() + " failed: " + e, e);
+    }
+    if (response.statusCode() != 200) {
+      throw new RefusedException(response.statusCode(), reason(response));
+    }
+    return response;
+  }
+
+  private static String reason(HttpResponse<InputStream> response) throws IOException {
+    String status = "the answer was HTTP status " + response.statusCode();
+    try (InputStream body = response.body()) {
+      return new ObjectMapper().readTree(body).path("message").asText(status);
+    } catch (JacksonException e) {
+      return status;
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

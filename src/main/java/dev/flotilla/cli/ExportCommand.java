@@ -1,0 +1,100 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.base.Ascii;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "export",
+    description = "Save a snapshot of a database as a SQLite file or a SQL dump.",
+    footerHeading = Main.EXAMPLES,
+    footer = {
+      "  flotilla db export shop shop.db",
+      "  flotilla db export shop shop.sql",
+      "  flotilla db export shop - --sql | gzip > shop.sql.gz"
+    })
+final class ExportCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "NAME", description = "The database.")
+  private String name = "";
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The file, or - for standard output.")
+  private String file = "";
+
+  @Option(names = "--sql", description = "Write a SQL dump, as for a FILE that ends in .sql.")
+  private boolean sql;
+
+  @Option(names = "--overwrite", description = "Replace FILE if it exists.")
+  private boolean overwrite;
+
+  @Mixin private Target target;
+
+  @Override
+  public Integer call() throws IOException {
+    if (file.equals("-")) {
+      // Unlike System.out, this reports a full disk or a closed pipe.
+      exportTo(new FileOutputStream(FileDescriptor.out));
+      return 0;
+    }
+    Path path = Path.of(file).toAbsolutePath();
+    checkDestination(path);
+    // Under another name until it is whole, so that a failure leaves no file that looks finished.
+    Path partial = Files.createTempFile(path.getParent(), ".flotilla-export", null);
+    partial.toFile().deleteOnExit();
+    long bytes;
+    try (FileOutputStream output = new FileOutputStream(partial.toFile())) {
+      bytes = exportTo(output);
+      output.getFD().sync();
+    }
+    Files.move(partial, path, ATOMIC_MOVE);
+    target.print(
+        Api.object().put("database", name).put("file", path.toString()).put("bytes", bytes),
+        "Exported %s to %s (%s).".formatted(name, file, Sizes.format(bytes)));
+    return 0;
+  }
+
+  private void checkDestination(Path path) {
+    if (Files.exists(path)) {
+      checkArgument(Files.isRegularFile(path), "%s is not a file; - means standard output", file);
+      checkArgument(overwrite, "%s exists; replace it with --overwrite", file);
+    }
+    Path folder = path.resolveSibling("");
+    checkArgument(Files.isDirectory(folder), "the folder %s does not exist", folder);
+    for (String log : List.of(file + "-wal", file + "-journal")) {
+      checkArgument(
+          !Files.exists(Path.of(log)), "SQLite would apply %s to the export; remove it first", log);
+    }
+  }
+
+  private long exportTo(OutputStream output) throws IOException {
+    boolean dump = sql || Ascii.toLowerCase(file).endsWith(".sql");
+    try (DatabaseStreams streams = new DatabaseStreams(target, name);
+        Progress progress = new Progress("Taking a snapshot")) {
+      HttpResponse<InputStream> response = streams.download(dump ? "dump" : "export");
+      long total = response.headers().firstValueAsLong("Flotilla-File-Bytes").orElse(0);
+      try {
+        progress.watch(response.body(), total, "Downloading", "Saving").transferTo(output);
+      } catch (IOException e) {
+        throw new IOException(
+            "the export broke off after %s: %s"
+                .formatted(Sizes.format(progress.bytes()), e.getMessage()),
+            e);
+      }
+      return progress.bytes();
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.flotilla.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = "Create a database from a SQLite file or a SQL dump.",
+    footerHeading = Main.EXAMPLES,
+    footer = {
+      "  flotilla db import shop shop.db",
+      "  gunzip -c shop.sql.gz | flotilla db import shop -"
+    })
+final class ImportCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "NAME", description = "The new database.")
+  private String name = "";
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The file, or - for standard input.")
+  private String file = "";
+
+  @Option(names = "--group", paramLabel = "GROUP", description = "Its group.")
+  private @Nullable String group;
+
+  @Mixin private Target target;
+
+  @Override
+  public Integer call() throws IOException {
+    if (file.equals("-")) {
+      importFrom(System.in, 0);
+      return 0;
+    }
+    Path path = Path.of(file);
+    checkArgument(!Files.isDirectory(path), "%s is a folder, not a SQLite file or a dump", file);
+    if (!hasLog(path)) {
+      importFrom(path);
+      return 0;
+    }
+    Path copy = Files.createTempFile("flotilla-import", ".db");
+    try {
+      copyWithLog(path, copy);
+      importFrom(copy);
+    } finally {
+      Files.delete(copy);
+    }
+    return 0;
+  }
+
+  /** While a program has a database open, or after it crashed, the file alone is not all of it. */
+  private static boolean hasLog(Path path) throws IOException {
+    Path real = Files.isRegularFile(path) ? path.toRealPath() : path;
+    return Stream.of("-wal", "-journal").anyMatch(suffix -> new File(real + suffix).length() > 0);
+  }
+
+  private static void copyWithLog(Path path, Path copy) throws IOException {
+    try (Connection source = DriverManager.getConnection("jdbc:sqlite:" + path.toUri());
+        PreparedStatement vacuum = source.prepareStatement("VACUUM INTO ?")) {
+      vacuum.setString(1, copy.toString());
+      vacuum.execute();
+    } catch (SQLException e) {
+      throw new IOException("cannot read " + path + " with its log: " + e.getMessage(), e);
+    }
+  }
+
+  private void importFrom(Path path) throws IOException {
+    try (InputStream input = Files.newInputStream(path)) {
+      importFrom(input, Files.size(path));
+    }
+  }
+
+  private void importFrom(InputStream input, long length) throws IOException {
+    ObjectNode body = Api.object().put("name", name).put("group", group);
+    body.putObject("seed").put("type", "database_upload");
+    JsonNode created = target.account().at("databases").idempotent(HttpMethod.POST, body);
+    try (DatabaseStreams streams = new DatabaseStreams(target, name);
+        Progress progress = new Progress("Uploading")) {
+      streams.upload(progress.watch(input, length, "Uploading", "Checking and storing"), length);
+    } catch (IOException e) {
+      if (e instanceof DatabaseStreams.RefusedException refusal && refusal.appliedNothing()) {
+        deleteIfEmpty();
+        throw new IOException(e.getMessage() + "\nNothing was imported.", e);
+      }
+      throw new IOException(
+          "%s\nThe outcome is unknown: %s has all of the data or none. `flotilla usage %s` shows which."
+              .formatted(e.getMessage(), name, name),
+          e);
+    }
+    target.print(created, "Imported " + name + " at " + created.at("/database/Url").asText());
+  }
+
+  /** An upload is also refused because someone else has written to the database meanwhile. */
+  private void deleteIfEmpty() throws IOException {
+    Api database = target.account().at("databases", name);
+    if (database.at("usage").get().at("/database/usage/storage_bytes").asLong(1) == 0) {
+      database.idempotent(HttpMethod.DELETE, null);
+    }
+  }
+}

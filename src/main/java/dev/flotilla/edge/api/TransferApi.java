@@ -1,0 +1,181 @@
+package dev.flotilla.edge.api;
+
+import static dev.flotilla.session.Backing.PAGE_BYTES;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Service;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.transfer.Download;
+import dev.flotilla.transfer.Transfers;
+import dev.flotilla.transfer.Upload;
+import dev.flotilla.wire.copy.Snapshot;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the URLs that move a whole database in or out, which need a disk and threads, to the rest.
+ */
+public final class TransferApi implements Service {
+  /** The length of an exported file, which is streamed and so has no {@code Content-Length}. */
+  private static final String FILE_BYTES = "Flotilla-File-Bytes";
+
+  /** A dump spells blobs in hexadecimal, so it may be larger than its database. */
+  private static final int DUMP_GROWTH = 3;
+
+  /** The segments of {@code /db/{org}/{name}}. With fewer, "dump" could be a database's name. */
+  private static final int BASE_SEGMENTS = 3;
+
+  private final Service rest;
+  private final Queries queries;
+  private final Urls urls;
+  private final Transfers transfers;
+  private final long maxUploadBytes;
+
+  public TransferApi(Service rest, Edge edge, Transfers transfers, Limits limits) {
+    this.rest = rest;
+    this.queries = edge.queries();
+    this.urls = new Urls(edge.settings());
+    this.transfers = transfers;
+    this.maxUploadBytes = DUMP_GROWTH * limits.databaseBytes();
+  }
+
+  @Override
+  public Handler accept(Request request) {
+    String last = request.path().isEmpty() ? "" : request.path().getLast();
+    Optional<Handler> handler =
+        switch (last) {
+          case "upload" -> route(request, "POST", List.of("v1", last), this::upload);
+          case "export" -> route(request, "GET", List.of(last), this::exportFile);
+          case "dump" -> route(request, "GET", List.of(last), this::exportDump);
+          default -> Optional.empty();
+        };
+    return handler.orElseGet(() -> rest.accept(request));
+  }
+
+  @Override
+  public Budget budget() {
+    return rest.budget();
+  }
+
+  private Optional<Handler> route(
+      Request request,
+      String method,
+      List<String> suffix,
+      Function<Queries.Access, Handler> serve) {
+    List<String> path = request.path();
+    int base = path.size() - suffix.size();
+    if ((base != 0 && base != BASE_SEGMENTS) || !path.subList(base, path.size()).equals(suffix)) {
+      return Optional.empty();
+    }
+    return urls.parse(request, path.subList(0, base))
+        .map(address ->
+            request.method().equals(method)
+                ? serve.apply(queries.authorize(request.bearerToken(), address))
+                : Routes.wrongMethod(request, method));
+  }
+
+  private CompletableFuture<Snapshot> snapshot(Queries.Access access) {
+    return queries.onObject(access, route -> transfers.snapshot(route, access.grant()));
+  }
+
+  private Handler upload(Queries.Access access) {
+    return new Handler(maxUploadBytes, new UploadSink(access));
+  }
+
+  private Handler exportFile(Queries.Access access) {
+    return export(
+        access,
+        snapshot -> {
+          long bytes = (long) Math.max(1, snapshot.getRevision().getPageCount()) * PAGE_BYTES;
+          Response response = stream("application/vnd.sqlite3", transfers.file(snapshot));
+          return completedFuture(response.with(FILE_BYTES, Long.toString(bytes)));
+        });
+  }
+
+  private Handler exportDump(Queries.Access access) {
+    return export(
+        access,
+        snapshot ->
+            transfers
+                .dump(snapshot, access.grant())
+                .thenApply(dump -> stream("text/plain; charset=utf-8", dump)));
+  }
+
+  private Handler export(
+      Queries.Access access, Function<Snapshot, CompletableFuture<Response>> respond) {
+    return new Handler(
+        Budget.SMALL_BYTES,
+        () ->
+            snapshot(access)
+                .thenCompose(snapshot ->
+                    respond
+                        .apply(snapshot)
+                        .thenApply(response ->
+                            response.with(
+                                HranaEndpoints.DATABASE_ID, snapshot.getRoute().getId()))));
+  }
+
+  private static Response stream(String contentType, Download download) {
+    return Response.streamed(contentType, new byte[0], new DownloadPieces(download));
+  }
+
+  private record DownloadPieces(Download download) implements Response.Pieces {
+    @Override
+    public boolean hasNext() {
+      return download.hasNext();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+      return download.next();
+    }
+
+    @Override
+    public void close() {
+      download.close();
+    }
+  }
+
+  /** The upload starts with the body's first piece, so a client that sends none holds nothing. */
+  private final class UploadSink implements Sink {
+    private final Queries.Access access;
+    private @Nullable CompletableFuture<Upload> started;
+
+    UploadSink(Queries.Access access) {
+      this.access = access;
+    }
+
+    private CompletableFuture<Upload> upload() {
+      if (started == null) {
+        started = snapshot(access).thenApply(target -> transfers.upload(target, access.grant()));
+      }
+      return started;
+    }
+
+    @Override
+    public CompletableFuture<?> write(ByteString piece) {
+      return upload().thenCompose(upload -> upload.write(piece));
+    }
+
+    @Override
+    public CompletableFuture<Response> end() {
+      return upload().thenCompose(Upload::finish).thenApply(_ -> Response.empty(200));
+    }
+
+    @Override
+    public void abort() {
+      if (started != null) {
+        started.thenAccept(Upload::abort);
+      }
+    }
+  }
+}

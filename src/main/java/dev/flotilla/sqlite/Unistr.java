@@ -1,0 +1,46 @@
+package dev.flotilla.sqlite;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The SQL function with which recent versions of the sqlite3 shell dump control characters. */
+final class Unistr {
+  static final long NAME = Memory.constant("unistr");
+  static final long BODY = new Upcalls(MethodHandles.lookup()).pointer("call");
+
+  private static final long INVALID = Memory.constant("invalid Unicode escape");
+  private static final Pattern ESCAPE =
+      Pattern.compile("\\\\(\\\\|u?\\p{XDigit}{4}|\\+\\p{XDigit}{6}|U\\p{XDigit}{8})?");
+
+  private Unistr() {}
+
+  static void call(long result, int count, long arguments) {
+    Api api = CallingThread.caller().api();
+    try (Arena arena = Arena.ofConfined()) {
+      String text = Memory.getStringOrNull(api.valueText.call(Memory.getLong(arguments)));
+      if (text != null) {
+        MemorySegment utf8 = arena.allocateFrom(ESCAPE.matcher(text).replaceAll(Unistr::decode));
+        api.resultText.call(result, utf8.address(), utf8.byteSize() - 1, Memory.TRANSIENT);
+      }
+    } catch (RuntimeException e) {
+      // Left alone, the failure would pass for a NULL.
+      api.resultError.call(result, INVALID, -1);
+    }
+  }
+
+  private static String decode(MatchResult escape) {
+    String code = escape.group(1);
+    if (code == null) {
+      throw new IllegalArgumentException();
+    }
+    int digits = Character.digit(code.charAt(0), 16) < 0 ? 1 : 0;
+    return Matcher.quoteReplacement(
+        code.equals("\\")
+            ? code
+            : Character.toString(Integer.parseInt(code.substring(digits), 16)));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.flotilla.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.flotilla.sqlite.Connection.Limit;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.SqliteException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A database as SQL in the form of the sqlite3 shell's {@code .dump}, a piece at a time. */
+final class DumpWriter implements Closeable {
+  private static final int PIECE_CHARS = 256 << 10;
+
+  /** Some SQL, then the rows of a table if one is named. */
+  private record Part(String sql, @Nullable String table) {}
+
+  private final LocalDatabase database;
+  private final Queue<Part> parts = new ArrayDeque<>();
+  private @Nullable TableDump current;
+
+  private DumpWriter(LocalDatabase database) {
+    this.database = database;
+  }
+
+  /** The writer belongs to {@code scratch}. */
+  static DumpWriter open(Scratch scratch, DiskFile file) throws IOException {
+    try {
+      DumpWriter writer =
+          scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));
+      // One more, for the rowid beside the widest table's columns, if this build allows it.
+      writer.database.connection().setLimit(Limit.COLUMNS, scratch.limits().columns() + 1);
+      writer.plan();
+      return writer;
+    } catch (SqliteException e) {
+      throw LocalDatabase.explain("the database cannot be dumped", e);
+    }
+  }
+
+  private void plan() {
+    add("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
+    boolean hasVirtualTables = false;
+    for (List<String> table :
+        database.rows(
+            """
+            SELECT name, sql, rootpage FROM sqlite_schema WHERE type = 'table'
+            ORDER BY name = 'sqlite_sequence', rowid
+            """)) {
+      if (table.get(2).equals("0")) {
+        add(hasVirtualTables ? "" : "PRAGMA writable_schema=ON;\n");
+        hasVirtualTables = true;
+        planVirtualTable(table.get(0), table.get(1));
+      } else {
+        planTable(table.get(0), table.get(1));
+      }
+    }
+    // After the rows, so that no trigger fires for them.
+    database
+        .column(
+            "SELECT sql FROM sqlite_schema WHERE type != 'table' AND sql NOTNULL ORDER BY rowid")
+        .forEach(sql -> add(terminated(sql)));
+    for (String pragma : List.of("user_version", "application_id")) {
+      long value = database.number("PRAGMA " + pragma);
+      add(value == 0 ? "" : "PRAGMA " + pragma + "=" + value + ";\n");
+    }
+    add(hasVirtualTables ? "PRAGMA writable_schema=OFF;\nCOMMIT;\n" : "COMMIT;\n");
+  }
+
+  /** Its data is in ordinary tables, which CREATE VIRTUAL TABLE would make anew. */
+  private void planVirtualTable(String name, String sql) {
+    add(
+        "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table',%s,%<s,0,%s);\n"
+            .formatted(SqlText.text(name.getBytes(UTF_8)), SqlText.text(sql.getBytes(UTF_8))));
+  }
+
+  private void planTable(String name, String sql) {
+    if (name.equals("sqlite_sequence")) {
+      // The table outlives the last AUTOINCREMENT column, and then the dump does not create it.
+      if (database.number("SELECT count(*) FROM sqlite_sequence") > 0) {
+        parts.add(new Part("DELETE FROM sqlite_sequence;\n", name));
+      }
+    } else if (name.equals("sqlite_stat1")) {
+      parts.add(new Part("ANALYZE sqlite_schema;\n", name));
+    } else if (!name.startsWith("sqlite_")) {
+      parts.add(new Part(terminated(sql), name));
+    }
+  }
+
+  /** SQLite keeps a comment that ended the statement. */
+  private static String terminated(String sql) {
+    return sql + (sql.indexOf("--", sql.lastIndexOf('\n') + 1) < 0 ? ";\n" : "\n;\n");
+  }
+
+  private void add(String sql) {
+    parts.add(new Part(sql, null));
+  }
+
+  boolean hasNext() {
+    return !parts.isEmpty();
+  }
+
+  byte[] next() {
+    // The time between pieces is the client's.
+    database.restartClock();
+    StringBuilder out = new StringBuilder();
+    try {
+      while (out.length() < PIECE_CHARS && hasNext()) {
+        if (current == null) {
+          Part part = parts.remove();
+          out.append(part.sql());
+          current = part.table() == null ? null : new TableDump(database, part.table());
+        } else if (!current.appendRow(out)) {
+          current.close();
+          current = null;
+        }
+      }
+    } catch (SqliteException e) {
+      throw LocalDatabase.explain("the database cannot be dumped", e);
+    }
+    return out.toString().getBytes(UTF_8);
+  }
+
+  @Override
+  public void close() {
+    if (current != null) {
+      current.close();
+    }
+    database.close();
+  }
+}

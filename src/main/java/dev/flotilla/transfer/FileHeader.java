@@ -1,0 +1,70 @@
+package dev.flotilla.transfer;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.Backing;
+import dev.flotilla.sqlite.DiskFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The first 100 bytes of a SQLite file. */
+final class FileHeader {
+  private static final byte[] MAGIC = "SQLite format 3\0".getBytes(US_ASCII);
+  private static final int BYTES = 100;
+  private static final int PAGE_SIZE = 16;
+  private static final int FORMAT_VERSIONS = 18;
+  private static final int CHANGE_COUNTER = 24;
+  private static final int PAGE_COUNT = 28;
+  private static final int PAGE_COUNT_VALID_FOR = 92;
+  private static final byte ROLLBACK_FORMAT = 1;
+  private static final byte WAL_FORMAT = 2;
+
+  private FileHeader() {}
+
+  static boolean isSqlite(DiskFile file) throws IOException {
+    return Arrays.equals(file.read(0, MAGIC.length), MAGIC);
+  }
+
+  /** SQLite would call such a file malformed, and not say why. */
+  static void refuseIfCutShort(DiskFile file) throws IOException {
+    long size = file.size();
+    long expected = BYTES;
+    if (size >= BYTES) {
+      ByteBuffer header = ByteBuffer.wrap(file.read(0, BYTES));
+      // The largest size, 65,536, is stored as 1.
+      long pageBytes = header.getChar(PAGE_SIZE) == 1 ? 1 << 16 : header.getChar(PAGE_SIZE);
+      boolean counted = header.getInt(CHANGE_COUNTER) == header.getInt(PAGE_COUNT_VALID_FOR);
+      expected = pageBytes * (counted ? Integer.toUnsignedLong(header.getInt(PAGE_COUNT)) : 1);
+    }
+    if (size < expected) {
+      throw Code.BAD_REQUEST.because(
+          "the SQLite file is cut short: it ends at byte %d of %d".formatted(size, expected));
+    }
+  }
+
+  /** A file with no log beside it differs in nothing else between the two modes. */
+  static void leaveWalMode(DiskFile file) throws IOException {
+    if (Arrays.equals(file.read(FORMAT_VERSIONS, 2), new byte[] {WAL_FORMAT, WAL_FORMAT})) {
+      byte[] versions = {ROLLBACK_FORMAT, ROLLBACK_FORMAT};
+      file.write(MemorySegment.ofArray(versions), FORMAT_VERSIONS);
+    }
+  }
+
+  /** A database with nothing in it: the header, then the schema's empty leaf. */
+  static byte[] emptyDatabase() {
+    byte[] payloadFractions = {64, 32, 32};
+    byte tableLeaf = 13;
+    return ByteBuffer.allocate(Backing.PAGE_BYTES)
+        .put(MAGIC)
+        .putChar((char) Backing.PAGE_BYTES)
+        .put(new byte[] {ROLLBACK_FORMAT, ROLLBACK_FORMAT, /* reserved bytes */ 0})
+        .put(payloadFractions)
+        .putInt(PAGE_COUNT, 1)
+        .put(BYTES, tableLeaf)
+        .putChar(BYTES + 5, /* start of the cells */ (char) Backing.PAGE_BYTES)
+        .array();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.flotilla.transfer;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.flotilla.runtime.Failure.Code;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One transfer's blocking work, which runs in order and off the loop. Use it on the loop only. */
+final class Job {
+  private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+  /** A step that may block. */
+  interface Work<T> {
+    T run(Scratch scratch) throws IOException;
+  }
+
+  private final Scratch scratch;
+  private final Executor worker;
+  private final Executor loop;
+  private final Runnable onEnded;
+  private boolean ended;
+
+  Job(Scratch scratch, Executor threads, Executor loop, Runnable onEnded) {
+    this.scratch = scratch;
+    this.worker = MoreExecutors.newSequentialExecutor(threads);
+    this.loop = loop;
+    this.onEnded = onEnded;
+  }
+
+  /** The future completes on the loop. */
+  <T> CompletableFuture<T> run(Work<T> work) {
+    if (ended) {
+      return failedFuture(Code.UNAVAILABLE.because("the transfer was abandoned"));
+    }
+    return CompletableFuture.supplyAsync(() -> runNow(work), worker)
+        .whenCompleteAsync((_, _) -> {}, loop);
+  }
+
+  private <T> T runNow(Work<T> work) {
+    try {
+      return work.run(scratch);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("A transfer could not use its scratch files", e);
+      throw Code.UNAVAILABLE.because("this edge's disk failed during the transfer");
+    }
+  }
+
+  /** Frees the job's files, and then its place, once the work that it was given has run. */
+  void end() {
+    if (!ended) {
+      run(
+              files -> {
+                files.close();
+                return true;
+              })
+          .whenComplete((_, _) -> onEnded.run());
+      ended = true;
+    }
+  }
+}

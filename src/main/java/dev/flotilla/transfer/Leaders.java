@@ -1,0 +1,60 @@
+package dev.flotilla.transfer;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Route;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Calls to shard leaders that are patient enough for a long transfer to outlast a failover. */
+record Leaders(Loop loop, ShardClient shards) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final int ATTEMPTS = 4;
+
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      Route route, Method<Q, A> method, Q request) {
+    return shards.call(route.getShard(), method, request, TIMEOUT);
+  }
+
+  /** For a call that changes nothing. */
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
+      Route route, Method<Q, A> method, Q request) {
+    return persist(() -> call(route, method, request).exceptionallyCompose(Leaders::harmless));
+  }
+
+  /** The failure of a call whose outcome does not matter. */
+  static <A> CompletableFuture<A> harmless(Throwable thrown) {
+    Failure failure = Failure.of(thrown);
+    boolean lost = failure.code() == Code.OUTCOME_UNKNOWN;
+    return failedFuture(lost ? Code.UNAVAILABLE.because(failure.getMessage()) : failure);
+  }
+
+  /** Makes a few attempts, for as long as they are refused with nothing applied. */
+  <A> CompletableFuture<A> persist(Supplier<CompletableFuture<A>> attempt) {
+    return persist(attempt, ATTEMPTS);
+  }
+
+  private <A> CompletableFuture<A> persist(Supplier<CompletableFuture<A>> attempt, int left) {
+    Function<Throwable, CompletableFuture<A>> retry =
+        thrown -> {
+          Failure failure = Failure.of(thrown);
+          boolean passing = failure.code() == Code.UNAVAILABLE || failure.code() == Code.OVERLOADED;
+          if (!passing || left == 1) {
+            return failedFuture(failure);
+          }
+          CompletableFuture<Void> pause = new CompletableFuture<>();
+          loop.schedule(PAUSE, () -> pause.complete(null));
+          return pause.thenCompose(_ -> persist(attempt, left - 1));
+        };
+    return attempt.get().exceptionallyCompose(retry);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.flotilla.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Connection.Limit;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Script;
+import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.Supervisor;
+import dev.flotilla.sqlite.VfsFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** SQLite on a scratch file whose bytes or SQL are a stranger's: bounded in time and memory. */
+final class LocalDatabase implements Supervisor, Closeable {
+  private static final Duration TIME_PER_MIB = Duration.ofSeconds(1);
+  private static final int MAX_MESSAGE_CHARS = 500;
+
+  /** The settings that change what a dump means. Setting any other does nothing. */
+  private static final ImmutableSet<String> PRAGMAS =
+      ImmutableSet.of(
+          "application_id",
+          "auto_vacuum",
+          "case_sensitive_like",
+          "defer_foreign_keys",
+          "foreign_keys",
+          "ignore_check_constraints",
+          "legacy_alter_table",
+          "recursive_triggers",
+          "user_version",
+          "writable_schema");
+
+  /** Hears what a stranger's statement does, as it compiles. */
+  interface Observer {
+    void observe(Action action, String subject);
+  }
+
+  private final Scratch scratch;
+  private final DiskFile file;
+  private final Duration patience;
+  private final Connection connection;
+  private @Nullable DiskFile copy;
+  private @Nullable Observer stranger;
+  private long deadlineNanos;
+  private long memoryBytes;
+
+  /** The time that it may take grows with {@code inputBytes}. */
+  LocalDatabase(Scratch scratch, DiskFile file, long inputBytes) {
+    Limits limits = scratch.limits();
+    this.scratch = scratch;
+    this.file = file;
+    this.patience = TIME_PER_MIB.multipliedBy(inputBytes >> 20).plusMillis(limits.requestMillis());
+    restartClock();
+    this.connection = scratch.library().open(this);
+    connection.setLimit(Limit.STATEMENT_BYTES, statementBytes(limits));
+    connection.setLimit(Limit.VALUE_BYTES, statementBytes(limits));
+    connection.setLimit(Limit.COLUMNS, limits.columns());
+  }
+
+  /** A statement of a dump has room for the largest row in hexadecimal. */
+  static int statementBytes(Limits limits) {
+    return 2 * limits.valueBytes() + limits.statementBytes();
+  }
+
+  /** What to tell the user, after {@code where}. Trouble of the edge's own keeps its code. */
+  static RuntimeException explain(String where, SqliteException error) {
+    return switch (error.getCause()) {
+      case Failure failure -> failure.code().because(where + ": " + failure.getMessage());
+      case IOException disk -> new UncheckedIOException(disk);
+      case SqliteException cause -> explain(where, cause);
+      case null, default ->
+          Code.BAD_REQUEST.because(
+              where + ": " + Ascii.truncate(error.getMessage(), MAX_MESSAGE_CHARS, "…"));
+    };
+  }
+
+  void restartClock() {
+    deadlineNanos = scratch.nowNanos() + patience.toNanos();
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  /** From now on the SQL is not ours. */
+  void distrust(Observer observer) {
+    stranger = observer;
+  }
+
+  Statement prepare(String sql) {
+    try (Script script = Script.of(sql)) {
+      return requireNonNull(connection.prepareNext(script));
+    }
+  }
+
+  /** The rows of a query with few of them, as text. */
+  List<List<String>> rows(String sql, String... arguments) {
+    try (Statement statement = prepare(sql)) {
+      for (int index = 0; index < arguments.length; index++) {
+        statement.bindText(index + 1, ByteBuffer.wrap(arguments[index].getBytes(UTF_8)));
+      }
+      List<List<String>> rows = new ArrayList<>();
+      while (statement.step() == Statement.Step.ROW) {
+        List<String> row = new ArrayList<>();
+        for (int column = 0; column < statement.columnCount(); column++) {
+          row.add(new String(statement.getText(column), UTF_8));
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  List<String> column(String sql, String... arguments) {
+    return rows(sql, arguments).stream().map(List::getFirst).toList();
+  }
+
+  long number(String sql, String... arguments) {
+    return Long.parseLong(column(sql, arguments).getFirst());
+  }
+
+  /** Unlike a plain VACUUM, this keeps every rowid. */
+  DiskFile copyWithPageSize(int pageBytes) throws IOException {
+    DiskFile target = scratch.newFile();
+    copy = target;
+    connection.execute("PRAGMA page_size = " + pageBytes);
+    connection.execute("VACUUM INTO 'copy'");
+    return target;
+  }
+
+  @Override
+  public VfsFile database() {
+    return file.share();
+  }
+
+  @Override
+  public VfsFile attachedDatabase() {
+    if (copy == null) {
+      throw Code.BAD_REQUEST.because("ATTACH and VACUUM INTO are not allowed");
+    }
+    return copy.share();
+  }
+
+  @Override
+  public VfsFile createTemporaryFile() throws IOException {
+    return scratch.newUnownedFile();
+  }
+
+  @Override
+  public boolean authorize(Action action, String subject, String detail, String schema) {
+    if (stranger == null) {
+      return true;
+    }
+    stranger.observe(action, subject);
+    return action != Action.PRAGMA
+        || detail.isEmpty()
+        || PRAGMAS.contains(Ascii.toLowerCase(subject));
+  }
+
+  @Override
+  public void checkProgress() {
+    if (scratch.nowNanos() - deadlineNanos > 0) {
+      throw Code.BAD_REQUEST.because(
+          "out of time; the limit for an input of this size is " + patience.toSeconds() + " s");
+    }
+  }
+
+  @Override
+  public void checkAllocation(long bytes) {
+    long limitBytes = scratch.limits().queryMemoryBytes() / 2;
+    if (memoryBytes + bytes > limitBytes) {
+      throw Code.TOO_LARGE.because("over the limit of " + limitBytes + " bytes of memory");
+    }
+  }
+
+  @Override
+  public void allocated(long bytes) {
+    memoryBytes += bytes;
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

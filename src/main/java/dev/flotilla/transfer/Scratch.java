@@ -1,0 +1,102 @@
+package dev.flotilla.transfer;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Sqlite;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one transfer works with. Closing it closes all that it was given. One thread at a time. */
+final class Scratch implements Closeable {
+  /** A transfer leaves this much of the disk free, because the node's store may share it. */
+  private static final long SPARE_DISK_BYTES = 1L << 30;
+
+  private static final long BYTES_PER_DISK_CHECK = 32 << 20;
+
+  /** Room for a dump in hexadecimal, the database that it makes, and the sort for an index. */
+  private static final int DATABASES_OF_DISK = 5;
+
+  private final Sqlite library;
+  private final Limits limits;
+  private final LongSupplier nanoClock;
+  private final Path directory;
+  private final Deque<Closeable> owned = new ArrayDeque<>();
+  private @Nullable DiskFile input;
+  private long usedBytes;
+  private long checkedBytes;
+
+  Scratch(Sqlite library, Limits limits, LongSupplier nanoClock, Path directory) {
+    this.nanoClock = nanoClock;
+    this.library = library;
+    this.limits = limits;
+    this.directory = directory;
+  }
+
+  Sqlite library() {
+    return library;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  long nowNanos() {
+    return nanoClock.getAsLong();
+  }
+
+  /** What the transfer starts from: an upload, or a snapshot to dump. */
+  DiskFile input() throws IOException {
+    if (input == null) {
+      input = newFile();
+    }
+    return input;
+  }
+
+  DiskFile appendToInput(byte[] bytes) throws IOException {
+    DiskFile file = input();
+    file.write(MemorySegment.ofArray(bytes), file.size());
+    return file;
+  }
+
+  /** A file that lasts as long as the transfer. */
+  DiskFile newFile() throws IOException {
+    return own(newUnownedFile());
+  }
+
+  DiskFile newUnownedFile() throws IOException {
+    return new DiskFile(directory, this::charge);
+  }
+
+  <T extends Closeable> T own(T resource) {
+    owned.push(resource);
+    return resource;
+  }
+
+  private void charge(long bytes) {
+    if (bytes > 0
+        && usedBytes + bytes > DATABASES_OF_DISK * limits.databaseBytes() + BYTES_PER_DISK_CHECK) {
+      throw DatabaseCheck.tooLarge(limits);
+    }
+    if (usedBytes + bytes > checkedBytes + BYTES_PER_DISK_CHECK) {
+      if (directory.toFile().getUsableSpace() < SPARE_DISK_BYTES) {
+        throw Code.UNAVAILABLE.because("this edge has too little free disk for the transfer");
+      }
+      checkedBytes = usedBytes + bytes;
+    }
+    usedBytes += bytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    while (!owned.isEmpty()) {
+      owned.pop().close();
+    }
+  }
+}

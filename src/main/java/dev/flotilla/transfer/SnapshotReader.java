@@ -1,0 +1,47 @@
+package dev.flotilla.transfer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Snapshot;
+import java.util.concurrent.CompletableFuture;
+
+/** A snapshot's pages in order, which is a SQLite file. */
+final class SnapshotReader implements Download {
+  private final Leaders leaders;
+  private final Snapshot snapshot;
+  private final int pageCount;
+  private int pagesRead;
+
+  SnapshotReader(Leaders leaders, Snapshot snapshot) {
+    this.leaders = leaders;
+    this.snapshot = snapshot;
+    this.pageCount = snapshot.getRevision().getPageCount();
+  }
+
+  @Override
+  public boolean hasNext() {
+    return pagesRead < Math.max(pageCount, 1);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> next() {
+    if (pageCount == 0) {
+      // SQLite would take an empty file, but other tools take it for a failed download.
+      pagesRead = 1;
+      return completedFuture(FileHeader.emptyDatabase());
+    }
+    int count = Math.min(CopyCalls.MAX_PAGES, pageCount - pagesRead);
+    ReadPages request =
+        ReadPages.newBuilder()
+            .setSnapshot(snapshot)
+            .setFirst(pagesRead + 1)
+            .setCount(count)
+            .build();
+    pagesRead += count;
+    return leaders
+        .read(snapshot.getRoute(), CopyCalls.READ, request)
+        .thenApply(pages -> pages.getBytes().toByteArray());
+  }
+}

@@ -1,0 +1,107 @@
+package dev.flotilla.transfer;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.shard.Grant;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** An edge's imports and exports. Use it on the loop only. */
+public final class Transfers {
+  /** The most uploads and dumps at once. Each may keep a thread busy. */
+  private static final int MAX_JOBS = 8;
+
+  private static final int MAX_JOBS_PER_ACCOUNT = MAX_JOBS / 2;
+
+  private final NodeContext context;
+  private final Leaders leaders;
+  private final Sqlite library;
+  private final Executor threads;
+  private final Path tempDir;
+  private final Multiset<Long> jobsByAccount = HashMultiset.create();
+
+  /** The threads run untrusted SQL, and so need a stack of {@link Sqlite#STACK_BYTES}. */
+  public Transfers(
+      NodeContext context, ShardClient shards, Sqlite library, Executor threads, Path tempDir) {
+    this.context = context;
+    this.leaders = new Leaders(context.loop(), shards);
+    this.library = library;
+    this.threads = threads;
+    this.tempDir = tempDir;
+  }
+
+  /** A database as of now, with every acknowledged write. */
+  public CompletableFuture<Snapshot> snapshot(Route route, Grant grant) {
+    TakeSnapshot request = TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).build();
+    return leaders.read(route, CopyCalls.SNAPSHOT, request);
+  }
+
+  /** Throws early what the shard would answer only after the whole upload. */
+  public Upload upload(Snapshot target, Grant grant) {
+    if (grant.getReadOnly()) {
+      throw Code.FORBIDDEN.because("a read-only token cannot upload");
+    }
+    if (target.getRevision().getPageCount() > 0) {
+      throw Code.CONFLICT.because("the database has been written to; upload to a new one");
+    }
+    return new Upload(startJob(grant), leaders, context.random(), target.getRoute(), grant);
+  }
+
+  public Download file(Snapshot snapshot) {
+    return new SnapshotReader(leaders, snapshot);
+  }
+
+  /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
+  public CompletableFuture<Download> dump(Snapshot snapshot, Grant grant) {
+    Job job = startJob(grant);
+    Download pages = file(snapshot);
+    return Repeat.whileTrue(
+            pages::hasNext,
+            () -> pages.next().thenCompose(part -> job.run(scratch -> scratch.appendToInput(part))))
+        .thenCompose(_ -> job.run(scratch -> DumpWriter.open(scratch, scratch.input())))
+        .<Download>thenApply(writer -> new Dump(job, writer))
+        .whenComplete((_, thrown) -> {
+          if (thrown != null) {
+            job.end();
+          }
+        });
+  }
+
+  private Job startJob(Grant grant) {
+    long account = grant.getAccount();
+    if (jobsByAccount.size() >= MAX_JOBS || jobsByAccount.count(account) >= MAX_JOBS_PER_ACCOUNT) {
+      throw Code.OVERLOADED.because(
+          "an edge runs at most %d uploads and dumps at once, and %d for one account"
+              .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
+    }
+    jobsByAccount.add(account);
+    Scratch scratch = new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir);
+    return new Job(scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
+  }
+
+  private record Dump(Job job, DumpWriter writer) implements Download {
+    @Override
+    public boolean hasNext() {
+      return writer.hasNext();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+      return job.run(_ -> writer.next());
+    }
+
+    @Override
+    public void close() {
+      job.end();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.flotilla.transfer;
+
+import static dev.flotilla.session.Backing.PAGE_BYTES;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.copy.UploadPart;
+import dev.flotilla.wire.shard.Grant;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * A SQLite file or a dump on its way into an empty database. It is kept and checked whole before
+ * the first page goes to the shard, where the last page commits them all. Use it on the loop only.
+ */
+public final class Upload {
+  private static final int PART_BYTES = CopyCalls.MAX_PAGES * PAGE_BYTES;
+
+  private record Checked(DiskFile file, int pageCount) {}
+
+  private final Job job;
+  private final Leaders leaders;
+  private final RandomGenerator random;
+  private final Route route;
+  private final Grant grant;
+
+  Upload(Job job, Leaders leaders, RandomGenerator random, Route route, Grant grant) {
+    this.job = job;
+    this.leaders = leaders;
+    this.random = random;
+    this.route = route;
+    this.grant = grant;
+  }
+
+  public CompletableFuture<?> write(ByteString piece) {
+    return job.run(scratch -> scratch.appendToInput(piece.toByteArray()));
+  }
+
+  /** Every failure but {@code OUTCOME_UNKNOWN} has left the database empty. */
+  public CompletableFuture<Void> finish() {
+    return job.run(
+            scratch -> {
+              DiskFile file = DatabaseCheck.pagesOf(scratch, scratch.input());
+              return new Checked(file, (int) (file.size() / PAGE_BYTES));
+            })
+        .thenCompose(checked -> leaders.persist(() -> new Attempt(checked).run()))
+        .whenComplete((_, _) -> job.end());
+  }
+
+  public void abort() {
+    job.end();
+  }
+
+  /** A new leader knows nothing of an unfinished attempt, so the next one starts from page 1. */
+  private final class Attempt {
+    private final long id = random.nextLong();
+    private final Checked checked;
+    private int pagesSent;
+
+    Attempt(Checked checked) {
+      this.checked = checked;
+    }
+
+    CompletableFuture<Void> run() {
+      return Repeat.whileTrue(this::hasMore, () -> readPart().thenCompose(this::send));
+    }
+
+    private boolean hasMore() {
+      return pagesSent < checked.pageCount();
+    }
+
+    private CompletableFuture<byte[]> readPart() {
+      long offset = (long) pagesSent * PAGE_BYTES;
+      return job.run(_ -> checked.file().read(offset, PART_BYTES));
+    }
+
+    private CompletableFuture<?> send(byte[] pages) {
+      UploadPart part =
+          UploadPart.newBuilder()
+              .setRoute(route)
+              .setGrant(grant)
+              .setUpload(id)
+              .setFirst(pagesSent + 1)
+              .setPages(UnsafeByteOperations.unsafeWrap(pages))
+              .setPageCount(checked.pageCount())
+              .build();
+      pagesSent += pages.length / PAGE_BYTES;
+      var sent = leaders.call(route, CopyCalls.UPLOAD, part);
+      return hasMore() ? sent.exceptionallyCompose(Leaders::harmless) : sent;
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package dev.flotilla.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Sqlite;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Imports and dumps, with the JDBC driver's own SQLite as the maker and the judge of each file. */
+class ConversionTest {
+  private static final int KIB = 1 << 10;
+  private static final Limits SMALL =
+      new Limits(KIB, KIB, 20 * KIB, KIB, 100, 100, 30_000, 1, 1, KIB, 4096 * KIB, 65_536 * KIB);
+
+  private static final String AWKWARD =
+      """
+      CREATE TABLE child (parent REFERENCES parent, twice AS (parent * 2));
+      CREATE TABLE parent (id INTEGER PRIMARY KEY AUTOINCREMENT, "a ""b"";" -- a comment
+      );
+      CREATE TABLE keyed (k TEXT PRIMARY KEY, v) WITHOUT ROWID;
+      CREATE TABLE note (body, rowid);
+      CREATE VIRTUAL TABLE search USING fts5 (body, content = note, content_rowid = oid);
+      CREATE VIRTUAL TABLE box USING rtree (id, x0, x1);
+      CREATE TRIGGER indexed AFTER INSERT ON note BEGIN
+        INSERT INTO search (rowid, body) VALUES (new.oid, new.body);
+      END;
+      CREATE VIEW everyone AS SELECT id FROM parent;
+      CREATE INDEX by_v ON keyed (v);
+      INSERT INTO parent VALUES (1, 9223372036854775807), (2, -9223372036854775808), (3, 1e999),
+        (4, -1e999), (5, 7.0), (6, x'00ff'), (7, ''), (8, x''), (9, NULL), (10, 'it''s é🚢;'),
+        (11, 'a' || char(13, 10) || 'b' || char(10)), (12, '\\n' || char(10)),
+        (13, 'a' || char(0) || 'b'), (14, hex(randomblob(500000))), (15, 1e20), (99, 'gone');
+      DELETE FROM parent WHERE id = 99;
+      INSERT INTO child VALUES (1);
+      INSERT INTO keyed VALUES ('k', 0.1);
+      INSERT INTO note (oid, body) VALUES (-5, 'first'), (1, 'small boats'), (2, 'x'), (70, 'last');
+      INSERT INTO box VALUES (1, 0.5, 2);
+      ANALYZE; PRAGMA user_version = -12;
+      """;
+
+  private static final List<String> CONTENTS =
+      List.of(
+          "SELECT name, sql FROM sqlite_schema WHERE name != 'sqlite_stat4' ORDER BY name",
+          "SELECT * FROM parent",
+          "SELECT rowid, * FROM child",
+          "SELECT * FROM keyed",
+          "SELECT oid, * FROM note",
+          "SELECT rowid, body FROM search('last OR boats')",
+          "SELECT * FROM box WHERE x0 < 1",
+          "SELECT * FROM sqlite_sequence",
+          "SELECT * FROM sqlite_stat1 ORDER BY 1, 2",
+          "PRAGMA user_version",
+          "PRAGMA integrity_check");
+
+  @TempDir Path dir;
+  private Limits limits = Limits.DEFAULT;
+  private long nanosPerClockReading;
+  private long nowNanos;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PRAGMA page_size = 4096",
+        "PRAGMA page_size = 512",
+        "PRAGMA page_size = 65536; PRAGMA journal_mode = WAL",
+        "PRAGMA journal_mode = WAL",
+        "PRAGMA encoding = 'UTF-16le'; PRAGMA auto_vacuum = FULL; PRAGMA page_size = 1024"
+      })
+  void fileAndItsDumpKeepEverything(String settings) throws Exception {
+    byte[] original = create(settings + ";" + AWKWARD);
+    List<String> expected = read(original, CONTENTS);
+
+    byte[] imported = load(original);
+    assertThat(read(imported, CONTENTS)).isEqualTo(expected);
+    assertThat(read(imported, List.of("PRAGMA page_size", "PRAGMA journal_mode")))
+        .containsExactly("Integer 4096", "String delete");
+
+    String dump = new String(dump(imported), UTF_8);
+    assertThat(read(load(dump), CONTENTS)).isEqualTo(expected);
+    assertThat(read(load("\ufeff" + dump.replace("\n", "\r\n")), CONTENTS)).isEqualTo(expected);
+    assertThat(read(create(dump), CONTENTS)).isEqualTo(expected);
+  }
+
+  @Test
+  void everyRealAndEveryByteSurvivesADump() throws Exception {
+    Path file = dir.resolve("reals.db");
+    Random random = new Random(1);
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+      connection.createStatement().executeUpdate("CREATE TABLE t (real, text)");
+      connection.setAutoCommit(false);
+      PreparedStatement insert =
+          connection.prepareStatement("INSERT INTO t VALUES (?, CAST(? AS TEXT))");
+      double[] edges = {
+        Double.MAX_VALUE, Double.MIN_VALUE, Double.MIN_NORMAL, -0.0, 0.1, 1e22, 1e23
+      };
+      for (int row = 0; row < 50_000; row++) {
+        double any =
+            row % 2 == 0 ? Double.longBitsToDouble(random.nextLong()) : random.nextDouble();
+        insert.setDouble(1, row < edges.length ? edges[row] : any);
+        insert.setBytes(2, new byte[] {(byte) row, (byte) (row >> 8)});
+        insert.execute();
+      }
+      connection.commit();
+    }
+    byte[] original = Files.readAllBytes(file);
+    List<String> query = List.of("SELECT real, typeof(text), hex(text) FROM t");
+    List<String> lost = new ArrayList<>(read(original, query));
+    lost.removeAll(new HashSet<>(read(load(dump(original)), query)));
+    assertThat(lost).isEmpty();
+  }
+
+  @Test
+  void dumpsOfOtherToolsLoad() throws Exception {
+    String d1 =
+        """
+        PRAGMA defer_foreign_keys=TRUE;
+        CREATE TABLE c (p REFERENCES p);
+        INSERT INTO "c" VALUES(1);
+        CREATE TABLE p (id INTEGER PRIMARY KEY AUTOINCREMENT, a);
+        INSERT INTO "p" VALUES(1,replace('x\\ny','\\n',char(10)));
+        DELETE FROM sqlite_sequence;
+        INSERT INTO "sqlite_sequence" VALUES('p',1)\
+        """;
+    String recentShell =
+        """
+        /* WARNING: Script requires that SQLITE_DBCONFIG_DEFENSIVE be disabled */
+        PRAGMA foreign_keys=OFF;
+        BEGIN TRANSACTION;
+        CREATE TABLE p (id, a);
+        INSERT INTO p VALUES(1,unistr('x\\u000ay'));
+        ANALYZE sqlite_schema;
+        INSERT INTO sqlite_stat4 VALUES('p','i','1','0','0',X'00');
+        COMMIT;
+        """;
+    String byHand =
+        """
+        -- Settings that a file cannot keep.
+        PRAGMA page_size = 512; PRAGMA journal_mode = WAL; PRAGMA hard_heap_limit = 1;
+        CREATE TABLE p (id PRIMARY KEY, a, up REFERENCES p ON DELETE CASCADE);
+        INSERT INTO p VALUES (1, 'x
+        y', NULL), (2, '', NULL), (3, '', 2);
+        PRAGMA foreign_keys = ON;
+        DELETE FROM p WHERE id = 2;
+        VACUUM;
+        """;
+    for (String dump : List.of(d1, recentShell, byHand)) {
+      for (String lineEnd : List.of("\n", "\r\n", "\r")) {
+        assertThat(read(load(dump.replace("\n", lineEnd)), List.of("SELECT a FROM p")))
+            .containsExactly("String x\ny");
+      }
+    }
+    assertThat(read(load("CREATE TABLE p AS\nSELECT 'x\r\ny' AS a"), List.of("SELECT a FROM p")))
+        .containsExactly("String x\r\ny");
+  }
+
+  @Test
+  void statementsAreFoundAcrossWindows() throws Exception {
+    limits = SMALL;
+    StringBuilder dump = new StringBuilder("CREATE TABLE t (a);\n");
+    long total = 0;
+    Random random = new Random(2);
+    for (int row = 0; row < 200; row++) {
+      int bytes = random.nextInt(19 * KIB);
+      dump.append("INSERT INTO t VALUES (X'").append("3b".repeat(bytes)).append("'); -- ;\n");
+      total += bytes;
+    }
+    assertThat(read(load(dump.toString()), List.of("SELECT sum(length(a)) FROM t")))
+        .containsExactly("Integer " + total);
+    refuses(dump + "SELECT '" + "x".repeat(100 * KIB) + "';", "line 202", "limit of 41984 bytes");
+  }
+
+  @Test
+  void brokenDumpsSayWhere() {
+    String start = "BEGIN;\nCREATE TABLE t (a UNIQUE);\n-- rows\nINSERT INTO t VALUES (1);\n";
+    refuses(start + "\n/* c */\nINSERT INTO t VALUES (1);\nCOMMIT;", "line 7", "UNIQUE constraint");
+    refuses(start + "INSERT INTO t VALUES ('cut", "line 5", "unrecognized token");
+    refuses(start, "cut short", "line 4", "no COMMIT");
+    refuses(start + "ROLLBACK; -- due to errors", "line 5", "rolls back");
+    refuses("", "empty");
+    refuses("id,name\n1,a\n", "line 1", "syntax error");
+    refuses(start.getBytes(UTF_16), "UTF-8", "line 1");
+    refuses((start + "SELECT 'é';").getBytes(ISO_8859_1), "UTF-8", "line 5");
+  }
+
+  @Test
+  void dumpCannotReachOutOrRunAway() {
+    Path other = dir.resolve("other.db");
+    refuses("ATTACH '" + other + "' AS other;", "ATTACH");
+    refuses("ATTACH 'file:" + other + "?vfs=unix' AS other;", "ATTACH");
+    refuses("CREATE TABLE t (a); VACUUM INTO '" + other + "';", "VACUUM INTO");
+    refuses("SELECT load_extension('" + other + "');", "not authorized");
+    assertThat(other).doesNotExist();
+    refuses(
+        """
+        CREATE TABLE a (x); CREATE TABLE b (x); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET rootpage = 2;
+        """,
+        "the database that the dump makes");
+
+    limits = SMALL;
+    String endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT ";
+    refuses("CREATE TABLE t AS " + endless + "zeroblob(9000) FROM n", "size limit");
+    nanosPerClockReading = 1_000_000_000;
+    refuses(endless + "max(i) FROM n", "out of time", "30 s");
+  }
+
+  @Test
+  void brokenFilesSayWhere() throws Exception {
+    byte[] file =
+        create(
+            """
+            CREATE TABLE t (a);
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100)
+            INSERT INTO t SELECT zeroblob(1000) FROM n;
+            """);
+    refuses(Arrays.copyOf(file, 20_000), "cut short", "20000 of " + file.length);
+    refuses(Arrays.copyOf(file, 50), "cut short");
+    byte[] damaged = file.clone();
+    Arrays.fill(damaged, 4 * 4096, 5 * 4096, (byte) 7);
+    refuses(damaged, "corrupt", "age 5");
+    refuses(ByteBuffer.wrap(file.clone()).putChar(16, (char) 3).array(), "not a database");
+    refuses(
+        create(
+            """
+            PRAGMA writable_schema = ON;
+            INSERT INTO sqlite_schema VALUES ('table', 'v', 'v', 0, 'CREATE VIRTUAL TABLE v USING vec0 (a)');
+            """),
+        "vec0");
+    limits = SMALL;
+    refuses(create("CREATE TABLE big AS SELECT zeroblob(30000)"), "row of big", "20480 bytes");
+  }
+
+  @Test
+  void emptyDatabaseMakesTheRoundTrip() throws Exception {
+    byte[] empty = load(FileHeader.emptyDatabase());
+    assertThat(read(empty, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
+    assertThat(load(dump(empty))).isEmpty();
+  }
+
+  private void refuses(String dump, String... words) {
+    refuses(dump.getBytes(UTF_8), words);
+  }
+
+  private void refuses(byte[] upload, String... words) {
+    assertThatThrownBy(() -> load(upload))
+        .isInstanceOf(Failure.class)
+        .hasMessageContainingAll(words);
+  }
+
+  private Scratch scratch() {
+    return new Scratch(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, dir);
+  }
+
+  private byte[] load(String dump) throws IOException {
+    return load(dump.getBytes(UTF_8));
+  }
+
+  private byte[] load(byte[] upload) throws IOException {
+    try (Scratch scratch = scratch()) {
+      DiskFile pages = DatabaseCheck.pagesOf(scratch, scratch.appendToInput(upload));
+      return pages.read(0, Integer.MAX_VALUE);
+    }
+  }
+
+  private byte[] dump(byte[] file) throws IOException {
+    try (Scratch scratch = scratch()) {
+      DumpWriter writer = DumpWriter.open(scratch, scratch.appendToInput(file));
+      ByteArrayOutputStream dump = new ByteArrayOutputStream();
+      while (writer.hasNext()) {
+        dump.write(writer.next());
+      }
+      return dump.toByteArray();
+    }
+  }
+
+  private byte[] create(String script) throws IOException, SQLException {
+    Path file = Files.createTempFile(dir, "made", ".db");
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:sqlite:" + file + "?limit_sql_length=9999999");
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(script);
+    }
+    return Files.readAllBytes(file);
+  }
+
+  /** The rows of each query, with the type of each value. */
+  private List<String> read(byte[] database, List<String> queries)
+      throws IOException, SQLException {
+    Path file = Files.write(Files.createTempFile(dir, "read", ".db"), database);
+    List<String> rows = new ArrayList<>();
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+      for (String query : queries) {
+        ResultSet results = connection.createStatement().executeQuery(query);
+        while (results.next()) {
+          List<String> row = new ArrayList<>();
+          for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
+            row.add(describe(results.getObject(column)));
+          }
+          rows.add(String.join("|", row));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static String describe(Object value) {
+    return switch (value) {
+      case null -> "NULL";
+      case byte[] blob -> "blob " + HexFormat.of().formatHex(blob);
+      case String text when text.length() > 1000 -> "text with the hash " + text.hashCode();
+      default -> value.getClass().getSimpleName() + " " + value;
+    };
+  }
+}
