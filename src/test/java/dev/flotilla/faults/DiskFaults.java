@@ -113,6 +113,37 @@ final class DiskFaults {
                 }));
   }
 
+  /** The host stays away until others have taken its place, if the fleet has any to spare. */
+  static void loseHost(Stage stage) throws IOException, InterruptedException {
+    Machine machine = stage.anyMachine(DiskFaults::isHost);
+    boolean spare = stage.fleet().machines(DiskFaults::isHost).size() > 3;
+    String member = '"' + machine.name() + '"';
+    healing(
+        stage,
+        LOSS,
+        () ->
+            stage.outage(
+                "lose the host",
+                List.of(machine),
+                () -> {
+                  machine.kill();
+                  machine.disk().wipe();
+                  stage.linger(10, 14);
+                  if (spare) {
+                    stage
+                        .fleet()
+                        .await(
+                            "replaced " + machine,
+                            status ->
+                                !status
+                                    .path("shards")
+                                    .findValues("members")
+                                    .toString()
+                                    .contains(member));
+                  }
+                }));
+  }
+
   static void rollBack(Stage stage) throws IOException, InterruptedException {
     Machine machine = stage.any(stage.fleet().machines());
     healing(

@@ -30,6 +30,9 @@ final class Fleet implements AutoCloseable {
   /** So little that objects keep going to sleep. */
   private static final long OBJECT_MEMORY_BYTES = 4 << 20;
 
+  /** So short that some partitions and restarts set off a replacement too. */
+  private static final int HOST_LOST_AFTER_SECONDS = 10;
+
   private final Switchboard network = new Switchboard();
   private final List<Machine> machines = new ArrayList<>();
   private final Http http = new Http();
@@ -39,7 +42,10 @@ final class Fleet implements AutoCloseable {
   Fleet(Layout layout, int firstPort, Path run) throws IOException, InterruptedException {
     List<NodeEntry> nodes = layout.nodes(firstPort);
     store = new CentralStore(firstPort + 3 * nodes.size(), run.resolve("store.log"));
-    FleetFile fleet = FleetFile.generate(nodes).with("object_memory_bytes", OBJECT_MEMORY_BYTES);
+    FleetFile fleet =
+        FleetFile.generate(nodes)
+            .with("object_memory_bytes", OBJECT_MEMORY_BYTES)
+            .with("host_lost_after_seconds", HOST_LOST_AFTER_SECONDS);
     for (NodeEntry node : nodes) {
       String catalogUrl = store.url(network.connect(node.name(), STORE, store.port()));
       FleetFile view = fleet.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
@@ -120,23 +126,27 @@ final class Fleet implements AutoCloseable {
         .findFirst();
   }
 
-  /** Waits until every replica of every shard, and of the catalog, has all that there is now. */
-  void awaitCaughtUp() throws IOException, InterruptedException {
+  /** Waits for a status that is ready and meets the condition. */
+  JsonNode await(String what, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + HEALING_TIME.toNanos();
-    JsonNode goal = null;
     while (true) {
       Optional<JsonNode> status = status();
-      if (status.isPresent() && status.get().path("ready").asBoolean()) {
-        goal = goal == null ? status.get() : goal;
-        if (hasReached(status.get(), goal)) {
-          return;
-        }
+      if (status.filter(each -> each.path("ready").asBoolean()).filter(condition).isPresent()) {
+        return status.get();
       }
       if (System.nanoTime() - deadline > 0) {
-        throw new IOException("the fleet has not healed in " + HEALING_TIME + ": " + status);
+        throw new IOException(
+            "the fleet has not %s in %s: %s".formatted(what, HEALING_TIME, status));
       }
       Thread.sleep(250);
     }
+  }
+
+  /** Waits until every replica of every shard, and of the catalog, has all that there is now. */
+  void awaitCaughtUp() throws IOException, InterruptedException {
+    JsonNode goal = await("become ready", _ -> true);
+    await("caught up", status -> hasReached(status, goal));
   }
 
   private static boolean hasReached(JsonNode status, JsonNode goal) {

@@ -34,6 +34,7 @@ enum Kind {
   CORRUPT_LOG(stage -> DiskFaults.corrupt(stage, ".log")),
   CORRUPT_TABLES(stage -> DiskFaults.corrupt(stage, ".sst")),
   EMPTY_DISK(DiskFaults::wipe),
+  LOSE_HOST(DiskFaults::loseHost),
   OLD_DISK(DiskFaults::rollBack),
   FORGET_WHILE_WITNESS_IS_DOWN(DiskFaults::forgetWhileWitnessIsDown),
 
