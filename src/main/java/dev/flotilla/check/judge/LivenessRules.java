@@ -41,7 +41,7 @@ final class LivenessRules {
     for (Operation operation : evidence.all(Operation.class)) {
       for (Exchange exchange : operation.exchanges()) {
         if (timeline.sitesWell(exchange) && timeline.centreWell(exchange)) {
-          verdict.expect(!exchange.inconclusive(), "with nothing broken: %s", operation);
+          verdict.expect(served(exchange), "with nothing broken: %s", operation);
         }
       }
     }
@@ -60,12 +60,17 @@ final class LivenessRules {
       for (Exchange exchange : operation.exchanges()) {
         if (timeline.sitesWell(exchange) && !timeline.centreWell(exchange)) {
           verdict.expect(
-              !exchange.inconclusive() && !(reads && exchange.micros() > SLOW_READ),
+              served(exchange) && !(reads && exchange.micros() > SLOW_READ),
               "with only the centre broken: %s",
               operation);
         }
       }
     }
+  }
+
+  /** The workload holds locks briefly, so a writer that gives up waiting for one was let down. */
+  private static boolean served(Exchange exchange) {
+    return !exchange.inconclusive() && !exchange.code().equals("SQLITE_BUSY");
   }
 
   static void managementDeadline(Evidence evidence, Verdict verdict) {

@@ -38,6 +38,13 @@ class LivenessRulesTest {
   }
 
   @Test
+  void lockIsNeverReleased() {
+    story
+        .attempt(exchange(2, 32, 200, "SQLITE_BUSY"), UNKNOWN, 20L)
+        .breaks(Judge.AVAILABLE, "SQLITE_BUSY");
+  }
+
+  @Test
   void aClockJumpExcusesNothing() {
     story
         .fault(CLOCK, 2, 10)
