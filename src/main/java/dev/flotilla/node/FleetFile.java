@@ -91,7 +91,7 @@ public record FleetFile(
     catalogOperationsPerSecond = requireNonNullElse(catalogOperationsPerSecond, 3_000);
     hostLostAfterSeconds =
         requireNonNullElse(hostLostAfterSeconds, (int) Control.DEFAULT_LOST_AFTER.toSeconds());
-    objectMemoryBytes = requireNonNullElse(objectMemoryBytes, 1L << 30);
+    objectMemoryBytes = requireNonNullElse(objectMemoryBytes, 768L << 20);
     limits = new TreeMap<>(requireNonNullElse(limits, Map.of()));
     checkArgument(catalogOperationsPerSecond > 0, "catalog_operations_per_second must be above 0");
     checkArgument(hostLostAfterSeconds > 0, "host_lost_after_seconds must be above 0");

@@ -137,8 +137,7 @@ public final class DatabaseObject {
     List<Request> unanswered = List.copyOf(requests);
     requests.clear();
     for (Request request : unanswered) {
-      request.reply.completeExceptionally(
-          request.firstCommit <= lastVersion ? unknown(cause) : cause);
+      request.fail(request.firstCommit <= lastVersion ? unknown(cause) : cause);
     }
   }
 
@@ -214,12 +213,12 @@ public final class DatabaseObject {
     }
     home.countRowsRead(database, finished.rowsRead());
     retire(request);
-    request.reply.complete(answer.build());
+    request.succeed(answer.build());
   }
 
   private void fail(Request request, Failure cause) {
     retire(request);
-    request.reply.completeExceptionally(cause);
+    request.fail(cause);
   }
 
   private void retire(Request request) {

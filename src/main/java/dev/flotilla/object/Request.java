@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
@@ -22,11 +23,28 @@ final class Request {
   boolean parked;
 
   /** The engine's, from when it starts the request. */
-  Session.@Nullable Run run;
+  volatile Session.@Nullable Run run;
 
   Request(Query query, Stream stream, long deadlineNanos) {
     this.query = query;
     this.stream = stream;
     this.deadlineNanos = deadlineNanos;
+  }
+
+  void succeed(Answer answer) {
+    release();
+    reply.complete(answer);
+  }
+
+  void fail(Failure cause) {
+    release();
+    reply.completeExceptionally(cause);
+  }
+
+  private void release() {
+    Session.Run started = run;
+    if (started != null) {
+      started.release();
+    }
   }
 }

@@ -27,6 +27,10 @@ final class Allowance {
       this.availableBytes = new AtomicLong(nodeBytes);
     }
 
+    long modestBytes() {
+      return modestBytes;
+    }
+
     private void draw(long bytes) {
       if (availableBytes.getAndUpdate(left -> left < bytes ? left : left - bytes) < bytes) {
         throw code.because("large statements have reached this node's shared limit on " + use);
@@ -53,7 +57,7 @@ final class Allowance {
       throw pool.code.because(
           "over the limit of %s on %s".formatted(SqlFailure.size(pool.sessionBytes), pool.use));
     }
-    long granted = Math.min(needed + DRAW_BYTES, pool.sessionBytes);
+    long granted = Math.min(needed + Math.min(needed, DRAW_BYTES), pool.sessionBytes);
     pool.draw(granted - grantedBytes);
     grantedBytes = granted;
   }
@@ -75,6 +79,10 @@ final class Allowance {
       pool.availableBytes.addAndGet(grantedBytes - kept);
       grantedBytes = kept;
     }
+  }
+
+  long grantedBytes() {
+    return grantedBytes;
   }
 
   long usedBytes() {

@@ -11,6 +11,7 @@ import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads rows out of SQLite, and keeps one pipeline's answer within its limit. */
 final class Answer {
@@ -24,9 +25,20 @@ final class Answer {
       Value.newBuilder().setNull(Nothing.getDefaultInstance()).build();
 
   private final long limitBytes;
+  private final Allowance.Pool pool;
   private long bytes;
 
-  Answer(long limitBytes) {
+  /** What it may grow to without asking the pool. */
+  private long grantedBytes;
+
+  /** Null until the answer is large, and again once it has been released. Guarded by this. */
+  private @Nullable Allowance allowance;
+
+  private boolean released;
+
+  Answer(long limitBytes, Allowance.Pool pool) {
+    this.pool = pool;
+    this.grantedBytes = pool.modestBytes();
     this.limitBytes = limitBytes;
   }
 
@@ -43,7 +55,30 @@ final class Answer {
     if (bytes + more > limitBytes) {
       throw tooLarge();
     }
+    if (bytes + more > grantedBytes) {
+      grow(bytes + more);
+    }
     bytes += more;
+  }
+
+  /** Gives its share of the node's memory back. For any thread. */
+  synchronized void release() {
+    released = true;
+    if (allowance != null) {
+      allowance.trim();
+      allowance = null;
+    }
+  }
+
+  private synchronized void grow(long wanted) {
+    if (released) {
+      throw tooLarge();
+    }
+    if (allowance == null) {
+      allowance = new Allowance(pool);
+    }
+    allowance.require(wanted);
+    grantedBytes = allowance.grantedBytes();
   }
 
   void chargeColumns(List<Col> columns) {

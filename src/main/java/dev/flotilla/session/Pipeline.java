@@ -190,4 +190,9 @@ final class Pipeline implements Session.Run {
   public void interrupt() {
     terms.interrupt();
   }
+
+  @Override
+  public void release() {
+    terms.answer().release();
+  }
 }

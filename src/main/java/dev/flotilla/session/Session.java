@@ -34,6 +34,11 @@ public interface Session extends AutoCloseable {
 
     /** Makes the running statement, and every later one, fail soon. For any thread. */
     void interrupt();
+
+    /**
+     * The results have been sent on or dropped, so others may have their memory. For any thread.
+     */
+    void release();
   }
 
   /**

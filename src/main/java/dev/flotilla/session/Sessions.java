@@ -23,7 +23,8 @@ public final class Sessions implements Session.Factory {
       Path tempDir,
       Allowance.Pool memory,
       Allowance.Pool stagedPages,
-      Allowance.Pool temporaryFiles) {}
+      Allowance.Pool temporaryFiles,
+      Allowance.Pool answers) {}
 
   private final Shared shared;
 
@@ -45,13 +46,19 @@ public final class Sessions implements Session.Factory {
                 SQLITE_FULL,
                 MIB,
                 stagedBytes,
-                2 * stagedBytes),
+                stagedBytes + stagedBytes / 2),
             new Allowance.Pool(
                 "a stream's temporary files",
                 SQLITE_FULL,
                 16 * MIB,
                 temporaryBytes,
-                4 * temporaryBytes));
+                4 * temporaryBytes),
+            new Allowance.Pool(
+                "answers",
+                SQLITE_NOMEM,
+                32 << 10,
+                limits.answerBytes(),
+                5L * limits.answerBytes()));
   }
 
   /** Costs almost nothing: the connection is opened by the first statement. */

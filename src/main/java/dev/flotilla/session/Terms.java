@@ -2,7 +2,6 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
 
-import dev.flotilla.fleet.Limits;
 import java.util.function.LongSupplier;
 
 /** What one pipeline may do and for how long, and what it has used. */
@@ -15,12 +14,12 @@ final class Terms {
   private volatile boolean interrupted;
   private long rowsRead;
 
-  Terms(boolean readOnly, long deadlineNanos, Limits limits, LongSupplier nanoClock) {
+  Terms(boolean readOnly, long deadlineNanos, Sessions.Shared shared) {
     this.readOnly = readOnly;
     this.deadlineNanos = deadlineNanos;
-    this.requestMillis = limits.requestMillis();
-    this.nanoClock = nanoClock;
-    this.answer = new Answer(limits.answerBytes());
+    this.requestMillis = shared.limits().requestMillis();
+    this.nanoClock = shared.nanoClock();
+    this.answer = new Answer(shared.limits().answerBytes(), shared.answers());
   }
 
   boolean isReadOnly() {

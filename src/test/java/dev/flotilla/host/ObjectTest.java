@@ -114,6 +114,22 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void largeAnswersThatWaitAtTheGateShareOneBudget() {
+    world.machine("b").disk().setSyncTime(Duration.ofMillis(200));
+    world.machine("c").disk().setSyncTime(Duration.ofMillis(200));
+    String large = "SELECT zeroblob(7000000) FROM (VALUES (1), (2), (3), (4))";
+    rig.send(rig.query(database, INSERT));
+    var answers = Stream.generate(() -> rig.send(rig.query(database, large))).limit(12).toList();
+
+    assertThat(
+            answers.stream()
+                .map(answer -> world.await(answer).getResults(0).getError().getMessage()))
+        .contains("")
+        .anyMatch(message -> message.contains("shared limit on answers"));
+    rig.run(database, large);
+  }
+
+  @Test
   void rotationEndsTheOldTokensAtOnce() {
     var old = GRANT.toBuilder().setTokenGeneration(0);
     rig.run(rig.query(database, COUNT).setGrant(old));

@@ -69,6 +69,7 @@ abstract class SessionFixture {
     StreamResult send(StreamRequest request) {
       Session.Run run = start(request);
       assertThat(run.advance()).as("finished without waiting").isTrue();
+      run.release();
       return run.results().getFirst();
     }
 
