@@ -62,7 +62,7 @@ final class UpCommand implements Callable<Integer> {
       names = "--object-memory",
       paramLabel = "SIZE",
       converter = Sizes.class,
-      description = "A node's memory for open databases (default: 1 GiB).")
+      description = "A node's memory for open databases (default: 768 MiB).")
   private @Nullable Long objectMemoryBytes;
 
   @Option(

@@ -5,35 +5,38 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.shard.Settlement;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * The receipts of the writes that a replica has applied lately. They are in memory only, so a write
  * pays nothing on disk to be recognised after a failover. The price is that a missing receipt
  * proves something only as far back as the memory goes, and each answer says how far that is.
+ *
+ * <p>Receipts are written all the time and read almost never. So they are packed into blocks, which
+ * cost the garbage collector nothing, and a search reads them all.
  */
 final class RecentWrites {
+  private static final int BLOCK_BYTES = 16 << 10;
   private static final int MAX_BYTES = 2 << 20;
-  private static final int ENTRY_BYTES = 160;
 
-  private record Id(long edge, long number) {
-    Id(Attempt attempt) {
-      this(attempt.getEdge(), attempt.getNumber());
-    }
-  }
+  /** Each receipt follows its edge, its number and its length. */
+  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
-  /** Kept encoded, which is several times smaller. */
-  private record Seen(long nanos, byte[] receipt) {
-    int bytes() {
-      return ENTRY_BYTES + receipt.length;
+  private static final class Block {
+    final ByteBuffer entries;
+    long lastNanos;
+
+    Block(int bytes) {
+      this.entries = ByteBuffer.allocate(bytes);
     }
   }
 
   private final Loop clock;
 
   /** Oldest first. */
-  private final SequencedMap<Id, Seen> receipts = new LinkedHashMap<>();
+  private final Deque<Block> blocks = new ArrayDeque<>();
 
   private long bytes;
 
@@ -46,22 +49,52 @@ final class RecentWrites {
   }
 
   void add(Receipt receipt) {
-    Id id = new Id(receipt.getAttempt());
-    Seen seen = new Seen(clock.nanoTime(), receipt.toByteArray());
-    Seen earlier = receipts.putLast(id, seen);
-    bytes += seen.bytes() - (earlier == null ? 0 : earlier.bytes());
-    while (bytes > MAX_BYTES) {
-      Seen oldest = receipts.pollFirstEntry().getValue();
-      bytes -= oldest.bytes();
-      wholeSinceNanos = oldest.nanos();
-    }
+    byte[] encoded = receipt.toByteArray();
+    Block block = blockWithRoomFor(HEADER_BYTES + encoded.length);
+    Attempt attempt = receipt.getAttempt();
+    block.entries.putLong(attempt.getEdge()).putLong(attempt.getNumber());
+    block.entries.putInt(encoded.length).put(encoded);
+    block.lastNanos = clock.nanoTime();
   }
 
+  /** From the attempt's last receipt, if it has any here. */
   Settlement settle(Attempt attempt) {
-    Seen seen = receipts.get(new Id(attempt));
-    Settlement.Builder settlement = Settlement.newBuilder();
-    return seen != null
-        ? settlement.setApplied(Records.parse(Receipt.parser(), seen.receipt())).build()
-        : settlement.setNotAppliedWithinNanos(clock.nanoTime() - wholeSinceNanos).build();
+    for (Block block : blocks.reversed()) {
+      byte[] found = lastIn(block.entries.duplicate().flip(), attempt);
+      if (found.length > 0) {
+        return Settlement.newBuilder().setApplied(Records.parse(Receipt.parser(), found)).build();
+      }
+    }
+    return Settlement.newBuilder()
+        .setNotAppliedWithinNanos(clock.nanoTime() - wholeSinceNanos)
+        .build();
+  }
+
+  private Block blockWithRoomFor(int entryBytes) {
+    if (blocks.isEmpty() || blocks.getLast().entries.remaining() < entryBytes) {
+      blocks.addLast(new Block(Math.max(BLOCK_BYTES, entryBytes)));
+      bytes += blocks.getLast().entries.capacity();
+    }
+    while (bytes > MAX_BYTES) {
+      Block oldest = blocks.removeFirst();
+      bytes -= oldest.entries.capacity();
+      wholeSinceNanos = oldest.lastNanos;
+    }
+    return blocks.getLast();
+  }
+
+  private static byte[] lastIn(ByteBuffer entries, Attempt attempt) {
+    byte[] found = {};
+    while (entries.hasRemaining()) {
+      long edge = entries.getLong();
+      long number = entries.getLong();
+      int end = entries.getInt() + entries.position();
+      if (edge == attempt.getEdge() && number == attempt.getNumber()) {
+        found = new byte[end - entries.position()];
+        entries.get(found);
+      }
+      entries.position(end);
+    }
+    return found;
   }
 }

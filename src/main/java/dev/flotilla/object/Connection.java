@@ -42,7 +42,7 @@ final class Connection implements Backing {
   @Override
   public byte[] read(int page) {
     try {
-      return pages.read(page, snapshot.getVersion()).bytes();
+      return pages.read(page, snapshot.getVersion());
     } catch (DamagedPageException damage) {
       throw engine.noteDamage(damage);
     }

@@ -6,6 +6,7 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Revision;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class WorkingCopy {
   private static final int PART_BYTES = Replica.MAX_COMMAND_BYTES / 2;
   private static final byte[] ZEROS = new byte[Page.BYTES];
+
+  /**
+   * Where page 1 counts commits: the change counter, and the counter that its size is valid for.
+   */
+  private static final int[] COUNTER_OFFSETS = {24, 92};
+
+  /** The cache's name for page 1 with its true counters. */
+  private static final int STAMPED_FIRST_PAGE = 0;
 
   private record Unstored(long version, Map<Integer, Page> pages) {}
 
@@ -48,7 +57,20 @@ final class WorkingCopy {
     return head;
   }
 
-  Page read(int number, long version) {
+  /** A page as SQLite must see it. */
+  byte[] read(int number, long version) {
+    if (number != 1) {
+      return stored(number, version).bytes();
+    }
+    Page stamped = cache.get(owner, STAMPED_FIRST_PAGE);
+    if (stamped == null || stamped.version() != version) {
+      stamped = new Page(version, addToCounters(stored(1, version).bytes(), version), 0, false);
+      cache.put(owner, STAMPED_FIRST_PAGE, stamped);
+    }
+    return stamped.bytes();
+  }
+
+  private Page stored(int number, long version) {
     Page cached = cache.get(owner, number);
     if (cached != null && cached.version() <= version) {
       return cached;
@@ -67,15 +89,18 @@ final class WorkingCopy {
     Map<Integer, Page> pages = new HashMap<>();
     List<PageChange> changes = new ArrayList<>();
     for (var entry : written.headMap(head.getPageCount() + 1).entrySet()) {
-      Page before = read(entry.getKey(), head.getVersion());
-      if (!Arrays.equals(before.bytes(), entry.getValue())) {
-        changes.add(rewrite(entry.getKey(), before, entry.getValue(), pages));
+      int number = entry.getKey();
+      Page before = stored(number, head.getVersion());
+      byte[] after = toStore(number, entry.getValue(), version);
+      if (!Arrays.equals(before.bytes(), after)) {
+        changes.add(rewrite(number, before, after, pages));
       }
     }
     // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
     // damage, and so that nothing shows through from before the file was last shortened.
     for (int number = head.getPageCount() + 1; number <= pageCount; number++) {
-      changes.add(rewrite(number, null, written.getOrDefault(number, ZEROS), pages));
+      byte[] bytes = toStore(number, written.getOrDefault(number, ZEROS), version);
+      changes.add(rewrite(number, null, bytes, pages));
     }
     int freePages = pageCount == 0 ? 0 : freePages(pages);
 
@@ -111,6 +136,22 @@ final class WorkingCopy {
     return reader.read(number, Math.min(version, storedVersion));
   }
 
+  /**
+   * SQLite raises page 1's counters with every commit. They are stored as their distance from the
+   * version, which stays the same, so most commits store no page 1.
+   */
+  private static byte[] toStore(int number, byte[] page, long version) {
+    return number == 1 ? addToCounters(page, -version) : page;
+  }
+
+  private static byte[] addToCounters(byte[] firstPage, long amount) {
+    ByteBuffer page = ByteBuffer.wrap(firstPage.clone());
+    for (int offset : COUNTER_OFFSETS) {
+      page.putInt(offset, page.getInt(offset) + (int) amount);
+    }
+    return page.array();
+  }
+
   private PageChange rewrite(
       int number, @Nullable Page before, byte[] bytes, Map<Integer, Page> into) {
     Page.Rewrite rewrite = Page.rewrite(number, before, head.getVersion() + 1, bytes);
@@ -120,7 +161,7 @@ final class WorkingCopy {
 
   private int freePages(Map<Integer, Page> changed) {
     Page first = changed.get(1);
-    return Page.freePages((first != null ? first : read(1, head.getVersion())).bytes());
+    return Page.freePages((first != null ? first : stored(1, head.getVersion())).bytes());
   }
 
   private List<Commit> split(List<PageChange> changes, long rows) {

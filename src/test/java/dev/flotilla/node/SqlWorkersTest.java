@@ -2,9 +2,13 @@ package dev.flotilla.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.runtime.NettyLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -12,7 +16,14 @@ import org.junit.jupiter.api.Timeout;
 class SqlWorkersTest {
   private static final int THREADS = 8;
 
-  private final SqlWorkers workers = new SqlWorkers(THREADS, 1 << 20);
+  private final NettyLoop loop = new NettyLoop(Assertions::fail);
+  private final SqlWorkers pool = new SqlWorkers(loop, THREADS, 1 << 20);
+  private final Executor workers = task -> loop.execute(() -> pool.execute(task));
+
+  @AfterEach
+  void stopLoop() {
+    loop.close();
+  }
 
   @Test
   void heavyTasksDoNotHoldUpTheNext() {
