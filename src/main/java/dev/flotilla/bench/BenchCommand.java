@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
       BigTenant.class,
       Failover.class,
       Churn.class,
-      Branching.class
+      Branching.class,
+      Turnover.class
     })
 public final class BenchCommand implements Callable<Integer> {
   @Mixin Terminal terminal = new Terminal();

@@ -53,7 +53,7 @@ public final class CatalogLog {
     this.header = stored == null ? LogHeader.newBuilder().setFormat(FORMAT) : stored.toBuilder();
     checkState(header.getFormat() == FORMAT, "the catalog on disk is from a later release");
     this.tallies = new Tallies(store, space);
-    this.map = new CatalogMap(store, space, tail);
+    this.map = new CatalogMap(context, space, tail);
     this.publishedAtNanos = loop.nanoTime();
     scan(header.getPublished().getSequence(), Long.MAX_VALUE - 1, Integer.MAX_VALUE)
         .forEach(tail::add);
@@ -235,8 +235,8 @@ public final class CatalogLog {
     write(new Batch().deleteRange(space, Keys.FIRST, Keys.END));
   }
 
-  /** Moves a pass over the next entries, which must be published and delivered. */
-  public void sweep(Sweep sweep, List<Entry> entries) {
+  /** Moves a pass on to {@code through}, over these entries. They must have been delivered. */
+  public void sweep(Sweep sweep, List<Entry> entries, long through) {
     Batch batch = new Batch();
     for (Entry entry : entries) {
       for (long sequence : sweep.obsolete(entry)) {
@@ -247,7 +247,7 @@ public final class CatalogLog {
       }
       map.forget(sweep, entry, batch);
     }
-    header.setHorizon(sweep.advance(horizon(), entries));
+    header.setHorizon(sweep.advance(horizon(), through));
     write(batch);
   }
 

@@ -1,10 +1,12 @@
 package dev.flotilla.catalog;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +34,17 @@ public final class CatalogMap {
   /** The group that every account is born with. It has no entry until it is changed. */
   public static final String DEFAULT_GROUP = "default";
 
-  private final View view;
+  private final NodeContext context;
   private final Space space;
   private final Tail tail;
   private final TreeMap<Integer, Entry> placements = new TreeMap<>();
   private long delivered;
 
-  CatalogMap(View view, Space space, Tail tail) {
-    this.view = view;
+  CatalogMap(NodeContext context, Space space, Tail tail) {
+    this.context = context;
     this.space = space;
     this.tail = tail;
-    range(Keys.PLACEMENTS, Keys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE)
-        .forEach(this::remember);
+    range(Keys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE).forEach(this::remember);
     Entry checkpoint = stored(Keys.CHECKPOINT);
     if (checkpoint != null) {
       remember(checkpoint);
@@ -77,7 +79,7 @@ public final class CatalogMap {
   public List<Group> groups(long account) {
     byte[] prefix = Keys.group(account, "");
     Stream<Group> others =
-        range(prefix, prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
+        range(prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
             .map(Entry::getGroupCreated)
             .filter(group -> !group.getName().equals(DEFAULT_GROUP));
     return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
@@ -85,7 +87,7 @@ public final class CatalogMap {
 
   public boolean hasDatabases(Group group) {
     byte[] prefix = Keys.inGroup(group.getId(), "");
-    return !range(prefix, prefix, Changes::isLiveDatabase, 1).isEmpty();
+    return !range(prefix, Changes::isLiveDatabase, 1).isEmpty();
   }
 
   /** The last entry about a name. */
@@ -109,12 +111,23 @@ public final class CatalogMap {
         && entry.equals(stored(subjects.getFirst()));
   }
 
-  /** An account's first databases past a name. */
-  public List<Database> databases(long account, String afterName, int limit) {
+  /**
+   * An account's first databases past a name, as they are now. The scan runs in the background,
+   * since it may have to pass any number of deleted names.
+   */
+  public CompletableFuture<List<Database>> databases(long account, String afterName, int limit) {
     byte[] from = Keys.database(account, afterName + '\0');
-    return range(Keys.database(account, ""), from, Changes::isLiveDatabase, limit).stream()
-        .map(Changes::database)
-        .toList();
+    byte[] until = Key.after(Keys.database(account, ""));
+    SortedMap<byte[], Entry> unpublished = new TreeMap<>(tail.subjects().subMap(from, until));
+    Store.Snapshot snapshot = context.store().snapshot();
+    return context.offload(() -> {
+      try (snapshot;
+          View.Scan scan = snapshot.scan(space, from, until)) {
+        return merge(scan, unpublished, Changes::isLiveDatabase, limit).stream()
+            .map(Changes::database)
+            .toList();
+      }
+    });
   }
 
   /** The entry that a request with this key made in the last day. */
@@ -197,20 +210,23 @@ public final class CatalogMap {
   }
 
   @Nullable Entry stored(byte[] subject) {
-    return Records.get(view, space, subject, Entry.parser());
+    return Records.get(context.store(), space, subject, Entry.parser());
   }
 
-  /** The first wanted entries whose subjects have {@code prefix}, starting at {@code from}. */
-  private List<Entry> range(byte[] prefix, byte[] from, Predicate<Entry> wanted, int limit) {
-    byte[] until = Key.after(prefix);
-    Map<byte[], Entry> unpublished = tail.subjects().subMap(from, until);
+  /** The first wanted entries whose subjects have {@code prefix}. */
+  private List<Entry> range(byte[] prefix, Predicate<Entry> wanted, int limit) {
+    try (View.Scan scan = context.store().scanPrefix(space, prefix)) {
+      return merge(scan, tail.subjects().subMap(prefix, Key.after(prefix)), wanted, limit);
+    }
+  }
+
+  private static List<Entry> merge(
+      View.Scan published, Map<byte[], Entry> unpublished, Predicate<Entry> wanted, int limit) {
     TreeMap<byte[], Entry> found = new TreeMap<>(Arrays::compareUnsigned);
-    try (View.Scan scan = view.scan(space, from, until)) {
-      while (found.size() < limit && scan.next()) {
-        Entry entry = Records.parse(Entry.parser(), scan.value());
-        if (wanted.test(entry) && !unpublished.containsKey(scan.key())) {
-          found.put(scan.key(), entry);
-        }
+    while (found.size() < limit && published.next()) {
+      Entry entry = Records.parse(Entry.parser(), published.value());
+      if (wanted.test(entry) && !unpublished.containsKey(published.key())) {
+        found.put(published.key(), entry);
       }
     }
     found.putAll(unpublished);

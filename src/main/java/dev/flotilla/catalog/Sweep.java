@@ -17,8 +17,7 @@ public enum Sweep {
     return this == TRIM ? horizon.getTrimmed() : horizon.getExpired();
   }
 
-  public Horizon advance(Horizon horizon, List<Entry> swept) {
-    long sequence = swept.getLast().getSequence();
+  public Horizon advance(Horizon horizon, long sequence) {
     Horizon.Builder next = horizon.toBuilder();
     return (this == TRIM ? next.setTrimmed(sequence) : next.setExpired(sequence)).build();
   }

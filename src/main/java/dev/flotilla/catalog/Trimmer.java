@@ -15,7 +15,7 @@ public final class Trimmer {
   private static final Duration HOLD = Duration.ofSeconds(10);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
   private static final Duration BUSY_PAUSE = Duration.ofMillis(4);
-  private static final int STEP_ENTRIES = 200;
+  private static final int STEP_SEQUENCES = 200;
 
   private final Loop loop;
   private final CatalogLog log;
@@ -28,7 +28,9 @@ public final class Trimmer {
   }
 
   public void start() {
-    loop.schedule(IDLE_PAUSE, this::step);
+    for (Sweep sweep : Sweep.values()) {
+      loop.schedule(IDLE_PAUSE, () -> step(sweep));
+    }
   }
 
   /** Keeps the horizon still for a while, because a reader that is behind depends on it. */
@@ -62,19 +64,27 @@ public final class Trimmer {
         .toList();
   }
 
-  private void step() {
-    boolean busy = false;
-    if (log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {
-      for (Sweep sweep : Sweep.values()) {
-        Horizon horizon = log.horizon();
-        List<Entry> next = log.entries(sweep.cursor(horizon), limit(sweep, horizon), STEP_ENTRIES);
-        List<Entry> due = due(sweep, horizon, next);
-        if (!due.isEmpty()) {
-          log.sweep(sweep, due);
-        }
-        busy |= due.size() == STEP_ENTRIES;
+  /**
+   * A step spans a bounded range of sequence numbers, and not a number of entries, because stepping
+   * over removed keys takes time too.
+   */
+  private void step(Sweep sweep) {
+    Horizon horizon = log.horizon();
+    long cursor = sweep.cursor(horizon);
+    long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);
+    Duration pause = IDLE_PAUSE;
+    if (through > cursor && log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {
+      List<Entry> next = log.entries(cursor, through, STEP_SEQUENCES);
+      List<Entry> due = due(sweep, horizon, next);
+      if (due.size() < next.size()) {
+        through = next.get(due.size()).getSequence() - 1;
+      } else if (through == cursor + STEP_SEQUENCES) {
+        pause = BUSY_PAUSE;
+      }
+      if (through > cursor) {
+        log.sweep(sweep, due, through);
       }
     }
-    loop.schedule(busy ? BUSY_PAUSE : IDLE_PAUSE, this::step);
+    loop.schedule(pause, () -> step(sweep));
   }
 }

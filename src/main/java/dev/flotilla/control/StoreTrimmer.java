@@ -75,7 +75,7 @@ final class StoreTrimmer {
     }
     List<Long> obsolete = due.stream().flatMap(entry -> sweep.obsolete(entry).stream()).toList();
     // Calls run in order, and a failure ends the term, so the other pass can build on this at once.
-    horizon = sweep.advance(horizon, due);
+    horizon = sweep.advance(horizon, due.getLast().getSequence());
     Horizon next = horizon;
     term.after(
         term.store.call(

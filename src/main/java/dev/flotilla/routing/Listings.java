@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers questions about accounts, their databases, and shards. */
 final class Listings {
-  /** A larger page would hold up the loop. */
   private static final int MAX_PAGE_DATABASES = 1_000;
 
   private final CatalogMap map;
@@ -61,19 +60,20 @@ final class Listings {
   }
 
   CompletableFuture<DatabasePage> databases(ListDatabases query) {
-    int limit = query.getLimit() <= 0 ? MAX_PAGE_DATABASES : query.getLimit();
+    int limit =
+        query.getLimit() <= 0 ? MAX_PAGE_DATABASES : Math.min(query.getLimit(), MAX_PAGE_DATABASES);
     return rounds
         .join()
-        .thenApply(complete -> {
+        .thenCompose(complete -> {
           if (!complete) {
             throw tooFewSites();
           }
-          return page(query, Math.min(limit, MAX_PAGE_DATABASES));
-        });
+          return map.databases(query.getAccount(), query.getAfterName(), limit + 1);
+        })
+        .thenApply(found -> page(found, limit));
   }
 
-  private DatabasePage page(ListDatabases query, int limit) {
-    List<Database> found = map.databases(query.getAccount(), query.getAfterName(), limit + 1);
+  private static DatabasePage page(List<Database> found, int limit) {
     return DatabasePage.newBuilder()
         .addAllDatabases(found.subList(0, Math.min(limit, found.size())))
         .setMore(found.size() > limit)
