@@ -1,6 +1,7 @@
 package dev.flotilla.control;
 
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -96,6 +97,11 @@ final class Delivery {
 
   private void onReply(Cursor reply, long through) {
     long cursor = reply.getSequence();
+    if (cursor > term.log.published().getSequence()) {
+      // The cursor counts a successor's entries, which have the numbers of this term's next ones.
+      term.end(Code.NOT_LEADER.because("shard " + shard + " has entries of a later sequencer"));
+      return;
+    }
     reply.getUnbornList().forEach(onUnborn);
     if (cursor < through) {
       retryAfter(cursor);

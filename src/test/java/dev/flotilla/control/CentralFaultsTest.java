@@ -68,6 +68,19 @@ class CentralFaultsTest {
   }
 
   @Test
+  void aCursorThatALaterSequencerLeftAcknowledgesNothing() {
+    String old = rig.sequencer();
+    rig.store.setHung(true);
+    rig.shards.shards.values().forEach(shard -> shard.cursor = 10_000);
+    world.runFor(Duration.ofMillis(600));
+
+    CompletableFuture<Database> create =
+        rig.call(old, ControlCalls.CREATE_DATABASE, rig.creating("app").build());
+
+    assertThat(world.awaitFailure(create).code().httpStatus()).isIn(503, 504);
+  }
+
+  @Test
   void aHungStoreCostsOneUnknownOutcomeAndThenRefusalsComeAtOnce() {
     String sequencer = rig.sequencer();
     rig.store.setHung(true);
