@@ -35,6 +35,9 @@ final class Fleet implements AutoCloseable {
   /** How long a fleet may take to recover once its faults have ended. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** Scrubs are paced, and a scenario's small chunks make them slower still. */
+  private static final Duration SCRUB_PATIENCE = Duration.ofMinutes(5);
+
   private static final Sqlite SQLITE = Sqlite.load();
   private static final EdgeSettings EDGE = new EdgeSettings("admin", List.of("secret"), "", "");
 
@@ -128,7 +131,8 @@ final class Fleet implements AutoCloseable {
 
   /** Waits until every replica has caught up, and then compares their disks. */
   void awaitHealth() {
-    long deadline = world.nanos() + PATIENCE.toNanos();
+    Duration patience = damaged.isEmpty() ? PATIENCE : SCRUB_PATIENCE;
+    long deadline = world.nanos() + patience.toNanos();
     while (true) {
       Health health = new Health(world, reports());
       Optional<String> ailment = health.ailment();
@@ -142,7 +146,7 @@ final class Fleet implements AutoCloseable {
         healthySince = Math.min(healthySince, world.nanos());
         return;
       }
-      PROGRESS.require(world.nanos() < deadline, "%s after %s", ailment.get(), PATIENCE);
+      PROGRESS.require(world.nanos() < deadline, "%s after %s", ailment.get(), patience);
       world.runFor(Duration.ofMillis(world.random().nextInt(100, 300)));
     }
   }

@@ -1,0 +1,108 @@
+package dev.flotilla.sim.fleet;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Bugs that the simulator must catch, as edits to the source. {@link Planter} applies each to a
+ * scratch copy, so none is ever in the program. When the code moves, move its edit with it.
+ */
+enum PlantedBug {
+  FOLLOWER_SKIPS_FSYNC(
+      "consensus/Follower",
+      "raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched",
+      "raft.send(leader, raft.message().setAppendReply(reply.setMatched"),
+  LEADER_SKIPS_FSYNC(
+      "consensus/Leader", "reachedByQuorum(syncedIndex,", "reachedByQuorum(log.lastIndex(),"),
+  VOTE_SKIPS_FSYNC(
+      "consensus/Raft",
+      "sendAfterSync(from, message().setVoteReply(reply));",
+      "send(from, message().setVoteReply(reply));"),
+  VOTE_IGNORES_LOG(
+      "consensus/Raft",
+      "term >= term() && !Positions.isBefore(request.getLast(), reach())",
+      "term >= term()"),
+  VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
+  RECOVERY_FORGETS_FLOOR(
+      "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
+  LEASE_IS_NOT_CHECKED("consensus/Tenure", "now < leader.leaseEnd() && reads.isEmpty()", "true"),
+  LEASE_OUTLASTS_ELECTION(
+      "consensus/Progress",
+      "getSentNanos() + Timing.LEASE_NANOS",
+      "getSentNanos() + 4 * Timing.LEASE_NANOS"),
+  OUTPUT_GATE_IS_OPEN("object/OutputGate", "if (version <= progress.storedVersion)", "if (true)"),
+  READS_PASS_THE_GATE(
+      "object/DatabaseObject",
+      "gate.hold(turn.headVersion(), () -> confirm(",
+      "gate.hold(turn.commits().isEmpty() ? 0 : turn.headVersion(), () -> confirm("),
+  LOST_WRITE_IS_REFUSED(
+      "object/DatabaseObject",
+      "request.firstCommit <= lastVersion ? unknown(cause) : cause",
+      "cause"),
+  STALE_SNAPSHOT_WRITES(
+      "object/Connection", "snapshot.getVersion() != pages.head().getVersion()", "false"),
+  EDGE_RESENDS_BLINDLY("edge/Attempts", "settle(failure);", "attempt();"),
+  EARLY_DELETE_ACKNOWLEDGEMENT(
+      "control/Sequencer",
+      "return entry.getShard() == 0",
+      "return entry.getShard() == 0 || entry.hasDatabaseDeleted()"),
+  EARLY_CREATE_ACKNOWLEDGEMENT(
+      "control/Sequencer",
+      "return entry.getShard() == 0",
+      "return entry.getShard() == 0 || entry.hasDatabaseCreated()"),
+  REPEATED_DELETE_HITS_NEW_DATABASE("control/Databases", "if (first != null) {", "if (false) {"),
+  PUBLISHED_AT_ONE_SITE("control/Publisher", "sorted.length - writeQuorum", "sorted.length - 1"),
+  ROUTING_SKIPS_FSYNC(
+      "routing/Voter", "context.store().sync().thenApply(_ -> answer)", "completedFuture(answer)"),
+  OLD_ROUTING_DISK_COUNTS(
+      "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
+  NOT_FOUND_FROM_ONE_SITE("routing/Rounds", "quorums.read() - (voter.counts() ? 1 : 0)", "0"),
+  DOUBLED_REPORT(
+      "usage/LedgerShard",
+      "total.getVersion() > counted(total).getVersion()",
+      "true",
+      "total.getVersion() > counted.getVersion()",
+      "total.getVersion() >= counted.getVersion()",
+      "counted.getUsage(),",
+      "total.equals(counted) ? Usage.getDefaultInstance() : counted.getUsage(),"),
+  LATE_REPORT_WINS(
+      "usage/LedgerShard",
+      "total.getVersion() > counted(total).getVersion()",
+      "true",
+      "total.getVersion() > counted.getVersion()",
+      "true"),
+  NEW_LEADER_REPORTS_NOTHING(
+      "host/DataShard", "state.totals.forEach(services.meter()::record);", ""),
+  LIMIT_IS_HEARD_LATE(
+      "usage/QuotaWatcher",
+      "schedule(PAUSE, () -> watch(",
+      "schedule(PAUSE.multipliedBy(40), () -> watch(");
+
+  /** The class to change, under dev/flotilla. */
+  final String file;
+
+  /** Pairs of a text that the file holds exactly once, and its replacement. */
+  private final List<String> edits;
+
+  PlantedBug(String file, String... edits) {
+    this.file = file;
+    this.edits = List.of(edits);
+  }
+
+  /** Throws if the source no longer fits. Line breaks and indents do not matter. */
+  String plantIn(String source) {
+    for (int i = 0; i < edits.size(); i += 2) {
+      String original =
+          Arrays.stream(edits.get(i).split(" ")).map(Pattern::quote).collect(joining("\\s+"));
+      Matcher matcher = Pattern.compile(original).matcher(source);
+      checkState(matcher.results().count() == 1, "%s does not hold `%s` once", file, edits.get(i));
+      source = matcher.replaceFirst(Matcher.quoteReplacement(edits.get(i + 1)));
+    }
+    return source;
+  }
+}
