@@ -5,6 +5,7 @@ import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
 import static dev.flotilla.sim.fleet.Check.NO_FALSE_ALARM;
 import static dev.flotilla.sim.fleet.Check.ONE_FEED;
 import static dev.flotilla.sim.fleet.Check.ONE_LEADER_A_TERM;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.consensus.StoredReplica.Applied;
@@ -33,10 +34,12 @@ final class Invariants {
 
   private record Ballot(Term term, String voter) {}
 
+  private record Vote(String candidate, long incarnation) {}
+
   private final Fleet fleet;
   private final World world;
   private final Map<Term, String> leaders = new HashMap<>();
-  private final Map<Ballot, String> votes = new HashMap<>();
+  private final Map<Ballot, Vote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
   private final Map<Long, Entry> feed = new HashMap<>();
 
@@ -94,9 +97,20 @@ final class Invariants {
   }
 
   private void onVote(Term term, String voter, String candidate) {
-    String first = votes.computeIfAbsent(new Ballot(term, voter), _ -> candidate);
+    Vote vote = new Vote(candidate, world.context(voter).store().incarnation());
+    Vote earlier = requireNonNullElse(votes.put(new Ballot(term, voter), vote), vote);
+    // A candidacy that nobody heard of can be lost with its disk, and then counts for no one.
+    boolean lapsed =
+        earlier.candidate.equals(voter)
+            && earlier.incarnation != vote.incarnation
+            && !voter.equals(leaders.get(term));
     DURABLE_PROMISES.require(
-        first.equals(candidate), "%s voted for %s and %s in %s", voter, first, candidate, term);
+        earlier.candidate.equals(candidate) || lapsed,
+        "%s voted for %s and %s in %s",
+        voter,
+        earlier.candidate,
+        candidate,
+        term);
     ReplicaRecord record = synced(voter, term).record();
     DURABLE_PROMISES.require(
         (record.getTerm() == term.term && record.getVote().equals(candidate))
