@@ -48,7 +48,9 @@ final class Audit {
         if (life.wasAcknowledged() && !name.mayBeDeleted(life, Life.NEVER)) {
           for (Machine edge : fleet.edges()) {
             Target target =
-                world.random().nextBoolean() ? Target.byName(name) : Target.byToken(life);
+                name.hadRotation || world.random().nextBoolean()
+                    ? Target.byName(name)
+                    : Target.byToken(life);
             eventually(
                 WORKS_WITHOUT_CENTRE,
                 Fleet.PATIENCE,

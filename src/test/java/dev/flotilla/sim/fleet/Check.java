@@ -20,6 +20,8 @@ enum Check {
   ISOLATION,
   /** Promise 4. */
   NOTHING_AFTER_DELETE,
+  /** Once a rotation is acknowledged, no earlier token of that database works. */
+  NOTHING_AFTER_ROTATION,
   /** Promise 5. Counts never go down, never exceed the writes made, and end up equal to them. */
   EXACT_USAGE,
   /** Promise 5. With the sites healthy, counts and limits take effect within 5 s. */
@@ -40,7 +42,7 @@ enum Check {
   DURABLE_PROMISES,
   /** Every replica makes the same changes for the same log index. */
   APPLIED_ENTRIES_AGREE,
-  /** A sequence number that any shard has been given always means the same entry. */
+  /** A sequence number always means one entry, and the sequencer acknowledges no other. */
   ONE_FEED,
 
   /** Scrubs and digests find drift only where it was planted. */

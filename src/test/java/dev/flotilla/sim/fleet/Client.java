@@ -27,7 +27,7 @@ final class Client {
   private static final Logger LOG = LoggerFactory.getLogger(Client.class);
   private static final Duration SWEEP = Duration.ofMillis(100);
   private static final Set<Code> NEVER_DESERVED =
-      EnumSet.of(Code.INTERNAL, Code.BAD_REQUEST, Code.UNAUTHORIZED, Code.TOO_LARGE);
+      EnumSet.of(Code.INTERNAL, Code.BAD_REQUEST, Code.TOO_LARGE);
 
   private final Fleet fleet;
   private final World world;

@@ -9,10 +9,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.consensus.StoredReplica.Applied;
+import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
@@ -22,8 +25,10 @@ import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Follow;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Watches every message and every write to a disk. It stops a run at the event that breaks a
@@ -42,6 +47,8 @@ final class Invariants {
   private final Map<Ballot, Vote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
   private final Map<Long, Entry> feed = new HashMap<>();
+  private final Set<Route> created = new HashSet<>();
+  private final Set<Route> deleted = new HashSet<>();
 
   private Invariants(Fleet fleet) {
     this.fleet = fleet;
@@ -65,6 +72,16 @@ final class Invariants {
         NO_FALSE_ALARM.require(reply.getMismatchedCount() == 0, "digests differ: %s", reply);
         onPublished(reply.getMissedList());
       }
+      case Database database when message.method().equals(ControlCalls.CREATE_DATABASE) ->
+          ONE_FEED.require(
+              created.contains(database.getRoute()),
+              "no shard was given the create of %s",
+              database);
+      case Database database when message.method().equals(ControlCalls.DELETE_DATABASE) ->
+          ONE_FEED.require(
+              deleted.contains(database.getRoute()),
+              "no shard was given the delete of %s",
+              database);
       case ScrubPoint point when message.method().name().equals("raft.diverged") ->
           NO_FALSE_ALARM.require(
               fleet.wasDamaged(message.to()),
@@ -145,6 +162,8 @@ final class Invariants {
     for (Entry entry : entries) {
       NO_FALSE_ALARM.require(
           !entry.hasObjectRestored() && !entry.hasObjectRemoved(), "a repair: %s", entry);
+      created.add(entry.getDatabaseCreated().getRoute());
+      deleted.add(entry.getDatabaseDeleted().getRoute());
       Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
       ONE_FEED.require(first.equals(entry), "shards were given both %s and %s", first, entry);
     }

@@ -25,6 +25,12 @@ final class Life {
   /** Null until a caller has been told it. */
   Route route;
 
+  /** The latest generation of tokens that a caller has been told of. */
+  int generation;
+
+  /** When a rotation of its tokens was first acknowledged. */
+  long rotatedAt = NEVER;
+
   /** When its create was first sent, if that is known. */
   long createSentAt;
 

@@ -11,6 +11,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
@@ -80,6 +81,25 @@ final class Management {
         .thenApply(reply -> {
           name.onDelete(change, reply);
           return reply;
+        });
+  }
+
+  void rotateTokens(Machine edge, Name name) {
+    name.hadRotation = true;
+    ChangeDatabase.Builder change = ChangeDatabase.newBuilder().setRotateTokens(true);
+    client
+        .call(
+            edge,
+            "rotate " + name,
+            CHANGE_DEADLINE,
+            it -> it.management().databases().change(name.tenant.claims, name.text, change))
+        .thenAccept(reply -> {
+          if (reply.ok()) {
+            Life life = name.life(reply.value());
+            life.rotatedAt = Math.min(life.rotatedAt, reply.answeredAt());
+          } else if (reply.is(Code.NOT_FOUND)) {
+            name.onDenied(reply);
+          }
         });
   }
 

@@ -47,6 +47,9 @@ final class Name {
   /** What its databases are branched from, or null if they start empty. */
   final Name source;
 
+  /** Only then may a token for it be refused. */
+  boolean hadRotation;
+
   private final Map<String, Life> lives = new LinkedHashMap<>();
   private final List<Change> creates = new ArrayList<>();
   private final List<Change> deletes = new ArrayList<>();
@@ -67,6 +70,7 @@ final class Name {
   Life life(Database database) {
     Life life = life(database.getRoute().getId());
     life.route = database.getRoute();
+    life.generation = Math.max(life.generation, database.getTokenGeneration());
     return life;
   }
 

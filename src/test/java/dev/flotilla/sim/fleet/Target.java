@@ -8,19 +8,24 @@ import dev.flotilla.wire.shard.Grant;
  * Where a query is sent.
  *
  * @param life the database of a database token, or null for a group token, which goes by name
+ * @param generation of a database token
  * @param key an idempotency key, or empty
  */
-record Target(Name name, Life life, String key) {
+record Target(Name name, Life life, int generation, String key) {
   static Target byName(Name name) {
-    return new Target(name, null, "");
+    return new Target(name, null, 0, "");
   }
 
   static Target byToken(Life life) {
-    return new Target(life.name, life, "");
+    return new Target(life.name, life, life.generation, "");
   }
 
   Target withKey(String newKey) {
-    return new Target(name, life, newKey);
+    return new Target(name, life, generation, newKey);
+  }
+
+  Target withFirstToken() {
+    return new Target(name, life, 0, key);
   }
 
   Access access() {
@@ -29,7 +34,7 @@ record Target(Name name, Life life, String key) {
     DatabaseName key = new DatabaseName(account, name.text);
     return life == null
         ? new Access(key, grant.setGroup("default").build(), null, 0)
-        : new Access(key, grant.build(), life.route, 0);
+        : new Access(key, grant.setTokenGeneration(generation).build(), life.route, 0);
   }
 
   @Override

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 final class Tenant {
   static final Duration MAX_LAG = Duration.ofSeconds(5);
 
-  /** A name that ends in this is always created as a branch of the name without it. */
+  /** A name with this in it is always created as a branch of the name before its last one. */
   static final String BRANCH = "-branch";
 
   /** A number of transactions, and of the rows that they changed. */
@@ -54,8 +54,7 @@ final class Tenant {
   }
 
   Name name(String text) {
-    Name source =
-        text.endsWith(BRANCH) ? name(text.substring(0, text.length() - BRANCH.length())) : null;
+    Name source = text.contains(BRANCH) ? name(text.substring(0, text.lastIndexOf(BRANCH))) : null;
     return names.computeIfAbsent(text, _ -> new Name(this, text, source));
   }
 

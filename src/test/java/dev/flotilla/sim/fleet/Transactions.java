@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 import static dev.flotilla.sim.fleet.Check.ISOLATION;
+import static dev.flotilla.sim.fleet.Check.NOTHING_AFTER_ROTATION;
 import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
 import static dev.flotilla.sim.fleet.Check.WORKS_WITHOUT_CENTRE;
@@ -18,6 +19,9 @@ import java.util.random.RandomGenerator;
 
 /** The kinds of SQL work that callers do, and what each answer tells the checkers. */
 final class Transactions {
+  /** While the sites are healthy, a read waits for nothing that could take this long. */
+  private static final Duration SLOW_READ = Duration.ofMillis(500);
+
   private final Fleet fleet;
   private final Client client;
   private final RandomGenerator random;
@@ -40,7 +44,16 @@ final class Transactions {
 
   /** The last of {@code statements} is {@link Sql#READ}. */
   CompletableFuture<Ran> read(Machine edge, Target target, List<Stmt> statements) {
-    return run(edge, target, "read", "", statements, /* close= */ true).thenApply(this::observe);
+    return run(edge, target, "read", "", statements, /* close= */ true)
+        .thenApply(ran -> {
+          Reply<?> reply = ran.reply();
+          WORKS_WITHOUT_CENTRE.require(
+              reply.sentAt() < fleet.healthySince()
+                  || reply.answeredAt() - reply.sentAt() < SLOW_READ.toNanos(),
+              "%s was kept waiting",
+              reply);
+          return observe(ran);
+        });
   }
 
   /** A transaction of two rows in one request. */
@@ -180,6 +193,10 @@ final class Transactions {
   private Ran onAnswer(Target target, List<Stmt> chain, Reply<Queries.Result> reply) {
     Life life = target.name().life(reply.value().databaseId());
     ONE_OBJECT.require(target.life() == null || target.life() == life, "%s is %s", reply, life);
+    NOTHING_AFTER_ROTATION.require(
+        target.life() == null || target.generation() > 0 || reply.sentAt() < life.rotatedAt,
+        "%s took a token that was rotated",
+        reply);
     target.name().onAnswered(life, reply);
     Ran ran = new Ran(chain, reply, life);
     EXPECTED_ERRORS.require(
@@ -200,6 +217,8 @@ final class Transactions {
       target.name().onDenied(target.life(), reply);
     } else if (reply.is(Code.NOT_FOUND)) {
       target.name().onDenied(reply);
+    } else if (reply.is(Code.UNAUTHORIZED)) {
+      EXPECTED_ERRORS.require(target.life() != null && target.name().hadRotation, "%s", reply);
     } else if (fleet.healthySince() < reply.sentAt()) {
       WORKS_WITHOUT_CENTRE.require(onStream && reply.is(Code.STREAM_EXPIRED), "%s", reply);
     }

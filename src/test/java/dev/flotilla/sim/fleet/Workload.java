@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 final class Workload {
   private static final int MAX_IN_FLIGHT = 60;
   private static final int MAX_TENANTS = 3;
+  private static final int MAX_TEMPLATE_BRANCHES = 32;
 
   /** The first names are never deleted, so that they build long histories and exact counts. */
   private static final int LASTING_NAMES = 2;
@@ -42,6 +43,7 @@ final class Workload {
   private final int largestRow;
   private final long meanGapNanos;
   private int accountsTried;
+  private int templateBranches;
   private boolean running;
 
   Workload(
@@ -73,8 +75,12 @@ final class Workload {
     weigh(0, 2, () -> management.list(fleet.anyEdge(), anyTenant()));
     weigh(1, 2, () -> management.usage(fleet.anyEdge(), anyTenant()));
     weigh(0, 1, this::changeLimit);
+    weigh(0, 1, () -> management.rotateTokens(fleet.anyEdge(), anyName(1)));
     weigh(0, 1, this::createTenant);
     weigh(1, 3, this::askAgain);
+    if (random.nextInt(10) == 0) {
+      weigh(8, 16, this::branchTemplate);
+    }
     arrive();
   }
 
@@ -126,8 +132,33 @@ final class Workload {
   }
 
   private void create(Name name) {
+    create(name, fleet::anyEdge);
+  }
+
+  private void create(Name name, Supplier<Machine> edge) {
     Change change = name.beginCreate(client.stamp());
-    untilSettled(() -> management.create(fleet.anyEdge(), name, change), false);
+    untilSettled(() -> management.create(edge.get(), name, change), false);
+  }
+
+  /** Fills a database, and then branches it so often at one edge that it becomes a template. */
+  private void branchTemplate() {
+    Tenant tenant = tenants.getFirst();
+    Name template = tenant.name("template");
+    if (template.lives().isEmpty()) {
+      create(template);
+    } else if (template.lives().stream().allMatch(life -> life.history().isEmpty())) {
+      transactions.write(fleet.anyEdge(), Target.byName(template), anySize());
+    } else if (templateBranches < MAX_TEMPLATE_BRANCHES) {
+      create(
+          tenant.name(template.text + Tenant.BRANCH + templateBranches++), fleet.edges()::getFirst);
+    } else {
+      Name branch = tenant.name(template.text + Tenant.BRANCH + random.nextInt(templateBranches));
+      switch (random.nextInt(8)) {
+        case 0 -> delete(template);
+        case 1, 2 -> delete(branch);
+        default -> transactions.write(fleet.anyEdge(), Target.byName(branch), anySize());
+      }
+    }
   }
 
   private void delete(Name name) {
@@ -195,15 +226,18 @@ final class Workload {
     return anyTenant().name("db-" + random.nextInt(first, names));
   }
 
-  /** A token is mostly the name's latest, and sometimes that of a database that is long gone. */
+  /**
+   * A token is mostly the name's latest, and sometimes rotated, or that of a database that is gone.
+   */
   private Target anyTarget() {
     Name name = anyName(0);
     List<Life> known = name.lives().stream().filter(life -> life.route != null).toList();
     if (known.isEmpty() || random.nextBoolean()) {
       return Target.byName(name);
     }
-    return Target.byToken(
-        random.nextInt(5) == 0 ? known.get(random.nextInt(known.size())) : known.getLast());
+    return random.nextInt(5) == 0
+        ? Target.byToken(known.get(random.nextInt(known.size()))).withFirstToken()
+        : Target.byToken(known.getLast());
   }
 
   private int anySize() {
