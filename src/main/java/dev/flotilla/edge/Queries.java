@@ -20,6 +20,7 @@ import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.Query;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,20 +36,28 @@ public final class Queries {
   public record Access(
       DatabaseName name, Grant grant, @Nullable Route route, int groupGeneration) {}
 
+  /**
+   * The client of one request.
+   *
+   * @param idempotencyKey empty if it gave none
+   * @param waits false once it has hung up, so that a write that is still queued may be dropped
+   */
+  public record Caller(String idempotencyKey, BooleanSupplier waits) {}
+
   /** An object's answer, and the id of the database that gave it. */
   public record Result(String databaseId, Answer answer) {}
 
   private final Tokens tokens;
   private final Locator locator;
   private final GroupCache groups;
-  private final Attempts attempts;
+  private final Deliveries deliveries;
 
   Queries(
       NodeContext context, Tokens tokens, Locator locator, GroupCache groups, ShardClient shards) {
     this.tokens = tokens;
     this.locator = locator;
     this.groups = groups;
-    this.attempts = new Attempts(context, shards);
+    this.deliveries = new Deliveries(context, shards);
   }
 
   /** Throws a failure unless {@code token} may query the database at {@code address}. */
@@ -93,21 +102,19 @@ public final class Queries {
 
   /** Runs {@code requests} on the stream of {@code baton}, or on a new one if that is empty. */
   public CompletableFuture<Result> run(Access access, String baton, List<StreamRequest> requests) {
-    return run(access, baton, requests, "");
+    return run(access, baton, requests, new Caller("", () -> true));
   }
 
-  /**
-   * The same, but if a pipeline with {@code idempotencyKey} has written, gives its answer again.
-   */
+  /** The same, but if a pipeline with the caller's key has written, gives its answer again. */
   public CompletableFuture<Result> run(
-      Access access, String baton, List<StreamRequest> requests, String idempotencyKey) {
+      Access access, String baton, List<StreamRequest> requests, Caller caller) {
     Query.Builder query =
         Query.newBuilder()
             .setGrant(access.grant())
             .setBaton(baton)
             .addAllRequests(requests)
-            .setIdempotencyKey(fingerprint(idempotencyKey, requests));
-    return onObject(access, route -> send(query.setRoute(route)));
+            .setIdempotencyKey(fingerprint(caller.idempotencyKey(), requests));
+    return onObject(access, route -> send(query.setRoute(route), caller.waits()));
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
@@ -155,8 +162,8 @@ public final class Queries {
     return hasher.hash().toString();
   }
 
-  private CompletableFuture<Result> send(Query.Builder query) {
+  private CompletableFuture<Result> send(Query.Builder query, BooleanSupplier clientWaits) {
     String databaseId = query.getRoute().getId();
-    return attempts.send(query).thenApply(answer -> new Result(databaseId, answer));
+    return deliveries.send(query, clientWaits).thenApply(answer -> new Result(databaseId, answer));
   }
 }

@@ -197,10 +197,6 @@ final class Leadership implements Home {
 
   private CompletableFuture<Answer> serve(Query query) {
     Route route = query.getRoute();
-    boolean opensStream = query.getBaton().isEmpty();
-    if (opensStream && services.residents().isOverloaded()) {
-      return failedFuture(Code.OVERLOADED.because("the database's host has too many requests"));
-    }
     try {
       DatabaseObject object = objectAt(route);
       Grants.checkRead(query.getGrant(), object.database());

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseObject {
   private static final int MAX_REQUESTS = 1_024;
 
-  /** How often parked requests look at their deadlines and at the log's backlog. */
-  private static final Duration PARKED_POLL = Duration.ofMillis(10);
-
   /**
    * A turn that changed more pages than this has the engine free them as soon as they are stored.
    */
@@ -41,6 +38,7 @@ public final class DatabaseObject {
   private final OutputGate gate;
   private final Engine engine;
   private final IdleStreams idleStreams;
+  private final ParkedRequests parked;
 
   /** Admitted, and not yet answered. */
   private final Set<Request> requests = new LinkedHashSet<>(2);
@@ -48,8 +46,6 @@ public final class DatabaseObject {
   /** The engine reads it too. */
   private volatile Database database;
 
-  private int parkedRequests;
-  private boolean polling;
   private long spareBytes;
   private @Nullable Failure stopped;
 
@@ -60,6 +56,7 @@ public final class DatabaseObject {
     this.gate = new OutputGate(home, head.getVersion(), node.backlogBytes);
     this.engine =
         new Engine(node, this, new WorkingCopy(reader, head, node.cache), gate.progress());
+    this.parked = new ParkedRequests(node.context, engine);
     this.idleStreams = new IdleStreams(node);
   }
 
@@ -82,6 +79,10 @@ public final class DatabaseObject {
     if (opensStream && requests.size() >= MAX_REQUESTS) {
       return failedFuture(
           Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting"));
+    }
+    if (opensStream && !node.admission.hasRoomFor(database.getAccount())) {
+      return failedFuture(
+          Code.OVERLOADED.because("the account has its share of requests on the database's host"));
     }
     Stream stream = opensStream ? new Stream(this) : idleStreams.resume(query.getBaton());
     if (stream == null) {
@@ -132,6 +133,7 @@ public final class DatabaseObject {
     stopped = cause;
     engine.stop();
     idleStreams.clear();
+    parked.clear();
     node.onStopped(this, requests.size(), spareBytes);
     gate.close(() -> home.forget(this));
     List<Request> unanswered = List.copyOf(requests);
@@ -157,9 +159,10 @@ public final class DatabaseObject {
         gate.hold(turn.headVersion(), engine::poke);
       }
     }
-    setParked(request, turn.outcome() instanceof Turn.Parked);
+    parked.remove(request);
     switch (turn.outcome()) {
-      case Turn.Parked _ -> pollWhileParked();
+      case Turn.Parked _ -> parked.add(request);
+      case Turn.Dropped(Failure cause) -> gate.hold(turn.headVersion(), () -> fail(request, cause));
       case Turn.Finished finished -> gate.hold(turn.headVersion(), () -> confirm(turn, finished));
     }
   }
@@ -197,8 +200,7 @@ public final class DatabaseObject {
           if (finished.after() != After.CLOSED) {
             engine.close(request.stream);
           }
-          Failure cause = Failure.of(thrown);
-          fail(request, request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause));
+          fail(request, Failure.of(thrown));
         });
   }
 
@@ -218,12 +220,12 @@ public final class DatabaseObject {
 
   private void fail(Request request, Failure cause) {
     retire(request);
-    request.fail(cause);
+    request.fail(request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause));
   }
 
   private void retire(Request request) {
     requests.remove(request);
-    node.onAnswered();
+    node.onAnswered(this);
     sleepIfWanted();
   }
 
@@ -231,27 +233,6 @@ public final class DatabaseObject {
     if (requests.isEmpty() && idleStreams.isEmpty()) {
       node.onQuiet(this);
     }
-  }
-
-  private void setParked(Request request, boolean parked) {
-    parkedRequests += (parked ? 1 : 0) - (request.parked ? 1 : 0);
-    request.parked = parked;
-  }
-
-  private void pollWhileParked() {
-    if (polling || parkedRequests == 0 || stopped != null) {
-      return;
-    }
-    polling = true;
-    node.context
-        .loop()
-        .schedule(
-            PARKED_POLL,
-            () -> {
-              polling = false;
-              engine.poke();
-              pollWhileParked();
-            });
   }
 
   private static Failure unknown(Failure cause) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * and all the state here belongs to whichever worker has the current one.
  */
 final class Engine {
+  /** Well under the object's limit on requests, so that readers are let in while writers wait. */
+  private static final int MAX_PARKED = 512;
+
   private final Residents node;
   private final DatabaseObject object;
   private final WorkingCopy pages;
@@ -67,6 +70,15 @@ final class Engine {
   /** Rolls back the stream's transaction, and frees its connection. */
   void close(Stream stream) {
     post(() -> release(stream, /* keepSpare= */ false));
+  }
+
+  /** Gives up a request, if it is still parked. */
+  void drop(Request request, Failure cause) {
+    post(() -> {
+      if (parked.remove(request)) {
+        report(request, abandon(request, cause));
+      }
+    });
   }
 
   /** Lets go of stored commits, and looks at the parked requests again. */
@@ -168,6 +180,12 @@ final class Engine {
     Turn.Outcome outcome;
     if (finished) {
       outcome = finish(request.stream, run);
+    } else if (parked.size() >= MAX_PARKED) {
+      outcome =
+          abandon(
+              request,
+              Failure.Code.OVERLOADED.because(
+                  "the database has " + MAX_PARKED + " writes waiting"));
     } else {
       outcome = new Turn.Parked();
       if (wasParked && commits.isEmpty()) {
@@ -176,6 +194,15 @@ final class Engine {
         parked.addLast(request);
       }
     }
+    report(request, outcome);
+  }
+
+  private Turn.Dropped abandon(Request request, Failure cause) {
+    release(request.stream, /* keepSpare= */ false);
+    return new Turn.Dropped(cause);
+  }
+
+  private void report(Request request, Turn.Outcome outcome) {
     Turn turn = new Turn(request, commits, pages.head().getVersion(), outcome, damage);
     commits = List.of();
     commitBytes = 0;

@@ -19,9 +19,6 @@ final class Request {
   /** The loop's: the version of its first commit that was handed to the log. */
   long firstCommit = NO_COMMIT;
 
-  /** The loop's: its last turn ended in a wait for the write lock. */
-  boolean parked;
-
   /** The engine's, from when it starts the request. */
   volatile Session.@Nullable Run run;
 

@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * object, so past half of it the oldest idle stream is closed early.
  */
 public final class Residents {
-  private static final int MAX_REQUESTS = 8_192;
 
   /** An object's heap, without its connections. */
   private static final long OBJECT_BYTES = 2_048;
@@ -35,6 +34,7 @@ public final class Residents {
   final Executor workers;
   final Quotas quotas;
   final PageCache cache;
+  final Admission admission = new Admission();
 
   /** The pages of all commits that are not yet stored. */
   final AtomicLong backlogBytes = new AtomicLong();
@@ -48,7 +48,6 @@ public final class Residents {
   private final SequencedSet<Stream> idleStreams = new LinkedHashSet<>();
 
   private int awake;
-  private int requests;
   private long objectBytes;
   private long streamBytes;
   private boolean evictionDue;
@@ -69,7 +68,7 @@ public final class Residents {
     MeterRegistry metrics = context.metrics();
     this.woken = metrics.counter("flotilla.objects.woken");
     metrics.gauge("flotilla.objects.awake", this, it -> it.awake);
-    metrics.gauge("flotilla.objects.requests", this, it -> it.requests);
+    metrics.gauge("flotilla.objects.requests", admission, Admission::requests);
     metrics.gauge("flotilla.objects.idle.streams", this, it -> it.idleStreams.size());
     metrics.gauge("flotilla.objects.memory.bytes", this, it -> it.objectBytes + it.streamBytes);
     metrics.gauge("flotilla.objects.backlog.bytes", backlogBytes);
@@ -85,11 +84,6 @@ public final class Residents {
     return object;
   }
 
-  /** Whether new streams should be refused. */
-  public boolean isOverloaded() {
-    return requests >= MAX_REQUESTS;
-  }
-
   /** The answer to a baton that no object holds. */
   public Failure streamExpired() {
     Limits limits = context.limits();
@@ -101,12 +95,12 @@ public final class Residents {
   }
 
   void onAdmitted(DatabaseObject object) {
-    requests++;
+    admission.add(object.database().getAccount(), 1);
     quiet.remove(object);
   }
 
-  void onAnswered() {
-    requests--;
+  void onAnswered(DatabaseObject object) {
+    admission.add(object.database().getAccount(), -1);
   }
 
   void onQuiet(DatabaseObject object) {
@@ -116,7 +110,7 @@ public final class Residents {
 
   void onStopped(DatabaseObject object, int unanswered, long connectionBytes) {
     awake--;
-    requests -= unanswered;
+    admission.add(object.database().getAccount(), -unanswered);
     objectBytes -= OBJECT_BYTES + connectionBytes;
     quiet.remove(object);
   }

@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.pages.Commit;
 import java.util.List;
@@ -23,6 +24,9 @@ record Turn(
 
   /** It waits for the write lock, and will have another turn. */
   record Parked() implements Outcome {}
+
+  /** It was taken out of the queue for the lock, and its stream is closed. */
+  record Dropped(Failure cause) implements Outcome {}
 
   /**
    * It has its results.

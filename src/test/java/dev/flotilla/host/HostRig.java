@@ -10,6 +10,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
@@ -37,6 +38,7 @@ import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Found;
@@ -62,6 +64,9 @@ final class HostRig {
 
   final World world;
 
+  /** Whether the clients of queued requests are still there. */
+  boolean clientsWait = true;
+
   private final ShardClient client;
   private final Map<Integer, Long> cursors = new HashMap<>();
   private long sequence;
@@ -84,6 +89,10 @@ final class HostRig {
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
+    test.network()
+        .serve(
+            EdgeCalls.AWAITED,
+            (_, asked) -> completedFuture(clientsWait ? asked : Attempts.getDefaultInstance()));
     client = new ShardClient(test, new Everywhere());
     found(SHARD);
     found(OTHER_SHARD);
@@ -146,7 +155,9 @@ final class HostRig {
     for (String sql : statements) {
       query.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSql(sql);
     }
-    return query.setAttempt(Attempt.newBuilder().setEdge(1).setNumber(++attempts));
+    return query
+        .setEdgeNode("test")
+        .setAttempt(Attempt.newBuilder().setEdge(1).setNumber(++attempts));
   }
 
   Query.Builder query(Database database, String... statements) {

@@ -44,6 +44,32 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void queuedTransactionsWhoseClientsHaveGoneDoNotTakeTurnsWithTheLock() {
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    var ghosts =
+        Stream.generate(() -> rig.send(rig.open(database, "BEGIN IMMEDIATE"))).limit(5).toList();
+    rig.clientsWait = false;
+    ghosts.forEach(
+        ghost -> assertThat(world.awaitFailure(ghost).code()).isEqualTo(Code.UNAVAILABLE));
+
+    rig.clientsWait = true;
+    rig.run(database, INSERT);
+  }
+
+  @Test
+  void readersAreLetInWhileTheQueueOfWritersIsFull() {
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> last = new CompletableFuture<>();
+    for (int i = 0; i < 1100; i++) {
+      last = rig.send(rig.query(database, INSERT));
+      world.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(world.awaitFailure(last).code()).isEqualTo(Code.OVERLOADED);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
   void anIdleTransactionIsRolledBackAndItsBatonIsDead() {
     String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
     rig.run(database, INSERT);

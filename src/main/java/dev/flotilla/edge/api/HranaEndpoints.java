@@ -81,25 +81,25 @@ final class HranaEndpoints {
       return Optional.of(Routes.wrongMethod(request, "POST"));
     }
     Queries.Access access = queries.authorize(request.bearerToken(), address);
-    String key = request.idempotencyKey();
+    Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
     return Optional.of(
         Service.Handler.whole(
             budget,
             maxBodyBytes,
             body ->
                 isCursor
-                    ? cursor(access, key, encoding, body)
-                    : pipeline(access, key, encoding, body)));
+                    ? cursor(access, caller, encoding, body)
+                    : pipeline(access, caller, encoding, body)));
   }
 
   private CompletableFuture<Response> pipeline(
-      Queries.Access access, String key, Encoding encoding, ByteString body) {
+      Queries.Access access, Queries.Caller caller, Encoding encoding, ByteString body) {
     return budget
         .decode(body.size(), () -> encoding.readPipeline(body))
         .thenCompose(pipeline -> {
           List<StreamRequest> requests = pipeline.getRequestsList();
           return respond(
-              queries.run(access, pipeline.getBaton(), requests, key),
+              queries.run(access, pipeline.getBaton(), requests, caller),
               encoding,
               answer ->
                   encoding.writePipeline(answer.getBaton(), requests, answer.getResultsList()));
@@ -107,13 +107,13 @@ final class HranaEndpoints {
   }
 
   private CompletableFuture<Response> cursor(
-      Queries.Access access, String key, Encoding encoding, ByteString body) {
+      Queries.Access access, Queries.Caller caller, Encoding encoding, ByteString body) {
     return budget
         .decode(body.size(), () -> encoding.readCursor(body))
         .thenCompose(cursor ->
             respond(
                 queries.run(
-                    access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), key),
+                    access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), caller),
                 encoding,
                 answer ->
                     encoding.writeCursor(

@@ -118,7 +118,7 @@ final class Exchange {
     }
     return Cors.isPreflight(head)
         ? Service.Handler.of(Cors.preflight())
-        : server.service().accept(new Request(head));
+        : server.service().accept(new Request(head, connection.channel()));
   }
 
   private void checkSize(Service.Handler taker, long sizeBytes) {

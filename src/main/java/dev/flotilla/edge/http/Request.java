@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.flotilla.runtime.Failure.Code;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -17,13 +18,20 @@ public final class Request {
   private static final String BEARER = "Bearer ";
 
   private final HttpRequest head;
+  private final Channel channel;
   private final QueryStringDecoder uri;
   private final List<String> path;
 
-  Request(HttpRequest head) {
+  Request(HttpRequest head, Channel channel) {
+    this.channel = channel;
     this.head = head;
     this.uri = new QueryStringDecoder(head.uri());
     this.path = SEGMENTS.splitToList(uri.rawPath());
+  }
+
+  /** False once the client has hung up. */
+  public boolean isAwaited() {
+    return channel.isActive();
   }
 
   public String method() {

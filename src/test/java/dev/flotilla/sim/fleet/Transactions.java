@@ -183,7 +183,13 @@ final class Transactions {
             edge,
             what + " in " + target,
             Client.OTHER_DEADLINE,
-            it -> it.queries().run(target.access(), baton, requests, target.key()))
+            it ->
+                it.queries()
+                    .run(
+                        target.access(),
+                        baton,
+                        requests,
+                        new Queries.Caller(target.key(), () -> true)))
         .thenApply(reply ->
             reply.ok()
                 ? onAnswer(target, chain, reply)

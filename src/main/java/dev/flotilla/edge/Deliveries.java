@@ -1,6 +1,9 @@
 package dev.flotilla.edge;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -8,12 +11,16 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends a pipeline to its shard so that it is applied at most once, and usually answered even if
@@ -23,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
  * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
  * first answer comes back. If it did not, it never will, and a new attempt is safe.
  */
-final class Attempts {
+final class Deliveries {
   /** Added to a request's running time, for finding a leader and for replication. */
   private static final Duration SLACK = Duration.ofSeconds(8);
 
@@ -38,30 +45,51 @@ final class Attempts {
   private final Duration timeout;
   private final Counter settlements;
   private final long edge;
+  private final String node;
+
+  /** By the number of the attempt that each has under way. */
+  private final Map<Long, Delivery> underWay = new HashMap<>();
+
   private long lastNumber;
 
-  Attempts(NodeContext context, ShardClient shards) {
+  Deliveries(NodeContext context, ShardClient shards) {
     this.loop = context.loop();
     this.shards = shards;
     this.timeout = SLACK.plusMillis(context.limits().requestMillis());
     this.settlements = context.metrics().counter("flotilla.edge.settlements");
     this.edge = context.random().nextLong();
+    this.node = context.name();
+    context.network().serve(EdgeCalls.AWAITED, (_, asked) -> completedFuture(awaited(asked)));
   }
 
-  CompletableFuture<Answer> send(Query.Builder query) {
-    Delivery delivery = new Delivery(query);
+  /** {@code clientWaits} says whether anyone would still get the answer. */
+  CompletableFuture<Answer> send(Query.Builder query, BooleanSupplier clientWaits) {
+    Delivery delivery = new Delivery(query.setEdgeNode(node), clientWaits);
     delivery.attempt();
     return delivery.result;
+  }
+
+  private Attempts awaited(Attempts asked) {
+    Attempts.Builder awaited = Attempts.newBuilder();
+    for (Attempt attempt : asked.getAttemptsList()) {
+      Delivery delivery = attempt.getEdge() == edge ? underWay.get(attempt.getNumber()) : null;
+      if (delivery != null && delivery.clientWaits.getAsBoolean()) {
+        awaited.addAttempts(attempt);
+      }
+    }
+    return awaited.build();
   }
 
   private final class Delivery {
     private final CompletableFuture<Answer> result = new CompletableFuture<>();
     private final Query.Builder query;
+    private final BooleanSupplier clientWaits;
     private final long deadlineNanos;
     private long sentNanos;
     private int calls;
 
-    Delivery(Query.Builder query) {
+    Delivery(Query.Builder query, BooleanSupplier clientWaits) {
+      this.clientWaits = clientWaits;
       this.query = query;
       this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
     }
@@ -69,10 +97,13 @@ final class Attempts {
     void attempt() {
       calls++;
       sentNanos = loop.nanoTime();
-      query.setAttempt(Attempt.newBuilder().setEdge(edge).setNumber(++lastNumber));
+      long number = ++lastNumber;
+      underWay.put(number, this);
+      query.setAttempt(Attempt.newBuilder().setEdge(edge).setNumber(number));
       shards
           .call(query.getRoute().getShard(), ShardCalls.QUERY, query.build(), timeLeft())
           .whenComplete((answer, thrown) -> {
+            underWay.remove(number);
             if (thrown == null) {
               result.complete(answer);
             } else {
