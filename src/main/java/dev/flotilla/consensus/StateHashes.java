@@ -18,7 +18,7 @@ final class StateHashes {
   /** The pause between two chunks. With chunks of 512 KiB, a node reads at most 10 MiB a second. */
   private static final Duration PAUSE = Duration.ofMillis(50);
 
-  private final class Job {
+  private static final class Job {
     final Member member;
     final long index;
     final StateReader reader;
