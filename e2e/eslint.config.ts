@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["build", "eslint.config.ts"] },
+  { ignores: ["build", "src/generated", "eslint.config.ts"] },
   js.configs.recommended,
   typescript.configs.strictTypeChecked,
   {

@@ -12,3 +12,7 @@ import "./api/sizes.js";
 import "./api/usage.js";
 import "./api/cli.js";
 import "./api/bench.js";
+import "./orms/drizzle.js";
+import "./orms/kysely.js";
+import "./orms/prisma.js";
+import "./api/example.js";

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs a program to its end. */
-final class Shell {
+public final class Shell {
   private Shell() {}
 
-  static void run(Object... words) throws IOException, InterruptedException {
+  public static void run(Object... words) throws IOException, InterruptedException {
     List<String> command = Stream.of(words).map(Object::toString).toList();
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

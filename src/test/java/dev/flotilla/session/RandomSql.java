@@ -3,8 +3,8 @@ package dev.flotilla.session;
 import java.util.random.RandomGenerator;
 
 /** Random statements over a few tables, many of which fail. Their results are deterministic. */
-final class RandomSql {
-  static final String SCHEMA =
+public final class RandomSql {
+  public static final String SCHEMA =
       """
       CREATE TABLE tick (n); INSERT INTO tick VALUES (0);
       CREATE TABLE parent (id INTEGER PRIMARY KEY, a, b UNIQUE);
@@ -16,11 +16,11 @@ final class RandomSql {
 
   private final RandomGenerator random;
 
-  RandomSql(RandomGenerator random) {
+  public RandomSql(RandomGenerator random) {
     this.random = random;
   }
 
-  String next(boolean inTransaction) {
+  public String next(boolean inTransaction) {
     int dice = random.nextInt(100);
     if (dice < 30) {
       return query();

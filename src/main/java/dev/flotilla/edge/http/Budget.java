@@ -35,7 +35,8 @@ public final class Budget {
 
   /** Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. */
   public void checkRoom(long sizeBytes, long more) {
-    long limit = sizeBytes <= SMALL_BYTES ? capacityBytes : capacityBytes / 2;
+    // Answers can pass the capacity, since they grow as they are encoded.
+    long limit = sizeBytes <= SMALL_BYTES ? 2 * capacityBytes : capacityBytes / 2;
     if (heldBytes + more > limit) {
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
