@@ -1,6 +1,8 @@
 package dev.flotilla.control;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.runtime.Failure.Code;
@@ -10,10 +12,8 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -64,15 +64,10 @@ final class Courier implements ShardClient.Directory {
     if (onUnborn == null) {
       return;
     }
-    Set<Delivery> touched = new LinkedHashSet<>();
-    for (Entry entry : entries) {
-      if (entry.getShard() != 0) {
-        Delivery delivery = delivery(entry.getShard());
-        delivery.onPublished(entry);
-        touched.add(delivery);
-      }
-    }
-    touched.forEach(Delivery::pump);
+    entries.stream()
+        .filter(entry -> entry.getShard() != 0)
+        .collect(groupingBy(Entry::getShard, TreeMap::new, toList()))
+        .forEach((shard, own) -> delivery(shard).onPublished(own));
   }
 
   CompletableFuture<Void> committing(Entry entry) {

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -20,15 +21,21 @@ import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the creates, changes and deletes of databases. */
 final class Databases {
   private static final int REQUEST_KEY_BYTES = 16;
+  private static final int CACHED_ACCOUNTS = 100_000;
 
   private final Term term;
   private final CatalogMap map;
   private final Sequencer sequencer;
   private final ShardChooser chooser;
+
+  /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
+  private final Cache<Long, @Nullable Integer> ledgerShards =
+      Caffeine.newBuilder().maximumSize(CACHED_ACCOUNTS).executor(Runnable::run).build();
 
   Databases(Term term, Sequencer sequencer, ShardChooser chooser) {
     this.term = term;
@@ -60,9 +67,13 @@ final class Databases {
 
   private void createUnderFreeName(
       Request<Database> request, CreateDatabase create, ByteString key) {
-    Entry account = map.account(create.getAccount());
-    Group group = map.group(create.getAccount(), create.getGroup());
-    if (account == null) {
+    Integer ledgerShard = ledgerShards.get(create.getAccount(), this::ledgerShardOf);
+    // Nothing that a database takes from the default group ever changes, so it needs no read.
+    Group group =
+        create.getGroup().equals(CatalogMap.DEFAULT_GROUP)
+            ? Group.newBuilder().setName(CatalogMap.DEFAULT_GROUP).build()
+            : map.group(create.getAccount(), create.getGroup());
+    if (ledgerShard == null) {
       request.refuse(null, Accounts.noSuchAccount());
     } else if (group == null) {
       request.refuse(
@@ -71,7 +82,7 @@ final class Databases {
     } else if (create.getOverLimit()) {
       request.refuse(null, Code.BLOCKED.because("the organization is over its storage limit"));
     } else {
-      Database database = newDatabase(create, account.getAccount(), group);
+      Database database = newDatabase(create, ledgerShard, group);
       int shard = database.getRoute().getShard();
       answerOnceBorn(
           request,
@@ -80,14 +91,19 @@ final class Databases {
     }
   }
 
-  private Database newDatabase(CreateDatabase create, Account account, Group group) {
+  private @Nullable Integer ledgerShardOf(long account) {
+    Entry entry = map.account(account);
+    return entry == null ? null : entry.getAccount().getLedgerShard();
+  }
+
+  private Database newDatabase(CreateDatabase create, int ledgerShard, Group group) {
     Database.Builder database =
         Database.newBuilder()
-            .setAccount(account.getId())
+            .setAccount(create.getAccount())
             .setName(create.getName())
             .setGroup(group.getName())
             .setGroupId(group.getId())
-            .setLedgerShard(account.getLedgerShard())
+            .setLedgerShard(ledgerShard)
             .setCreatedAtMillis(term.context.loop().wallMillis());
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());

@@ -62,15 +62,26 @@ final class Delivery {
     return (failing || inFlight > 0) && term.nanoTime() - waitingSinceNanos > patience.toNanos();
   }
 
-  /** An idle shard's cursor is old, and would hold back trimming each time that it got an entry. */
-  void onPublished(Entry entry) {
-    if (entry.getPreviousInShard() <= committed.level()) {
-      committed.raise(entry.getSequence() - 1);
+  /** Sends the shard's newest entries as they are, if they are next, to spare reading them back. */
+  void onPublished(List<Entry> entries) {
+    Entry first = entries.getFirst();
+    if (first.getPreviousInShard() <= committed.level()) {
+      // An idle shard's cursor is old, and would hold back trimming each time that it got an entry.
+      committed.raise(first.getSequence() - 1);
     }
+    if (canSend() && first.getPreviousInShard() <= sent && entries.size() <= MAX_ENTRIES) {
+      sent = entries.getLast().getSequence();
+      send(entries, sent);
+    }
+    pump();
+  }
+
+  private boolean canSend() {
+    return !paused && inFlight < MAX_IN_FLIGHT;
   }
 
   void pump() {
-    while (!paused && inFlight < MAX_IN_FLIGHT && sent < lastPublished()) {
+    while (canSend() && sent < lastPublished()) {
       List<Entry> entries = term.log.entriesOf(shard, sent, MAX_ENTRIES);
       sent = entries.isEmpty() ? lastPublished() : entries.getLast().getSequence();
       send(entries, entries.isEmpty() ? 0 : sent);

@@ -87,11 +87,12 @@ final class Listings {
   }
 
   private Placements placementsSince(long knownVersion) {
-    long version =
-        map.placementEntries().values().stream().mapToLong(Entry::getSequence).max().orElse(0);
-    Placements.Builder placements = Placements.newBuilder().setVersion(version);
-    if (version > knownVersion) {
-      placements.addAllShards(map.placements());
+    Placements.Builder placements = Placements.newBuilder();
+    for (Entry entry : map.placementEntries().values()) {
+      placements.setVersion(Math.max(placements.getVersion(), entry.getSequence()));
+      if (entry.getSequence() > knownVersion) {
+        placements.addShards(entry.getPlacement());
+      }
     }
     return placements.build();
   }

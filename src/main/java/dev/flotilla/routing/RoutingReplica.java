@@ -18,7 +18,6 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.status.NodeStatus;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 
@@ -28,14 +27,17 @@ import java.util.List;
  */
 public final class RoutingReplica {
   private static final Duration FOLLOW_PERIOD = Duration.ofMillis(500);
+  private static final Duration STALL = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final CatalogLog log;
   private final Trimmer trimmer;
+  private final FeedReader reader;
   private final Voter voter;
   private final Recovery recovery;
   private final Rounds rounds;
   private final Inspector inspector;
+  private long copiedThrough;
 
   public RoutingReplica(NodeContext context) {
     this.context = context;
@@ -45,7 +47,7 @@ public final class RoutingReplica {
         context.topology().with(Role.ROUTING).stream()
             .filter(node -> !node.equals(context.self()))
             .toList();
-    FeedReader reader = new FeedReader(context, log);
+    this.reader = new FeedReader(context, log);
     this.voter = new Voter(context, log, reader);
     this.recovery = new Recovery(context, peers, voter, reader);
     this.rounds = new Rounds(context, peers, log, voter, reader);
@@ -59,8 +61,7 @@ public final class RoutingReplica {
     recovery.start();
     Duration phase = Duration.ofNanos(context.random().nextLong(FOLLOW_PERIOD.toNanos()));
     context.loop().repeat(phase, FOLLOW_PERIOD, this::followPeers);
-    Gauge.builder("flotilla.routing.published", () -> log.published().getSequence())
-        .register(context.metrics());
+    context.loop().repeat(STALL, STALL, this::reviveStalledCopy);
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -84,6 +85,17 @@ public final class RoutingReplica {
     if (!voter.isFed()) {
       rounds.join();
     }
+  }
+
+  /** If every replica has lost its log, only a control node's is left to finish a copy from. */
+  private void reviveStalledCopy() {
+    long published = log.published().getSequence();
+    if (!log.isWhole() && published == copiedThrough) {
+      for (Node control : context.topology().with(Role.CONTROL)) {
+        reader.offerSequencer(control, log.horizon().getTrimmed() + 1);
+      }
+    }
+    copiedThrough = published;
   }
 
   private void serveFeed() {

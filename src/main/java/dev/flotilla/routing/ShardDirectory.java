@@ -2,7 +2,6 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Maps;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -14,6 +13,7 @@ import dev.flotilla.wire.routing.PlacementsQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,8 +28,9 @@ public final class ShardDirectory implements ShardClient.Directory {
   private final NodeContext context;
   private final RoutingClient routing;
   private final SharedRun<Void> search;
-  private Placements latest = Placements.getDefaultInstance();
-  private Map<Integer, Placement> byShard = Map.of();
+  private final Map<Integer, Placement> byShard = new TreeMap<>();
+  private List<Placement> inOrder = List.of();
+  private long version;
 
   public ShardDirectory(NodeContext context, RoutingClient routing) {
     this.context = context;
@@ -62,22 +63,20 @@ public final class ShardDirectory implements ShardClient.Directory {
 
   @Override
   public List<Placement> known() {
-    return latest.getShardsList();
+    return inOrder;
   }
 
   private CompletableFuture<Void> refresh(boolean afterRound) {
     PlacementsQuery query =
-        PlacementsQuery.newBuilder()
-            .setKnownVersion(latest.getVersion())
-            .setAfterRound(afterRound)
-            .build();
+        PlacementsQuery.newBuilder().setKnownVersion(version).setAfterRound(afterRound).build();
     return routing.call(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
   }
 
   private void adopt(Placements answer) {
-    if (answer.getVersion() > latest.getVersion()) {
-      latest = answer;
-      byShard = Maps.uniqueIndex(answer.getShardsList(), Placement::getShard);
+    if (answer.getVersion() > version) {
+      version = answer.getVersion();
+      answer.getShardsList().forEach(placement -> byShard.put(placement.getShard(), placement));
+      inOrder = List.copyOf(byShard.values());
     }
   }
 }

@@ -12,9 +12,11 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Read;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The sequencer and the central store fail, one way at a time. */
@@ -166,6 +168,28 @@ class CentralFaultsTest {
     assertThat(rig.list("site-3-a")).containsExactly(kept);
     rig.churn(30);
     assertThat(rig.shards.objects()).containsExactly(kept);
+  }
+
+  @Test
+  void replicasThatAllLostTheirLogsFinishACopyThatWasCutOff() {
+    IntStream.range(0, 1_100)
+        .mapToObj(i -> rig.send(rig.creating("app-" + i)))
+        .toList()
+        .forEach(world::await);
+    rig.churn(400);
+    rig.runSeconds(45);
+    world
+        .network()
+        .dropIf(message -> message.body() instanceof Read it && it.getCursor().getSequence() > 0);
+
+    rig.replicas.forEach(replica -> world.machine(replica).crash());
+    rig.replicas.forEach(this::restartEmpty);
+    rig.runSeconds(10);
+    assertThat(rig.findSequencer()).isEmpty();
+    world.network().dropIf(_ -> false);
+    rig.awaitHealth();
+
+    assertThat(rig.list("site-3-a")).hasSize(1_100);
   }
 
   @Test
