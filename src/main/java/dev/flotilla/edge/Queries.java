@@ -51,12 +51,14 @@ public final class Queries {
   private final Locator locator;
   private final GroupCache groups;
   private final Deliveries deliveries;
+  private final Shedder shedder;
 
   Queries(
       NodeContext context, Tokens tokens, Locator locator, GroupCache groups, ShardClient shards) {
     this.tokens = tokens;
     this.locator = locator;
     this.groups = groups;
+    this.shedder = new Shedder(context.loop());
     this.deliveries = new Deliveries(context, shards);
   }
 
@@ -108,6 +110,11 @@ public final class Queries {
   /** The same, but if a pipeline with the caller's key has written, gives its answer again. */
   public CompletableFuture<Result> run(
       Access access, String baton, List<StreamRequest> requests, Caller caller) {
+    // A stream that is open may hold a lock, so it is let through to finish.
+    if (baton.isEmpty() && !shedder.admit(access.grant().getAccount())) {
+      return failedFuture(
+          Code.OVERLOADED.because("the account has its share of an overloaded edge"));
+    }
     Query.Builder query =
         Query.newBuilder()
             .setGrant(access.grant())

@@ -80,7 +80,7 @@ public final class DatabaseObject {
       return failedFuture(
           Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting"));
     }
-    if (opensStream && !node.admission.hasRoomFor(database.getAccount())) {
+    if (opensStream && !node.hasRoomFor(database.getAccount())) {
       return failedFuture(
           Code.OVERLOADED.because("the account has its share of requests on the database's host"));
     }

@@ -5,6 +5,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FairShares;
 import dev.flotilla.session.Session;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Database;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * object, so past half of it the oldest idle stream is closed early.
  */
 public final class Residents {
+  private static final int MAX_REQUESTS = 8_192;
 
   /** An object's heap, without its connections. */
   private static final long OBJECT_BYTES = 2_048;
@@ -34,13 +36,13 @@ public final class Residents {
   final Executor workers;
   final Quotas quotas;
   final PageCache cache;
-  final Admission admission = new Admission();
 
   /** The pages of all commits that are not yet stored. */
   final AtomicLong backlogBytes = new AtomicLong();
 
   private final long budgetBytes;
   private final Counter woken;
+  private final FairShares requests = new FairShares();
 
   /** Both longest idle first. A quiet object has no request and no stream. */
   private final SequencedSet<DatabaseObject> quiet = new LinkedHashSet<>();
@@ -68,7 +70,7 @@ public final class Residents {
     MeterRegistry metrics = context.metrics();
     this.woken = metrics.counter("flotilla.objects.woken");
     metrics.gauge("flotilla.objects.awake", this, it -> it.awake);
-    metrics.gauge("flotilla.objects.requests", admission, Admission::requests);
+    metrics.gauge("flotilla.objects.requests", requests, FairShares::total);
     metrics.gauge("flotilla.objects.idle.streams", this, it -> it.idleStreams.size());
     metrics.gauge("flotilla.objects.memory.bytes", this, it -> it.objectBytes + it.streamBytes);
     metrics.gauge("flotilla.objects.backlog.bytes", backlogBytes);
@@ -94,13 +96,17 @@ public final class Residents {
             .formatted(limits.idleTransactionMillis(), limits.idleStreamMillis()));
   }
 
+  boolean hasRoomFor(long account) {
+    return requests.hasRoomFor(account, MAX_REQUESTS);
+  }
+
   void onAdmitted(DatabaseObject object) {
-    admission.add(object.database().getAccount(), 1);
+    requests.add(object.database().getAccount(), 1);
     quiet.remove(object);
   }
 
   void onAnswered(DatabaseObject object) {
-    admission.add(object.database().getAccount(), -1);
+    requests.add(object.database().getAccount(), -1);
   }
 
   void onQuiet(DatabaseObject object) {
@@ -110,7 +116,7 @@ public final class Residents {
 
   void onStopped(DatabaseObject object, int unanswered, long connectionBytes) {
     awake--;
-    admission.add(object.database().getAccount(), -unanswered);
+    requests.add(object.database().getAccount(), -unanswered);
     objectBytes -= OBJECT_BYTES + connectionBytes;
     quiet.remove(object);
   }
