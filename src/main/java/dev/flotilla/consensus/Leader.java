@@ -107,18 +107,7 @@ final class Leader implements Role {
   }
 
   /** Sends what the turn's proposals and replies have made possible. */
-  boolean roundWanted;
-
-  boolean mayBeLazy() {
-    return followers.size() == 2
-        && followers.values().stream().allMatch(each -> each.fitTicks() > 0);
-  }
-
   void flush() {
-    if (roundWanted) {
-      roundWanted = false;
-      sendHeartbeats();
-    }
     followers.values().forEach(Progress::replicate);
     handover.completeIfReady(isEstablished());
   }
@@ -171,7 +160,7 @@ final class Leader implements Role {
 
   @Override
   public void onSynced(long index) {
-    syncedIndex = Math.max(syncedIndex, index);
+    syncedIndex = index;
     advanceCommit();
   }
 

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Trial;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.LogEntry;
@@ -87,20 +86,13 @@ final class Member implements Replica {
     if (current == null) {
       return failedFuture(notLeader());
     }
-    if (Trial.proposalGapNanos == 0) {
-      turns.wake(this);
-    } else {
-      turns.pace(this);
-    }
+    turns.wake(this);
     return current.propose(command);
   }
 
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     Tenure current = currentTenure();
-    if (Trial.quorumReads) {
-      turns.wake(this);
-    }
     return current == null ? failedFuture(notLeader()) : current.confirm(turns.now());
   }
 
@@ -137,14 +129,6 @@ final class Member implements Replica {
       context.metrics().counter("flotilla.raft.elections.won").increment();
       tenure = new Tenure(leader);
       machine.onLeading();
-    }
-  }
-
-  void release() {
-    Tenure current = currentTenure();
-    if (current != null) {
-      current.appendHeld();
-      turns.wake(this);
     }
   }
 

@@ -126,10 +126,6 @@ final class Raft {
   }
 
   /** The node is about to stop, so this replica should not lead. */
-  void setNow(long now) {
-    this.now = now;
-  }
-
   void leave() {
     leaving = true;
   }

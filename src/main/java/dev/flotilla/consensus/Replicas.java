@@ -8,7 +8,6 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Trial;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
@@ -196,7 +195,6 @@ public final class Replicas {
 
   /** All shards tick together, so their heartbeats to one peer share one envelope. */
   private void tick() {
-    Trial.poll();
     long now = turns.now();
     long entries = 0;
     for (Member member : members.values()) {

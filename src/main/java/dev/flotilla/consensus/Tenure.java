@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Trial;
 import dev.flotilla.wire.raft.LogEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,18 +36,11 @@ final class Tenure {
   CompletableFuture<Void> propose(ByteString command) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     held.add(new Held(command, result));
-    if (Trial.proposalGapNanos == 0) {
-      appendHeld();
-    }
+    appendHeld();
     return result;
   }
 
   CompletableFuture<Void> confirm(long now) {
-    if (Trial.quorumReads) {
-      leader.roundWanted = true;
-      reads.add(new Waiter(now + Timing.LEASE_NANOS - 1, new CompletableFuture<>()));
-      return reads.getLast().result;
-    }
     if (now < leader.leaseEnd() && reads.isEmpty()) {
       return completedFuture(null);
     }
@@ -58,9 +50,7 @@ final class Tenure {
 
   /** Acts on a lease that has been renewed, or a hand-over that has been given up. */
   void resume() {
-    if (Trial.proposalGapNanos == 0) {
-      appendHeld();
-    }
+    appendHeld();
     while (!reads.isEmpty() && reads.getFirst().mark < leader.leaseEnd()) {
       reads.removeFirst().result.complete(null);
     }
@@ -80,7 +70,7 @@ final class Tenure {
     reads.forEach(read -> read.result.completeExceptionally(notLeader));
   }
 
-  void appendHeld() {
+  private void appendHeld() {
     while (!held.isEmpty() && !leader.isHandingOver()) {
       Held proposal = held.removeFirst();
       long index = leader.append(LogEntry.newBuilder().setCommand(proposal.command));

@@ -1,7 +1,6 @@
 package dev.flotilla.consensus;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.runtime.Trial;
 import dev.flotilla.storage.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,27 +35,6 @@ final class Turns {
   /** The cores' time. It starts at 0, so it can be compared without fear of overflow. */
   long now() {
     return context.loop().nanoTime() - startNanos;
-  }
-
-  private final Set<Member> paced = new LinkedHashSet<>();
-  private long lastRelease;
-
-  void pace(Member member) {
-    if (paced.isEmpty()) {
-      Runnable release =
-          () -> {
-            lastRelease = now();
-            paced.forEach(Member::release);
-            paced.clear();
-          };
-      long wait = lastRelease + Trial.proposalGapNanos - now();
-      if (wait > 0) {
-        context.loop().schedule(Duration.ofNanos(wait), release);
-      } else {
-        context.loop().execute(release);
-      }
-    }
-    paced.add(member);
   }
 
   void wake(Member member) {
@@ -105,7 +83,6 @@ final class Turns {
     for (Member member : members) {
       Raft raft = member.raft;
       int changes = batch.changes().size();
-      raft.setNow(now());
       raft.drain(batch, early::add, late::add);
       if (batch.changes().size() > changes && !(raft.role() instanceof Follower)) {
         written.add(new Written(member, raft.term(), raft.log.lastIndex()));
@@ -116,22 +93,7 @@ final class Turns {
     if (!batch.isEmpty()) {
       context.store().write(batch);
     }
-    if (Trial.lazyLeader
-        && late.isEmpty()
-        && !written.isEmpty()
-        && written.stream()
-            .allMatch(
-                each -> each.member.raft.role() instanceof Leader leader && leader.mayBeLazy())) {
-      context
-          .loop()
-          .schedule(
-              Duration.ofMillis(3),
-              () -> {
-                if (written.stream().anyMatch(each -> each.member.raft.log.commit() < each.index)) {
-                  after(context.store().sync(), (_, thrown) -> onSynced(written, late, thrown));
-                }
-              });
-    } else if (!written.isEmpty() || !late.isEmpty()) {
+    if (!written.isEmpty() || !late.isEmpty()) {
       after(context.store().sync(), (_, thrown) -> onSynced(written, late, thrown));
     }
   }

@@ -51,10 +51,6 @@ final class SqlWorkers implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    if (dev.flotilla.runtime.Trial.sqlOnLoop) {
-      task.run();
-      return;
-    }
     Queued queued = new Queued(task, loop.nanoTime());
     lock.lock();
     try {

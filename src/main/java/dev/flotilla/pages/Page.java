@@ -30,7 +30,7 @@ public record Page(long version, byte[] bytes, int chainCost, boolean inherited)
    */
   public static Rewrite rewrite(int number, @Nullable Page before, long version, byte[] bytes) {
     boolean first = before == null || before.inherited;
-    if (before != null && !dev.flotilla.runtime.Trial.eagerPages) {
+    if (before != null) {
       byte[] delta = PageCodec.delta(number, before.bytes, bytes);
       int chainCost = before.chainCost + costOf(delta);
       if (chainCost < BYTES) {

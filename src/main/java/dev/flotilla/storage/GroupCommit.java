@@ -1,7 +1,6 @@
 package dev.flotilla.storage;
 
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.Trial;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,17 +39,7 @@ final class GroupCommit {
     return synced;
   }
 
-  private long lastStart;
-
   private void begin() {
-    long wait = lastStart + Trial.syncGapNanos - loop.nanoTime();
-    if (dirty && wait > 0) {
-      loop.schedule(java.time.Duration.ofNanos(wait), this::begin);
-      return;
-    }
-    if (dirty) {
-      lastStart = loop.nanoTime();
-    }
     List<CompletableFuture<Void>> group = waiting;
     waiting = new ArrayList<>();
     if (!dirty) {

@@ -116,44 +116,14 @@ final class Compare implements Callable<Integer> {
             ThreadLocalRandom random = ThreadLocalRandom.current();
             return workload.query(popularity.draw(random, 0), random.nextDouble() < writes);
           };
-      String[] all = System.getenv("VARIANTS").split(",");
-      for (int i = 0; i < warmUp; i++) {
-        try {
-          Files.writeString(dev.flotilla.runtime.Trial.FILE, all[i % all.length]);
-        } catch (IOException e) {
-          throw new java.io.UncheckedIOException(e);
-        }
-        ClosedLoop.run(
-            target, clientCounts.getLast(), Long.MAX_VALUE, Duration.ofSeconds(1), query);
-      }
+      ClosedLoop.run(
+          target, clientCounts.getLast(), Long.MAX_VALUE, Duration.ofSeconds(warmUp), query);
       warmUp = warmUpSeconds / 6;
-      List<String> variants =
-          new java.util.ArrayList<>(List.of(System.getenv("VARIANTS").split(",")));
-      java.util.Collections.shuffle(variants);
-      java.util.SortedSet<String> lines = new java.util.TreeSet<>();
-      for (String variant : variants) {
-        try {
-          Files.writeString(dev.flotilla.runtime.Trial.FILE, variant);
-        } catch (IOException e) {
-          throw new java.io.UncheckedIOException(e);
-        }
-        ClosedLoop.run(
-            target, clientCounts.getLast(), Long.MAX_VALUE, Duration.ofSeconds(1), query);
-        for (int clients : clientCounts) {
-          var m =
-              ClosedLoop.run(target, clients, Long.MAX_VALUE, Duration.ofSeconds(seconds), query);
-          lines.add(
-              "%03d %s %.0f %.0f %.2f %.2f"
-                  .formatted(
-                      clients,
-                      variant,
-                      m.perSecond(),
-                      m.cpuMicros(),
-                      m.p50Millis(),
-                      m.p99Millis()));
-        }
+      for (int clients : clientCounts) {
+        var measured =
+            ClosedLoop.run(target, clients, Long.MAX_VALUE, Duration.ofSeconds(seconds), query);
+        print(kind, databases, "%.0f%% writes".formatted(100 * writes), clients, measured);
       }
-      lines.forEach(System.out::println);
     }
   }
 
