@@ -201,9 +201,10 @@ public final class Replicas {
       member.raft.tick(now);
       member.settle();
       sender.serve(member);
-      scrubber.consider(member, now);
+
       entries += member.logEntries();
     }
+    scrubber.tick(members.values(), now);
     logEntries.set(entries);
     cacheBytes.set(cache.usedBytes());
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -10,6 +11,7 @@ import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,20 +47,23 @@ final class Scrubber {
     this.periodNanos = tuning.scrubPeriod().toNanos();
   }
 
-  /** Starts a scrub of the member's shard, if one is due. */
-  void consider(Member member, long now) {
-    Leader leader = member.leader();
-    if (leader == null) {
-      disputed.remove(member.shard());
-    } else if (!busy
-        && now >= dueNanos.computeIfAbsent(member.shard(), _ -> now + drawWait())
-        && member.members().size() > 1
-        && !leader.isHandingOver()
-        && leader.followers().stream().allMatch(follower -> follower.fitTicks() > 0)) {
-      busy = true;
-      long index = leader.append(LogEntry.newBuilder().setScrub(Empty.getDefaultInstance()));
-      turns.wake(member);
-      new Round(member, leader, index).collect();
+  /** Starts on the shard that is longest overdue, so that none starves when a pass takes long. */
+  void tick(Collection<Member> members, long now) {
+    Member next = null;
+    long earliest = now;
+    for (Member member : members) {
+      if (member.leader() == null) {
+        disputed.remove(member.shard());
+        continue;
+      }
+      long due = dueNanos.computeIfAbsent(member.shard(), _ -> now + drawWait());
+      if (!busy && due < earliest && isReady(member)) {
+        next = member;
+        earliest = due;
+      }
+    }
+    if (next != null) {
+      begin(next, requireNonNull(next.leader()));
     }
   }
 
@@ -66,6 +71,20 @@ final class Scrubber {
     for (int shard : disputed) {
       status.addStuck("shard " + shard + " has copies that differ, and no majority agrees");
     }
+  }
+
+  private static boolean isReady(Member member) {
+    Leader leader = requireNonNull(member.leader());
+    return !member.isOnlyVoter()
+        && !leader.isHandingOver()
+        && leader.followers().stream().allMatch(follower -> follower.fitTicks() > 0);
+  }
+
+  private void begin(Member member, Leader leader) {
+    busy = true;
+    long index = leader.append(LogEntry.newBuilder().setScrub(Empty.getDefaultInstance()));
+    turns.wake(member);
+    new Round(member, leader, index).collect();
   }
 
   private long drawWait() {

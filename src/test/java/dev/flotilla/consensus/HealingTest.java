@@ -114,6 +114,16 @@ final class HealingTest {
   }
 
   @Test
+  void everyShardIsScrubbedEvenIfAPassTakesLongerThanThePeriod() {
+    for (int shard = 1; shard <= 60; shard++) {
+      rig.found(shard, "a", "b", "c");
+    }
+    corrupt("b", 1);
+    rig.runSeconds(120);
+    assertThat(rig.counter("b", "rebuilds")).isEqualTo(1);
+  }
+
+  @Test
   void aScrubWithNoMajorityDestroysNothingAndSaysSo() {
     corrupt("b", 1);
     corrupt("c", 2);
