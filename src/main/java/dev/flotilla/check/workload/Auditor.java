@@ -34,17 +34,20 @@ final class Auditor {
 
   void audit(Tenant tenant) {
     Listing listing = deadline.retry(() -> tenant.list(edges.any()), done -> done.exchange().ok());
-    listing
-        .ids()
-        .forEach((name, id) ->
-            deadline.retry(
-                () -> edges.record(audit(tenant.byName(tenant.name(name), id))),
-                done -> !done.exchange().inconclusive()));
+    try (Clients clients = new Clients()) {
+      listing
+          .ids()
+          .forEach((name, id) -> clients.start(() -> insist(tenant.byName(tenant.name(name), id))));
+    }
     Deadline.sleep(SETTLE);
     for (EdgeClient edge : edges.all()) {
       tenant.list(edge);
       deadline.retry(() -> tenant.readUsage(edge), done -> done.exchange().ok());
     }
+  }
+
+  private void insist(Database database) {
+    deadline.retry(() -> edges.record(audit(database)), done -> !done.exchange().inconclusive());
   }
 
   private Audit audit(Database database) {
