@@ -20,7 +20,7 @@ it("the example backend makes, previews, migrates and restores an app", async (t
     env: {
       FLOTILLA_URL: cluster.edge(0),
       FLOTILLA_ORG: account.slug,
-      FLOTILLA_API_TOKEN: account.token,
+      FLOTILLA_TOKEN: account.token,
       PORT: "0",
     },
     stdio: ["ignore", "pipe", "inherit"],

@@ -15,7 +15,7 @@ function setting(name: string): string {
 const builder = new Builder(
   setting("FLOTILLA_URL"),
   setting("FLOTILLA_ORG"),
-  setting("FLOTILLA_API_TOKEN"),
+  setting("FLOTILLA_TOKEN"),
 );
 
 /** Gives nothing for a request that matches no route. */
