@@ -3,6 +3,7 @@ package dev.flotilla.cli;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Trust;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -36,6 +37,7 @@ final class DatabaseStreams implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
+          .sslContext(Trust.forJdk())
           .connectTimeout(CONNECT_TIMEOUT)
           .build();
   private final URI base;

@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static dev.flotilla.session.SqlFailure.Code.TRANSACTION_LOST;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
@@ -163,8 +164,12 @@ final class Engine {
     Prepared prepared = execution.prepared();
     prepared.release();
     // Under OR FAIL a statement keeps the changes that came before its error.
+    Effect effect = execution.effect();
     if (file.isSealed() || (prepared.kind().changesRows() && connection.changes() > 0)) {
-      tally.add(execution.effect());
+      tally.add(effect);
+    } else if (effect.rowsWritten() > 0) {
+      // Only its triggers wrote, and SQLite does not say whether their rows were kept.
+      tally.add(new Effect(0, false, effect.mayGrow()));
     }
     settle();
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.

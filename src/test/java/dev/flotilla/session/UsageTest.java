@@ -119,6 +119,22 @@ class UsageTest extends SessionFixture {
   }
 
   @Test
+  void failedStatementCannotSmuggleRowsPastTheLimit() {
+    Client client =
+        connect(
+            SCHEMA
+                + """
+                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
+                  INSERT INTO log VALUES (zeroblob(9000)); SELECT RAISE(FAIL, 'kept');
+                END
+                """);
+    database.overLimit = true;
+    client.run("BEGIN");
+    assertThat(client.error("INSERT INTO t VALUES (3, 0)")).endsWith("kept");
+    assertThat(client.error("COMMIT")).startsWith("BLOCKED");
+  }
+
+  @Test
   void limitThatArrivesDuringATransactionBlocksItsCommit() {
     Client client = connect(SCHEMA);
     client.run("BEGIN", "INSERT INTO t VALUES (3, 0)");
