@@ -22,6 +22,9 @@ final class Api {
   final NativeFunction resultText;
   final NativeFunction resultError;
   final NativeFunction valueText;
+  final NativeFunction resultValue;
+  final NativeFunction valueBytes;
+  final NativeFunction userData;
   final NativeFunction setAuthorizer;
   final NativeFunction progressHandler;
   final NativeFunction preupdateHook;
@@ -50,6 +53,7 @@ final class Api {
   final NativeFunction bindDouble;
   final NativeFunction bindText;
   final NativeFunction bindBlob;
+  final NativeFunction bindValue;
   final NativeFunction columnCount;
   final NativeFunction columnName;
   final NativeFunction columnDecltype;
@@ -58,6 +62,7 @@ final class Api {
   final NativeFunction columnDouble;
   final NativeFunction columnText;
   final NativeFunction columnBlob;
+  final NativeFunction columnValue;
   final NativeFunction columnBytes;
 
   Api(SymbolLookup library) {
@@ -77,6 +82,9 @@ final class Api {
     resultText = find(library, "sqlite3_result_text");
     resultError = find(library, "sqlite3_result_error");
     valueText = find(library, "sqlite3_value_text");
+    resultValue = find(library, "sqlite3_result_value");
+    valueBytes = find(library, "sqlite3_value_bytes");
+    userData = find(library, "sqlite3_user_data");
     setAuthorizer = find(library, "sqlite3_set_authorizer");
     progressHandler = find(library, "sqlite3_progress_handler");
     preupdateHook = find(library, "sqlite3_preupdate_hook");
@@ -105,6 +113,7 @@ final class Api {
     bindDouble = find(library, "sqlite3_bind_double");
     bindText = find(library, "sqlite3_bind_text");
     bindBlob = find(library, "sqlite3_bind_blob");
+    bindValue = find(library, "sqlite3_bind_value");
     columnCount = find(library, "sqlite3_column_count");
     columnName = find(library, "sqlite3_column_name");
     columnDecltype = find(library, "sqlite3_column_decltype");
@@ -113,6 +122,7 @@ final class Api {
     columnDouble = find(library, "sqlite3_column_double");
     columnText = find(library, "sqlite3_column_text");
     columnBlob = find(library, "sqlite3_column_blob");
+    columnValue = find(library, "sqlite3_column_value");
     columnBytes = find(library, "sqlite3_column_bytes");
   }
 }

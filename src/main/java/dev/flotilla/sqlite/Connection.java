@@ -22,14 +22,16 @@ public final class Connection implements AutoCloseable {
     PARAMETERS(9),
     HELPER_THREADS(11);
 
-    private final int code;
+    final int code;
 
     Limit(int code) {
       this.code = code;
     }
   }
 
-  private static final int OPEN_READWRITE_CREATE_NOMUTEX = 0x2 | 0x4 | 0x8000;
+  /** Read, write and create, with no mutex. */
+  static final int OPEN_FLAGS = 0x2 | 0x4 | 0x8000;
+
   private static final int UTF8_INNOCUOUS = 0x1 | 0x200000;
   private static final int DBCONFIG_ENABLE_FKEY = 1002;
   private static final int DBCONFIG_ENABLE_FTS3_TOKENIZER = 1004;
@@ -67,6 +69,7 @@ public final class Connection implements AutoCloseable {
   private final Api api;
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
+  private final CostlyFunctions costlyFunctions;
   private long handle;
   private @Nullable Throwable callbackFailure;
   private int allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
@@ -76,6 +79,7 @@ public final class Connection implements AutoCloseable {
   private Connection(Api api, Supervisor supervisor) {
     this.api = api;
     this.supervisor = supervisor;
+    this.costlyFunctions = new CostlyFunctions(this, api);
   }
 
   static Connection open(Api api, Supervisor supervisor) {
@@ -91,7 +95,7 @@ public final class Connection implements AutoCloseable {
 
   private void connect() {
     long result = enter().scratch.address();
-    long code = api.open.call(DATABASE_NAME, result, OPEN_READWRITE_CREATE_NOMUTEX, NULL);
+    long code = api.open.call(DATABASE_NAME, result, OPEN_FLAGS, NULL);
     handle = Memory.getLong(result);
     check(code);
     setLimit(Limit.PATTERN_BYTES, MAX_PATTERN_BYTES);
@@ -105,6 +109,7 @@ public final class Connection implements AutoCloseable {
     configure(DBCONFIG_DQS_DDL, true);
     execute("PRAGMA secure_delete = OFF");
     check(api.dropModules.call(handle, MODULES));
+    costlyFunctions.define();
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
@@ -118,7 +123,13 @@ public final class Connection implements AutoCloseable {
   }
 
   private void defineFunction(long name, int arguments, long body) {
-    check(api.createFunction.call(handle, name, arguments, UTF8_INNOCUOUS, NULL, body, NULL, NULL));
+    defineFunction(name, arguments, 0, NULL, body);
+  }
+
+  void defineFunction(long name, int arguments, int flags, long data, long body) {
+    check(
+        api.createFunction.call(
+            handle, name, arguments, UTF8_INNOCUOUS | flags, data, body, NULL, NULL));
   }
 
   /**
@@ -205,6 +216,7 @@ public final class Connection implements AutoCloseable {
   public void close() {
     CallingThread thread = enter();
     check(api.close.call(handle));
+    costlyFunctions.close();
     handle = NULL;
     thread.connection = null;
   }
@@ -265,6 +277,10 @@ public final class Connection implements AutoCloseable {
 
   Supervisor supervisor() {
     return supervisor;
+  }
+
+  CostlyFunctions costlyFunctions() {
+    return costlyFunctions;
   }
 
   OpenFiles files() {

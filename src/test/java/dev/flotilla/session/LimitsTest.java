@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 class LimitsTest extends SessionFixture {
   private static final int MIB = 1 << 20;
   private static final Limits SMALL =
-      new Limits(MIB, 16 * MIB, 8 * MIB, MIB, 32_766, 2000, 30_000, 10_000, 300_000, 8 * MIB, 12 * MIB, 32 * MIB);
+      new Limits(
+          MIB, 16 * MIB, 8 * MIB, MIB, 32_766, 2000, 30_000, 10_000, 300_000, 8 * MIB, 12 * MIB,
+          32 * MIB);
 
   private static String repeat(int count, String separator, IntFunction<String> part) {
     return IntStream.rangeClosed(1, count).mapToObj(part).collect(Collectors.joining(separator));
@@ -32,20 +34,25 @@ class LimitsTest extends SessionFixture {
     String longest = "SELECT '" + "x".repeat(MIB - 9) + "'";
     client.run(longest);
     assertThat(client.error(longest + " ")).contains("one statement is 1 MiB");
-    assertThat(client.send(sequence(("SELECT '" + "x".repeat(MIB / 2) + "';").repeat(5))).hasOk()).isTrue();
+    assertThat(client.send(sequence(("SELECT '" + "x".repeat(MIB / 2) + "';").repeat(5))).hasOk())
+        .isTrue();
     assertThat(client.error("SELECT ?", new byte[8 * MIB + 1])).contains("value or row is 8 MiB");
     assertThat(client.error("SELECT zeroblob(9000000)")).contains("value or row is 8 MiB");
     assertThat(client.error("SELECT " + repeat(2001, ",", _ -> "1"))).contains("2000 columns");
-    assertThat(client.error("SELECT 1 IN (" + repeat(32_767, ",", _ -> "?") + ")")).contains("32766 parameters");
+    assertThat(client.error("SELECT 1 IN (" + repeat(32_767, ",", _ -> "?") + ")"))
+        .contains("32766 parameters");
   }
 
   @Test
   void answerThatIsTooLargeChangesNothing() {
     limits = SMALL;
     Client client = connect("CREATE TABLE t (a)");
-    assertThat(client.error(fill(2) + " RETURNING a")).startsWith("RESPONSE_TOO_LARGE").contains("1 MiB");
+    assertThat(client.error(fill(2) + " RETURNING a"))
+        .startsWith("RESPONSE_TOO_LARGE")
+        .contains("1 MiB");
     client.run("BEGIN");
-    assertThat(client.error(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT i FROM n")).startsWith("RESPONSE_TOO_LARGE");
+    assertThat(client.error(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT i FROM n"))
+        .startsWith("RESPONSE_TOO_LARGE");
     assertThat(client.error(fill(2) + " RETURNING a")).startsWith("RESPONSE_TOO_LARGE");
     assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
     assertThat(database.commits).isEmpty();
@@ -57,7 +64,9 @@ class LimitsTest extends SessionFixture {
     String half = "SELECT zeroblob(600000)";
     Session.Run run = connect().start(execute(half), execute(half), execute("SELECT 1"));
     run.advance();
-    assertThat(run.results()).extracting(result -> result.getError().getCode()).containsExactly("", "RESPONSE_TOO_LARGE", "");
+    assertThat(run.results())
+        .extracting(result -> result.getError().getCode())
+        .containsExactly("", "RESPONSE_TOO_LARGE", "");
   }
 
   @Test
@@ -67,7 +76,8 @@ class LimitsTest extends SessionFixture {
     assertThat(client.error(fill(9))).startsWith("SQLITE_FULL").contains("8 MiB", "transaction");
     client.run(fill(7));
     assertThat(client.error(fill(7))).startsWith("SQLITE_FULL").contains("12 MiB", "database");
-    assertThat(client.query("SELECT count(*), min(integrity_check) FROM t, pragma_integrity_check")).isEqualTo("70|ok");
+    assertThat(client.query("SELECT count(*), min(integrity_check) FROM t, pragma_integrity_check"))
+        .isEqualTo("70|ok");
     assertThat(database.commits).hasSize(1);
   }
 
@@ -102,27 +112,55 @@ class LimitsTest extends SessionFixture {
     Client client = connect();
     String sort = "SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)";
     assertThat(client.query(NUMBERS.formatted(2000) + sort)).isEqualTo("2000");
-    assertThat(client.error(NUMBERS.formatted(20_000) + sort)).contains("64 MiB", "temporary files");
+    assertThat(client.error(NUMBERS.formatted(20_000) + sort))
+        .contains("64 MiB", "temporary files");
+  }
+
+  @Test
+  void functionThatCouldRunForDaysIsRefused() {
+    Client client =
+        connect(
+            "CREATE TABLE t (a, b AS (replace(a, 'x', 'y'))); CREATE INDEX i ON t (instr(a, 'x'))");
+    String text = "a".repeat(2 * MIB);
+    for (String call :
+        List.of("trim(?1, ?1)", "instr(?1, ?1)", "replace(?1, ?1, '')", "json_patch(?1, ?1)")) {
+      assertThat(client.error("SELECT " + call, text)).contains("would take too long", "limit");
+    }
+    assertThat(client.error("SELECT replace(?, 'a', 'aaaaa')", text)).startsWith("SQLITE_TOOBIG");
+    assertThat(client.error("SELECT json_patch('{', '{}')"))
+        .isEqualTo("SQLITE_ERROR: malformed JSON");
+
+    client.execute("INSERT INTO t VALUES (? || 'x')", text);
+    assertThat(connect().query("SELECT ltrim(b, 'a') FROM t INDEXED BY i WHERE instr(a, 'x') > 1"))
+        .isEqualTo("y");
+    assertThat(client.query("SELECT json_array(json_patch('{}', '{\"a\":1}')), trim(' x ')"))
+        .isEqualTo("[{\"a\":1}]|x");
   }
 
   @Test
   void compilingIsBoundedInTime() {
     Client client = connect();
     nanosPerClockReading = REQUEST_NANOS / 100;
-    String doubling = repeat(40, ",", i -> "v%d AS (SELECT 1 FROM v%d a, v%<d b)".formatted(i, i - 1));
-    assertThat(client.error("WITH v0 AS (SELECT 1), " + doubling + " SELECT * FROM v40")).startsWith("SQLITE_INTERRUPT");
+    String doubling =
+        repeat(40, ",", i -> "v%d AS (SELECT 1 FROM v%d a, v%<d b)".formatted(i, i - 1));
+    assertThat(client.error("WITH v0 AS (SELECT 1), " + doubling + " SELECT * FROM v40"))
+        .startsWith("SQLITE_INTERRUPT");
   }
 
   @Test
   void interruptStopsARunFromAnotherThread() throws Exception {
     Session.Run run =
-        connect().start(execute(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT max(i) FROM n"), execute("SELECT 1"));
+        connect()
+            .start(
+                execute(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT max(i) FROM n"),
+                execute("SELECT 1"));
     FutureTask<Boolean> running = new FutureTask<>(run::advance);
     Thread.ofPlatform().start(running);
     Thread.sleep(50);
     run.interrupt();
     assertThat(running.get()).isTrue();
-    assertThat(run.results()).allMatch(result -> result.getError().getCode().equals("SQLITE_INTERRUPT"));
+    assertThat(run.results())
+        .allMatch(result -> result.getError().getCode().equals("SQLITE_INTERRUPT"));
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class RandomSql {
         "SELECT count(*), sum(length(b)) FROM %s".formatted(table()),
         "SELECT x.id, y.id FROM %s x JOIN %s y ON x.a = y.id ORDER BY 1, 2"
             .formatted(table(), table()),
+        "SELECT instr(%s, %s), replace(%1$s, %2$s, 1), rtrim(%1$s, %2$s)".formatted(word(), word()),
         "SELECT last_insert_rowid(), total_changes()",
         "SELECT name FROM sqlite_schema ORDER BY name",
         "SELECT name FROM pragma_table_info('%s')".formatted(table()),
@@ -92,6 +93,11 @@ public final class RandomSql {
         "'é" + key() + "'",
         "x'00ff'",
         "hex(zeroblob(%d))".formatted(random.nextInt(6000)));
+  }
+
+  private String word() {
+    // No empty text, for which the type of replace()'s result depends on the version.
+    return pick("NULL", "'é'", "'1é1'", "11", "1.5", "x'31'");
   }
 
   private int key() {

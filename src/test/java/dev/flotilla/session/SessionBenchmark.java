@@ -44,6 +44,7 @@ final class SessionBenchmark {
     SessionBenchmark one = new SessionBenchmark();
     report("point read", 200_000, one::pointRead);
     report("point read, compiled each time", 30_000, one::compiledRead);
+    report("replace() on 10,000 rows", 20, one::replace);
     report("update and commit", 30_000, one::update);
     report("open, first query and close", 3000, one::firstQuery);
     report("create the schema", 200, _ -> migrate());
@@ -68,6 +69,10 @@ final class SessionBenchmark {
 
   private void compiledRead(int round) {
     run(warm, execute(POINT_READ.replace("?", Integer.toString(key(round)))));
+  }
+
+  private void replace(int round) {
+    run(warm, execute("SELECT max(replace(name, 'name', 'row')) FROM t0"));
   }
 
   private void update(int round) {

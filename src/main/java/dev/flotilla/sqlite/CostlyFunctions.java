@@ -1,0 +1,158 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.Memory.WORD_BYTES;
+import static dev.flotilla.sqlite.ResultCode.OK;
+
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Stands in front of the SQL functions whose time can be the product of their first two arguments'
+ * lengths. Nothing can interrupt a function, and one call of {@code trim} could run for days.
+ *
+ * <p>A call that is small enough is passed on to the real function, which only a second, empty
+ * connection can still reach. That one is opened when needed, and its memory is its owner's.
+ */
+final class CostlyFunctions {
+  /** {@code maxProduct} lets the worst call run for about ten seconds. */
+  private record Function(String name, int arguments, long maxProduct, int sinceVersion) {}
+
+  private static final List<Function> FUNCTIONS =
+      List.of(
+          new Function("instr", 2, 1L << 40, 0),
+          new Function("replace", 3, 1L << 40, 0),
+          new Function("trim", 2, 1L << 32, 0),
+          new Function("ltrim", 2, 1L << 32, 0),
+          new Function("rtrim", 2, 1L << 32, 0),
+          new Function("unhex", 2, 1L << 32, 3_041_000),
+          new Function("json_patch", 2, 1L << 37, 0),
+          new Function("jsonb_patch", 2, 1L << 37, 3_045_000));
+
+  private static final long[] NAMES =
+      FUNCTIONS.stream().map(Function::name).mapToLong(Memory::constant).toArray();
+  private static final long BODY = new Upcalls(MethodHandles.lookup()).pointer("call");
+  private static final long IN_MEMORY = Memory.constant(":memory:");
+  private static final long FAILED = Memory.constant("the function failed");
+  private static final int DETERMINISTIC = 0x800;
+  private static final int RESULT_SUBTYPE = 0x1000000;
+  private static final long SMALL_PRODUCT = 1 << 16;
+
+  private final Connection owner;
+  private final Api api;
+  private final long[] statements = new long[FUNCTIONS.size()];
+  private long helper;
+
+  CostlyFunctions(Connection owner, Api api) {
+    this.owner = owner;
+    this.api = api;
+  }
+
+  void define() {
+    int version = (int) api.libversionNumber.call(0);
+    for (int index = 0; index < FUNCTIONS.size(); index++) {
+      Function function = FUNCTIONS.get(index);
+      if (version >= function.sinceVersion()) {
+        int flags = DETERMINISTIC | (function.name().startsWith("json") ? RESULT_SUBTYPE : 0);
+        owner.defineFunction(NAMES[index], function.arguments(), flags, index, BODY);
+      }
+    }
+  }
+
+  static void call(long result, int count, long arguments) {
+    Connection connection = CallingThread.caller();
+    try {
+      connection.costlyFunctions().evaluate(result, arguments);
+    } catch (RuntimeException | Error e) {
+      // Left alone, the failure would pass for a NULL.
+      connection.callbackFailed(e);
+      connection.api().resultError.call(result, FAILED, -1);
+    }
+  }
+
+  private void evaluate(long result, long arguments) {
+    int index = (int) api.userData.callLeaf(result, 0);
+    Function function = FUNCTIONS.get(index);
+    checkCost(function, bytes(arguments, 0) * bytes(arguments, 1));
+    long statement = statement(index);
+    try {
+      for (int position = 0; position < function.arguments(); position++) {
+        expect(OK, api.bindValue.call(statement, position + 1, argument(arguments, position)));
+      }
+      expect(ResultCode.ROW, api.step.call(statement));
+      api.resultValue.call(result, api.columnValue.call(statement, 0));
+    } finally {
+      api.reset.call(statement);
+      api.clearBindings.call(statement);
+    }
+  }
+
+  private void checkCost(Function function, long product) {
+    if (product > function.maxProduct()) {
+      throw new SqliteException(
+          ResultCode.ERROR,
+          "%s() would take too long: the limit on the product of its first two arguments' lengths is %d"
+              .formatted(function.name(), function.maxProduct()),
+          null);
+    }
+    if (product > SMALL_PRODUCT) {
+      owner.supervisor().checkProgress();
+    }
+  }
+
+  private static long argument(long arguments, long position) {
+    return Memory.getLong(arguments + position * WORD_BYTES);
+  }
+
+  private long bytes(long arguments, int position) {
+    return (int) api.valueBytes.call(argument(arguments, position));
+  }
+
+  private long statement(int index) {
+    if (statements[index] == NULL) {
+      Function function = FUNCTIONS.get(index);
+      String parameters = String.join(",", Collections.nCopies(function.arguments(), "?"));
+      try (Arena arena = Arena.ofConfined()) {
+        long out = arena.allocate(WORD_BYTES, WORD_BYTES).address();
+        long sql =
+            arena.allocateFrom("SELECT " + function.name() + "(" + parameters + ")").address();
+        openHelper(out);
+        expect(OK, api.prepare.call(helper, sql, -1, 0, out, NULL));
+        statements[index] = Memory.getLong(out);
+      }
+    }
+    return statements[index];
+  }
+
+  private void openHelper(long out) {
+    if (helper != NULL) {
+      return;
+    }
+    int code = (int) api.open.call(IN_MEMORY, out, Connection.OPEN_FLAGS, NULL);
+    if (code != OK) {
+      api.close.call(Memory.getLong(out));
+      throw new SqliteException(code, "out of memory", null);
+    }
+    helper = Memory.getLong(out);
+    int valueLimit = Connection.Limit.VALUE_BYTES.code;
+    api.limit.call(helper, valueLimit, api.limit.call(owner.handle(), valueLimit, -1));
+  }
+
+  private void expect(int expected, long code) {
+    if ((int) code != expected) {
+      throw new SqliteException((int) code, Memory.getString(api.errmsg.call(helper)), null);
+    }
+  }
+
+  void close() {
+    if (helper != NULL) {
+      for (long statement : statements) {
+        api.finalizeStatement.call(statement);
+      }
+      api.close.call(helper);
+      helper = NULL;
+    }
+  }
+}
