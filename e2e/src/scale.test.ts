@@ -11,7 +11,7 @@ interface Waits {
 
 interface Traffic {
   queries: number;
-  errors: object;
+  errors: Record<string, number>;
   waits: { missing_name: Waits };
 }
 
@@ -45,8 +45,10 @@ describe("at scale", () => {
     const { centre_up: up, centre_down: down } = figures;
 
     for (const { route_misses, traffic } of [up, down]) {
-      assert.ok(route_misses > 200 && traffic.waits.missing_name.count > 200);
-      assert.deepEqual(traffic.errors, {});
+      // A 404 is never a guess, so a missing name gets 503 when the other sites are slow to answer.
+      const { "missing_name: 503 UNAVAILABLE": unsure = 0, ...errors } = traffic.errors;
+      assert.ok(route_misses > 200 && traffic.waits.missing_name.count - unsure > 200);
+      assert.deepEqual(errors, {});
     }
     assert.deepEqual(up.control_calls, {});
     // The sequencer's chores go on: a probe and up to two reads of a scrub each second, and a trim.

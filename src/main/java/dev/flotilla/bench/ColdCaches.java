@@ -58,8 +58,6 @@ final class ColdCaches extends Scenario {
     checkState(!fleet.callsServedBy("control").isEmpty(), "control's metrics show no creates");
 
     terminal.progress("With no queries");
-    restartEdges(fleet);
-    fleet.awaitHealth();
     Phase noQueries = measure(stage, /* loaded= */ false);
 
     terminal.progress("With cold caches");
@@ -93,6 +91,7 @@ final class ColdCaches extends Scenario {
     Tally tally = new Tally(workload.timeout());
     tally.begin();
     Map<String, Long> callsBefore = fleet.callsServedBy("control");
+    long missesBefore = routeMisses(fleet);
     StoreMeter.Reading start = store.read();
     Load load =
         loaded
@@ -106,12 +105,11 @@ final class ColdCaches extends Scenario {
     Map<String, Long> calls = new TreeMap<>(fleet.callsServedBy("control"));
     calls.replaceAll((method, count) -> count - callsBefore.getOrDefault(method, 0L));
     calls.values().removeIf(count -> count == 0);
-    long misses =
-        (long)
-            fleet
-                .metricsOf("edge")
-                .mapToDouble(m -> m.sum("flotilla_edge_route_misses_total"))
-                .sum();
-    return new Phase(operations, calls, misses, tally.summary());
+    return new Phase(operations, calls, routeMisses(fleet) - missesBefore, tally.summary());
+  }
+
+  private static long routeMisses(LocalFleet fleet) {
+    return (long)
+        fleet.metricsOf("edge").mapToDouble(m -> m.sum("flotilla_edge_route_misses_total")).sum();
   }
 }

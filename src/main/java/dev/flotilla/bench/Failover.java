@@ -1,6 +1,7 @@
 package dev.flotilla.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -8,6 +9,7 @@ import dev.flotilla.client.AdminClient;
 import dev.flotilla.client.ClusterFile.Node;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -73,7 +75,6 @@ final class Failover extends Scenario {
     Totals killed = newTotals();
     Totals paused = newTotals();
     for (int trial = 0; trial < trials; trial++) {
-      terminal.progress("Trial " + (trial + 1) + " of " + trials);
       runTrial(stage, Fault.PAUSE, hosts.get(trial % hosts.size()), paused);
       runTrial(stage, Fault.KILL, hosts.get((trial + 1) % hosts.size()), killed);
     }
@@ -121,7 +122,7 @@ final class Failover extends Scenario {
             workload,
             stage.population(),
             samples::add,
-            _ -> {});
+            totals.ledElsewhere::sentLate);
     Thread.sleep(LEAD_IN);
 
     long beforeNanos = System.nanoTime();
@@ -134,6 +135,14 @@ final class Failover extends Scenario {
       (led.contains(shardOf.get(sample.database())) ? totals.ledThere : totals.ledElsewhere)
           .accept(sample);
     }
+    Sample slowest = Collections.max(samples, comparingLong(Sample::waitNanos));
+    terminal.progress(
+        "%s %s: the longest wait, %d ms, began %d ms after the fault"
+            .formatted(
+                fault,
+                victim.name(),
+                slowest.waitNanos() / 1_000_000,
+                (slowest.dueNanos() - beforeNanos) / 1_000_000));
     long backNanos = afterNanos + Duration.ofSeconds(downSeconds).toNanos();
     samples.stream()
         .filter(sample ->

@@ -32,4 +32,8 @@ record Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict
   Sample(Kind kind, String database, long dueNanos, Verdict verdict) {
     this(kind, database, dueNanos, System.nanoTime(), verdict);
   }
+
+  long waitNanos() {
+    return doneNanos - dueNanos;
+  }
 }

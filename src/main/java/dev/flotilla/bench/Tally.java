@@ -63,7 +63,7 @@ final class Tally implements Consumer<Sample> {
     if (sample.dueNanos() - beginNanos < 0) {
       return;
     }
-    long waited = sample.doneNanos() - sample.dueNanos();
+    long waited = sample.waitNanos();
     boolean right = sample.verdict() instanceof Verdict.Right;
     Waits histogram = requireNonNull(waits.get(sample.kind()));
     histogram.add(right ? waited : Math.max(waited, timeoutNanos));
