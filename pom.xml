@@ -239,6 +239,11 @@
         <version>3.4.2</version>
         <configuration>
           <outputDirectory>${program}</outputDirectory>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
         </configuration>
       </plugin>
       <plugin>

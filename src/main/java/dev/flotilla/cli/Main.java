@@ -21,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "flotilla",
     description = "Run and use a fleet of small SQLite databases.",
-    version = "flotilla 0.1.0",
+    versionProvider = Main.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
@@ -50,6 +50,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
     })
 public final class Main {
   static final String EXAMPLES = "%nExamples:%n";
+
+  /** The version in the jar's manifest. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"flotilla " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
 
   private Main() {}
 

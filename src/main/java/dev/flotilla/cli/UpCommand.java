@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import dev.flotilla.node.FleetFile;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -122,6 +123,11 @@ final class UpCommand implements Callable<Integer> {
             : FleetFile.generate(layout(LocalLayout.DEFAULT).nodes());
     if (catalog != null) {
       fleet = fleet.with("catalog_url", catalog);
+    }
+    String sqlite = System.getenv(Sqlite.LIBRARY_VARIABLE);
+    if (sqlite != null) {
+      // A node that is restarted from another shell must not fall back to an older library.
+      fleet = fleet.with("sqlite_library", sqlite);
     }
     if (nodeTls != null) {
       fleet = fleet.with("node_tls", nodeTls);

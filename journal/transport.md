@@ -1,0 +1,38 @@
+# The transport
+
+**Problem.** A failed call must say whether it was sent, because "not sent" can be retried anywhere
+and "unknown" cannot. A query may run for 30 s, so time-outs cannot find a paused leader, and the
+failover budget is 2 s.
+
+**Finding silence.** All but the last were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| TCP keep-alive, or `TCP_USER_TIMEOUT` | A paused process's kernel still acknowledges everything. |
+| Ping, and time the pong on the clock | The ping queues behind a 32 MiB message. After a pause of our own, every peer looks dead. |
+| A thread and a connection just for liveness | A stuck loop would look alive, and so would a lane that alone is broken. |
+| Count ticks of our own loop; any byte is life; the receiver speaks up while bytes arrive | Chosen. A pause of ours is one tick, and a long transfer acknowledges itself. |
+
+A link pings after 100 ms of silence and gives up after 700 ms, plus the round trip seen when it
+connected. From 250 ms on it holds new messages back, so that a peer's death makes only the first
+250 ms of calls "unknown". The cost of the choice: a loop that stalls for 700 ms is taken for dead.
+
+**Time-outs.** One sweep of the open calls every 50 ms replaces a timer for each. Netty's map with
+`long` keys was set aside on reading it: it probes linearly, so with consecutive tags each removal
+walks all the calls in flight.
+
+**Measured** with a throwaway program: two nodes in one JVM, echoing 300 bytes over loopback, on a
+32-core machine at a load of about 45. Single runs; CPU is for both ends.
+
+| | Plain | TLS (BoringSSL) |
+|---|---|---|
+| CPU a call, 32 in flight | 2.2 µs | 4.5 µs |
+| CPU a call, 1 in flight | 52 µs | 76 µs |
+| A paused peer is noticed after | 727 ms | 661 ms |
+| Calls work again after it resumes | 20 ms | 30 ms |
+
+So system calls and wake-ups are nearly the whole cost, and flushing once a turn is what matters.
+
+**Authentication.** The challenge on the fleet's secret stays under TLS. It is the only check on
+loopback, and it carries the protocol version. The JDK's own TLS engine was not measured; BoringSSL
+was taken because handshakes run on the loop, where a cold interpreter's would stall it.
