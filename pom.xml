@@ -241,6 +241,8 @@
           <outputDirectory>${program}</outputDirectory>
           <archive>
             <manifest>
+              <!-- An AOT cache needs the jars in one order, which a wildcard does not give. -->
+              <addClasspath>true</addClasspath>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
           </archive>

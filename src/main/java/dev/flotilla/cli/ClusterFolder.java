@@ -8,10 +8,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
 import dev.flotilla.node.FleetFile;
-import java.io.File;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +23,7 @@ import java.util.function.BooleanSupplier;
 
 /** The folder of a local cluster, and the processes that run from it. */
 record ClusterFolder(Path path) {
-  private static final Duration CLEAN_STOP = Duration.ofSeconds(10);
+  private static final Duration CLEAN_STOP = Duration.ofSeconds(15);
   private static final Duration REAPING = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -51,14 +53,20 @@ record ClusterFolder(Path path) {
     return logs().resolve(node + ".out");
   }
 
-  /** Copies this program's jars in, so that a rebuild disturbs no node and no restart. */
+  /** Copies this program in, so that a rebuild disturbs no node and no restart. */
   void installProgram() throws IOException {
-    Path program = Files.createDirectories(path.resolve("program"));
-    MoreFiles.deleteDirectoryContents(program, RecursiveDeleteOption.ALLOW_INSECURE);
-    String classPath = System.getProperty("java.class.path");
-    for (String jar : Splitter.on(File.pathSeparatorChar).split(classPath)) {
-      Files.copy(Path.of(jar), program.resolve(Path.of(jar).getFileName()));
+    MoreFiles.deleteDirectoryContents(
+        Files.createDirectories(program()), RecursiveDeleteOption.ALLOW_INSECURE);
+    URL ownJar = Main.class.getProtectionDomain().getCodeSource().getLocation();
+    for (Path file :
+        MoreFiles.listFiles(Path.of(URI.create(ownJar.toString())).resolveSibling(""))) {
+      // An AOT cache knows its jars by their sizes and times.
+      Files.copy(file, program().resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
     }
+  }
+
+  private Path program() {
+    return path.resolve("program");
   }
 
   List<String> command(String node) throws IOException {
@@ -68,9 +76,13 @@ record ClusterFolder(Path path) {
         .filter(line -> line.startsWith("-"))
         .forEach(command::add);
     command.add("-XX:ErrorFile=" + logs().resolve(node + ".crash"));
+    Path cache = program().resolve("node.aot");
+    if (Files.exists(cache)) {
+      command.add("-XX:AOTCache=" + cache);
+    }
     String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");
     Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(extra).forEach(command::add);
-    Collections.addAll(command, "-cp", path + "/program/*", Main.class.getName(), "node");
+    Collections.addAll(command, "-cp", program() + "/flotilla.jar", Main.class.getName(), "node");
     Collections.addAll(command, "--fleet", fleetFile().toString(), "--name", node);
     Collections.addAll(command, "--dir", dataDir(node).toString(), "--log", log(node).toString());
     return command;

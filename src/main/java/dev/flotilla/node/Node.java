@@ -28,6 +28,7 @@ import dev.flotilla.transport.NettyNetwork;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -35,7 +36,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -69,12 +72,15 @@ public final class Node {
   private final NettyNetwork network;
   private final NodeContext context;
 
+  /** What a clean stop starts on the loop, and waits for. */
+  private final List<Supplier<CompletableFuture<Void>>> farewells = new ArrayList<>();
+
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
   public static void start(Path fleetPath, String name, Path dataDir) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
     Node node = new Node(fleetPath, name, dataDir);
-    Roles roles = node.serve();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(roles), "stop"));
+    node.serve();
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
   }
 
   private Node(Path fleetPath, String name, Path dataDir) throws IOException {
@@ -116,14 +122,21 @@ public final class Node {
             metrics);
   }
 
-  private Roles serve() throws IOException {
+  private void serve() throws IOException {
     Roles roles = onLoop(() -> Roles.start(context, services()));
     listen(self.port(), network::bind);
+    farewells.add(roles::handOver);
     if (roles.edge().isPresent()) {
       HttpServer http = onLoop(() -> new HttpServer(context, api(roles.edge().get())));
       SslContext tls =
           fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
-      listen(requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
+      Channel listener =
+          listen(
+              requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
+      farewells.add(() -> {
+        listener.close();
+        return http.finish();
+      });
     }
     probeLag(metrics.timer("flotilla.loop.lag"));
     InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
@@ -133,7 +146,6 @@ public final class Node {
       throw cannotListen(metricsAddress, e);
     }
     LOG.info("Node {} is listening", self.name());
-    return roles;
   }
 
   private Service api(Edge edge) {
@@ -183,13 +195,14 @@ public final class Node {
     return CompletableFuture.supplyAsync(work, loop).join();
   }
 
-  private void listen(int port, Function<InetSocketAddress, ChannelFuture> bind)
+  private Channel listen(int port, Function<InetSocketAddress, ChannelFuture> bind)
       throws IOException {
     InetSocketAddress address = self.listenAddress(port);
     ChannelFuture bound = bind.apply(address).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw cannotListen(address, bound.cause());
     }
+    return bound.channel();
   }
 
   private static IOException cannotListen(InetSocketAddress address, Throwable cause) {
@@ -214,8 +227,8 @@ public final class Node {
         });
   }
 
-  private void stop(Roles roles) {
-    onLoop(roles::handOver).join();
+  private void stop() {
+    onLoop(() -> farewells.stream().map(Supplier::get).toList()).forEach(CompletableFuture::join);
     // Work that ends on other threads now finds the loop gone, which is no fault.
     Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
     loop.close();

@@ -78,6 +78,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return admitted;
   }
 
+  boolean isBusy() {
+    return current != null;
+  }
+
   void awaitTransfer() {
     awaitClient(TRANSFER);
   }
@@ -97,6 +101,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Leaves the channel to another protocol. */
   void handOver(Response.Upgrade upgrade, HttpRequest head) {
     dropBacklog();
+    current = null;
     channel.pipeline().remove(this);
     FullHttpRequest handshake =
         new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());

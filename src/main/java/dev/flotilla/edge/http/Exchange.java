@@ -196,6 +196,7 @@ final class Exchange {
     } else {
       HttpUtil.setTransferEncodingChunked(response.head(), true);
     }
+    keepAlive &= !server.isStopping();
     HttpUtil.setKeepAlive(response.head().headers(), head.protocolVersion(), keepAlive);
     Reply.send(server.service().budget(), connection, response)
         .whenComplete((_, thrown) -> {

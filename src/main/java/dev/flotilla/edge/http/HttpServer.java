@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Accepts connections, and holds what they share. Use it on the loop only. */
 public final class HttpServer {
@@ -20,11 +21,20 @@ public final class HttpServer {
 
   private static final Duration SWEEP = Duration.ofSeconds(5);
 
+  /**
+   * In a stop, the time for busy clients to be told to go, and the most that a request is given.
+   */
+  private static final Duration NOTICE = Duration.ofSeconds(1);
+
+  private static final Duration LAST_REQUEST = Duration.ofSeconds(5);
+  private static final Duration STOP_POLL = Duration.ofMillis(50);
+
   private final NodeContext context;
   private final Service service;
 
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<Integer, Counter> responses = new HashMap<>();
+  private boolean stopping;
 
   public HttpServer(NodeContext context, Service service) {
     this.context = context;
@@ -49,6 +59,31 @@ public final class HttpServer {
         .addLast(
             new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(Budget.SMALL_BYTES)),
             connection);
+  }
+
+  /**
+   * Prepares for a clean stop, once no more connections are accepted. Each later answer closes its
+   * connection and says so, which an idle close cannot: that races with the client's next request.
+   */
+  public CompletableFuture<Void> finish() {
+    stopping = true;
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    long deadlineNanos = loop().nanoTime() + LAST_REQUEST.toNanos();
+    loop().schedule(NOTICE, () -> awaitIdle(finished, deadlineNanos));
+    return finished;
+  }
+
+  private void awaitIdle(CompletableFuture<Void> finished, long deadlineNanos) {
+    if (connections.stream().anyMatch(Connection::isBusy)
+        && loop().nanoTime() - deadlineNanos < 0) {
+      loop().schedule(STOP_POLL, () -> awaitIdle(finished, deadlineNanos));
+    } else {
+      finished.complete(null);
+    }
+  }
+
+  boolean isStopping() {
+    return stopping;
   }
 
   Loop loop() {

@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import { Cluster } from "./support/cluster.js";
+import { eventually, times } from "./support/wait.js";
+import { LOG_TABLE } from "./support/writers.js";
+
+const cluster = await Cluster.start("restart");
+
+/** The request never reached an edge, so a load balancer would pass it to another. */
+function wasRefused(error: unknown): boolean {
+  return error instanceof Error && /ECONNREFUSED/.test(`${error.message} ${String(error.cause)}`);
+}
+
+it("a planned restart of each node in turn fails no query", async (test) => {
+  const account = await cluster.newAccount();
+  const databases = await times(6, (index) => account.create(`app-${index}`, LOG_TABLE, index));
+  const failures: unknown[] = [];
+  const written = databases.map(() => 0);
+  const stop = new AbortController();
+  test.after(() => {
+    stop.abort();
+  });
+
+  const load = databases.map(async (database, index) => {
+    for (let edge = 0; !stop.signal.aborted; edge++) {
+      try {
+        await database.client(edge).execute("INSERT INTO log DEFAULT VALUES");
+        written[index] = (written[index] ?? 0) + 1;
+        const counted = await database.column("SELECT count(*) FROM log", edge + 1);
+        assert.deepEqual(counted, [written[index]]);
+      } catch (error) {
+        if (!wasRefused(error)) {
+          failures.push(error);
+        }
+      }
+    }
+  });
+  for (const node of cluster.nodes) {
+    process.kill(node.pid, "SIGTERM");
+    await eventually(() => {
+      assert.ok(!node.isRunning);
+      return Promise.resolve();
+    });
+    await node.start();
+    await cluster.healthy();
+  }
+  stop.abort();
+  await Promise.all(load);
+
+  test.diagnostic(`${written.reduce((sum, each) => sum + each)} writes, each read back`);
+  assert.deepEqual(failures, []);
+  assert.ok(written.every((count) => count > cluster.nodes.length));
+});
