@@ -5,7 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
-import type { Database } from "./support/account.js";
+import type { Database, Usage } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
 import { assertError, ok, type Reply } from "./support/http.js";
 import { eventually } from "./support/wait.js";
@@ -101,7 +101,11 @@ it("a broken input changes nothing, and the error says where", async () => {
   assertError(await upload(database, broken), 400, /line 3 .*no such table: u/);
   assert.deepEqual(await database.column("SELECT name FROM sqlite_schema"), []);
 
-  ok(await upload(database, SCHEMA));
+  const accepted = await upload(database, SCHEMA);
+  assert.equal(accepted.headers.get("flotilla-database-id"), database.id);
+  const usage = await account.call<{ database: { usage: Usage } }>("/databases/retried/usage");
+  const { writes, rows_written } = ok(usage).database.usage;
+  assert.deepEqual({ writes, rows_written }, { writes: 1, rows_written: 0 });
   await database.client(1).execute("INSERT INTO parent (value) VALUES ('more boats')");
   assert.deepEqual(await database.column("SELECT count(*) FROM search('boats')", 2), [2]);
   assertError(await upload(database, SCHEMA), 409);

@@ -39,14 +39,17 @@ public final class Upload {
     return job.run(scratch -> scratch.appendToInput(piece.toByteArray()));
   }
 
-  /** Every failure but {@code OUTCOME_UNKNOWN} has left the database empty. */
-  public CompletableFuture<Void> finish() {
+  /**
+   * Gives the database's id. Every failure but {@code OUTCOME_UNKNOWN} has left the database empty.
+   */
+  public CompletableFuture<String> finish() {
     return job.run(
             scratch -> {
               DiskFile file = DatabaseCheck.pagesOf(scratch, scratch.input());
               return new Checked(file, (int) (file.size() / PAGE_BYTES));
             })
         .thenCompose(checked -> leaders.persist(() -> new Attempt(checked).run()))
+        .thenApply(_ -> route.getId())
         .whenComplete((_, _) -> job.end());
   }
 

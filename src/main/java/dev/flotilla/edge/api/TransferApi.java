@@ -168,7 +168,9 @@ public final class TransferApi implements Service {
 
     @Override
     public CompletableFuture<Response> end() {
-      return upload().thenCompose(Upload::finish).thenApply(_ -> Response.empty(200));
+      return upload()
+          .thenCompose(Upload::finish)
+          .thenApply(id -> Response.empty(200).with(HranaEndpoints.DATABASE_ID, id));
     }
 
     @Override
