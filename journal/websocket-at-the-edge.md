@@ -22,4 +22,7 @@ the host would need the output gate for each piece, and would let a slow reader 
 is that a cursor cannot read more than one answer's limit.
 
 **Protobuf needed a guard that JSON did not.** Two bytes make an object of about fifty, so a legal 16 MiB request could take
-hundreds of MiB to parse. A pass that builds nothing counts the messages first.
+hundreds of MiB to parse. A pass that builds nothing counts the messages first. That bounded one request and not many: thirty
+bodies of 4 MB, each with a million tiny requests, fitted the byte budget and ran an edge out of heap. Decoded requests are
+now charged by their number of parts. Answers had the mirror image: five of 28 MB passed the check together and became 160 MiB of
+JSON each, so the largest are encoded one at a time.

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import dev.flotilla.runtime.Failure.Code;
@@ -17,7 +19,7 @@ import java.io.IOException;
  * of fifty, so the count comes before any is built.
  */
 final class ProtobufShape {
-  private static final int MAX_MESSAGES = 2_000_000;
+  private static final int MAX_MESSAGES = 1_000_000;
   private static final FieldDescriptor TEXT =
       Value.getDescriptor().findFieldByNumber(Value.TEXT_FIELD_NUMBER);
 
@@ -28,10 +30,10 @@ final class ProtobufShape {
     this.in = in;
   }
 
-  static <T> T parse(ByteString bytes, Descriptor type, Parser<T> parser) {
+  static <T extends Message> T parse(ByteString bytes, Descriptor type, Parser<T> parser) {
     try {
       new ProtobufShape(bytes.newCodedInput()).check(type, 1);
-      return parser.parseFrom(bytes);
+      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
     } catch (IOException e) {
       throw Code.BAD_REQUEST.because("the request is not valid protobuf: " + e.getMessage());
     }
@@ -41,7 +43,9 @@ final class ProtobufShape {
     if (depth > Encoding.MAX_DEPTH) {
       throw Code.BAD_REQUEST.because("the request's nesting depth exceeds " + Encoding.MAX_DEPTH);
     }
-    count();
+    if (++messages > MAX_MESSAGES) {
+      throw Code.TOO_LARGE.because("the request holds more than " + MAX_MESSAGES + " messages");
+    }
     boolean chosen = type.getRealOneofCount() == 0;
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
@@ -65,18 +69,11 @@ final class ProtobufShape {
     }
   }
 
-  /** The parser keeps unknown fields, so they count too. */
+  /** A group could nest without a bound. */
   private void skip(int tag) throws IOException {
     if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP) {
       throw new InvalidProtocolBufferException("it has a group, which proto3 lacks");
     }
-    count();
     in.skipField(tag);
-  }
-
-  private void count() {
-    if (++messages > MAX_MESSAGES) {
-      throw Code.TOO_LARGE.because("the request holds more than " + MAX_MESSAGES + " messages");
-    }
   }
 }

@@ -68,9 +68,9 @@ class ProtobufEncodingTest {
 
   @Test
   void aFloodOfTinyMessagesIsRefused() {
-    ByteString closes = ByteString.fromHex("12020a00".repeat(1_000_000));
+    ByteString closes = ByteString.fromHex("12020a00".repeat(500_000));
     assertThatThrownBy(() -> protobuf.readPipeline(closes))
-        .hasMessageContaining("more than 2000000");
+        .hasMessageContaining("more than 1000000");
   }
 
   private static ByteString pipeline(List<Value> arguments) {

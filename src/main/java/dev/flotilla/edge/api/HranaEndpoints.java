@@ -11,6 +11,7 @@ import dev.flotilla.edge.socket.SocketEndpoint;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.Cursors;
 import dev.flotilla.hrana.Encoding;
+import dev.flotilla.hrana.Footprint;
 import dev.flotilla.hrana.JsonEncoding;
 import dev.flotilla.hrana.ProtobufEncoding;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -99,7 +100,7 @@ final class HranaEndpoints {
         .thenCompose(pipeline -> {
           List<StreamRequest> requests = pipeline.getRequestsList();
           return respond(
-              queries.run(access, pipeline.getBaton(), requests, caller),
+              run(access, pipeline.getBaton(), requests, caller),
               encoding,
               answer ->
                   encoding.writePipeline(answer.getBaton(), requests, answer.getResultsList()));
@@ -112,13 +113,18 @@ final class HranaEndpoints {
         .decode(body.size(), () -> encoding.readCursor(body))
         .thenCompose(cursor ->
             respond(
-                queries.run(
-                    access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), caller),
+                run(access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), caller),
                 encoding,
                 answer ->
                     encoding.writeCursor(
                         answer.getBaton(),
                         Cursors.entries(cursor.getBatch(), answer.getResults(0)))));
+  }
+
+  private CompletableFuture<Queries.Result> run(
+      Queries.Access access, String baton, List<StreamRequest> requests, Queries.Caller caller) {
+    return budget.holding(
+        Footprint.of(requests), () -> queries.run(access, baton, requests, caller));
   }
 
   private CompletableFuture<Response> respond(

@@ -1,7 +1,10 @@
 package dev.flotilla.edge.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,6 +18,9 @@ public final class Budget {
   /** Most requests and answers are no larger. */
   public static final int SMALL_BYTES = 64 << 10;
 
+  /** Larger answers are encoded one at a time. */
+  private static final int HUGE_BYTES = 1 << 20;
+
   /** The capacity, in answers of the largest size. */
   private static final int ANSWERS = 8;
 
@@ -23,6 +29,7 @@ public final class Budget {
   private final NodeContext context;
   private final long capacityBytes;
   private long heldBytes;
+  private CompletableFuture<?> lastHuge = completedFuture(null);
 
   public Budget(NodeContext context) {
     Limits limits = context.limits();
@@ -54,6 +61,17 @@ public final class Budget {
     return heldBytes;
   }
 
+  /** Holds {@code bytes} for as long as {@code work} runs, or fails if they have no room. */
+  public <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> work) {
+    return completedFuture(bytes)
+        .thenCompose(_ -> {
+          checkRoom(bytes, bytes);
+          CompletableFuture<T> result = work.get();
+          hold(bytes);
+          return result.whenComplete((_, _) -> release(bytes));
+        });
+  }
+
   /** Decodes a request whose bytes are already held. */
   public <T> CompletableFuture<T> decode(int sizeBytes, Supplier<T> work) {
     return sizeBytes <= SMALL_BYTES ? now(work) : context.offload(work);
@@ -64,8 +82,7 @@ public final class Budget {
    */
   public void checkRoomForAnswer(int sizeBytes) {
     if (sizeBytes > SMALL_BYTES && heldBytes + sizeBytes > capacityBytes) {
-      throw Code.OUTCOME_UNKNOWN.because(
-          "the statements ran, but this edge holds too many large answers to send their results");
+      throw noRoomForAnswer();
     }
   }
 
@@ -76,7 +93,28 @@ public final class Budget {
     }
     checkRoomForAnswer(sizeBytes);
     hold(sizeBytes);
-    return context.offload(work).whenComplete((_, _) -> release(sizeBytes));
+    CompletableFuture<T> encoded = sizeBytes <= HUGE_BYTES ? context.offload(work) : inTurn(work);
+    return encoded.whenComplete((_, _) -> release(sizeBytes));
+  }
+
+  /**
+   * JSON can be six times the size of what it spells, so each is counted before the next is made.
+   */
+  private <T> CompletableFuture<T> inTurn(Supplier<T> work) {
+    CompletableFuture<T> encoded =
+        lastHuge.thenCompose(_ -> {
+          if (heldBytes > capacityBytes) {
+            throw noRoomForAnswer();
+          }
+          return context.offload(work);
+        });
+    lastHuge = encoded.handleAsync((_, _) -> true, context.loop());
+    return encoded;
+  }
+
+  private static Failure noRoomForAnswer() {
+    return Code.OUTCOME_UNKNOWN.because(
+        "the statements ran, but this edge holds too many large answers to send their results");
   }
 
   private static <T> CompletableFuture<T> now(Supplier<T> work) {

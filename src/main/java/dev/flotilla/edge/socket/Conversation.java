@@ -1,7 +1,6 @@
 package dev.flotilla.edge.socket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Queries;
@@ -9,6 +8,7 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Cursors;
+import dev.flotilla.hrana.Footprint;
 import dev.flotilla.hrana.Operation;
 import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.runtime.Failure;
@@ -143,11 +143,11 @@ final class Conversation {
   private CompletableFuture<StreamResult> submit(int id, StreamRequest request) {
     SocketStream stream = find(streams, "stream", id);
     touched.add(stream);
-    try {
-      return stream.submit(storedSql.expand(request));
-    } catch (Failure tooLarge) {
-      return failedFuture(tooLarge);
-    }
+    long footprint = Footprint.of(List.of(request));
+    // It ends the socket: a request that was skipped for want of room would let later ones overtake
+    // it.
+    budget.checkRoom(footprint, footprint);
+    return budget.holding(footprint, () -> stream.submit(storedSql.expand(request)));
   }
 
   private CompletableFuture<?> closeStream(int id) {

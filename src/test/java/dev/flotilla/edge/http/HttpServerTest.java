@@ -102,6 +102,17 @@ class HttpServerTest {
   }
 
   @Test
+  void requestsOfManySmallPartsAreChargedForTheirHeap() {
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    String closes = "\022\002\n\000".repeat(450_000);
+    List<Wire> others = Stream.generate(rig::connect).limit(3).toList();
+    others.forEach(
+        other -> other.send(Wire.request("POST", "/v3-protobuf/pipeline", token, closes)));
+    assertThat(others.stream().map(other -> other.receive().status()))
+        .containsExactlyInAnyOrder(200, 200, 429);
+  }
+
+  @Test
   void aClientThatWaitsToContinueIsToldTo() {
     wire.send(head("Expect: 100-continue\r\nContent-Length: 15"));
     assertThat(wire.receive().status()).isEqualTo(100);
