@@ -12,7 +12,7 @@ final class Clocks {
       Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
   private final World world;
-  private final double rate;
+  private double rate;
   private long originNanos;
   private long wallErrorMillis;
 
@@ -33,6 +33,12 @@ final class Clocks {
   /** The true time after which the monotonic clock has advanced by at least {@code delay}. */
   long trueNanos(Duration delay) {
     return (long) (delay.toNanos() / rate) + 3;
+  }
+
+  void setRate(double newRate) {
+    long now = nanoTime();
+    rate = newRate;
+    originNanos += now - nanoTime();
   }
 
   void jumpWall(Duration by) {

@@ -105,6 +105,11 @@ public final class Machine {
     return resumedAtNanos;
   }
 
+  /** Makes the monotonic clock run at this multiple of true time. Call it before the boot. */
+  public void setClockRate(double rate) {
+    clocks.setRate(rate);
+  }
+
   public void jumpWallClock(Duration by) {
     clocks.jumpWall(by);
   }

@@ -5,11 +5,13 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -44,6 +46,10 @@ public final class World {
   private final SimNetwork network;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final PriorityQueue<Event> queue = new PriorityQueue<>();
+
+  /** Events that were due as soon as they were scheduled. Most are, and they need no sorting. */
+  private final Queue<Event> immediate = new ArrayDeque<>();
+
   private final List<Runnable> invariants = new ArrayList<>();
   private final List<Throwable> bugs = new ArrayList<>();
   private long nowNanos;
@@ -130,11 +136,12 @@ public final class World {
     long endNanos = nowNanos + limit.toNanos();
     try (var _ = Bugs.collectInto(bugs)) {
       while (!condition.getAsBoolean()) {
-        if (queue.isEmpty() || queue.peek().nanos > endNanos) {
+        Queue<Event> next = earliest();
+        if (next.isEmpty() || next.element().nanos > endNanos) {
           nowNanos = endNanos;
           return condition.getAsBoolean();
         }
-        run(queue.poll());
+        run(next.remove());
       }
       return true;
     }
@@ -189,7 +196,8 @@ public final class World {
   }
 
   void afterNanos(long delayNanos, Runnable task) {
-    queue.add(new Event(nowNanos + Math.max(0, delayNanos), scheduled++, task));
+    (delayNanos > 0 ? queue : immediate)
+        .add(new Event(nowNanos + Math.max(0, delayNanos), scheduled++, task));
   }
 
   void enter(Machine machine) {
@@ -198,6 +206,13 @@ public final class World {
 
   void trace(long value) {
     traceHash = Long.rotateLeft(traceHash ^ value, 23) * 0x9e3779b97f4a7c15L;
+  }
+
+  private Queue<Event> earliest() {
+    return immediate.isEmpty()
+            || (!queue.isEmpty() && queue.element().compareTo(immediate.element()) < 0)
+        ? queue
+        : immediate;
   }
 
   private void run(Event event) {

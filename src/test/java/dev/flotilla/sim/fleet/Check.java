@@ -40,6 +40,8 @@ enum Check {
   ONE_LEADER_A_TERM,
   /** No replica votes twice in a term, or sends a promise before it is on disk. */
   DURABLE_PROMISES,
+  /** A follower supports no candidate while a lease that it granted may be in use. */
+  LEASES_ARE_KEPT,
   /** Every replica makes the same changes for the same log index. */
   APPLIED_ENTRIES_AGREE,
   /** A sequence number always means one entry, and the sequencer acknowledges no other. */

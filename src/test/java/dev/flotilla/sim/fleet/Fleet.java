@@ -61,6 +61,10 @@ final class Fleet implements AutoCloseable {
   }
 
   void boot() {
+    double drift = scenario.clockDrift();
+    world
+        .machines()
+        .forEach(each -> each.setClockRate(1 + world.random().nextDouble(-drift, drift)));
     world.boot(context -> roles.put(context.name(), Roles.start(context, services(context))));
   }
 

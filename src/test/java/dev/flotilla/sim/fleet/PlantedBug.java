@@ -35,6 +35,8 @@ enum PlantedBug {
       "consensus/Progress",
       "getSentNanos() + Timing.LEASE_NANOS",
       "getSentNanos() + 4 * Timing.LEASE_NANOS"),
+  RESTART_FORGETS_LEASE(
+      "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   OUTPUT_GATE_IS_OPEN("object/OutputGate", "if (version <= progress.storedVersion)", "if (true)"),
   READS_PASS_THE_GATE(
       "object/DatabaseObject",

@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
  * The fleet and the kinds of fault for one seed. Each seed leaves most kinds out, since a run with
  * all of them seldom gets far enough to test any.
  *
+ * @param clockDrift the share by which a monotonic clock may run fast or slow
  * @param isLong the storm is long enough for the feed to be trimmed while one node is away
  */
 record Scenario(
@@ -30,6 +31,7 @@ record Scenario(
     long objectMemoryBytes,
     int catalogOperationsPerSecond,
     Duration hostLostAfter,
+    double clockDrift,
     boolean isLong) {
 
   /** Short time-outs, so that a run of seconds meets them. */
@@ -57,6 +59,7 @@ record Scenario(
         1L << random.nextInt(17, 25),
         random.nextInt(8) == 0 ? 20 : 3_000,
         Duration.ofSeconds(random.nextBoolean() ? random.nextInt(1, 6) : 300),
+        random.nextInt(4) == 0 ? 0.04 : 0.0005,
         random.nextInt(12) == 0);
   }
 

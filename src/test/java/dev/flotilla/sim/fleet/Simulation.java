@@ -37,7 +37,8 @@ final class Simulation implements AutoCloseable {
     this.workload = new Workload(fleet, client, management, transactions, scenario.isLong());
     this.nemesis = new Nemesis(fleet, scenario.faults());
     this.audit = new Audit(fleet, management, transactions);
-    Invariants.watch(fleet);
+    RaftInvariants.watch(fleet);
+    FeedInvariants.watch(world);
   }
 
   /** Throws an {@link AssertionError} if a check fails or a node has a bug. */

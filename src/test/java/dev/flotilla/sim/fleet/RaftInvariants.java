@@ -3,38 +3,27 @@ package dev.flotilla.sim.fleet;
 import static dev.flotilla.sim.fleet.Check.APPLIED_ENTRIES_AGREE;
 import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
 import static dev.flotilla.sim.fleet.Check.NO_FALSE_ALARM;
-import static dev.flotilla.sim.fleet.Check.ONE_FEED;
 import static dev.flotilla.sim.fleet.Check.ONE_LEADER_A_TERM;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.consensus.StoredReplica.Applied;
-import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
-import dev.flotilla.wire.routing.Entries;
-import dev.flotilla.wire.routing.HeartbeatReply;
-import dev.flotilla.wire.shard.Follow;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Watches every message and every write to a disk. It stops a run at the event that breaks a
  * protocol's rule, which is often long before any caller could tell.
  */
-final class Invariants {
+final class RaftInvariants {
   private record Term(int shard, long term) {}
 
   private record Ballot(Term term, String voter) {}
@@ -43,20 +32,19 @@ final class Invariants {
 
   private final Fleet fleet;
   private final World world;
+  private final Leases leases;
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Ballot, Vote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
-  private final Map<Long, Entry> feed = new HashMap<>();
-  private final Set<Route> created = new HashSet<>();
-  private final Set<Route> deleted = new HashSet<>();
 
-  private Invariants(Fleet fleet) {
+  private RaftInvariants(Fleet fleet) {
     this.fleet = fleet;
     this.world = fleet.world();
+    this.leases = new Leases(world);
   }
 
   static void watch(Fleet fleet) {
-    Invariants invariants = new Invariants(fleet);
+    RaftInvariants invariants = new RaftInvariants(fleet);
     World world = fleet.world();
     world.network().observe(invariants::onMessage);
     world.machines().forEach(machine -> machine.disk().observe(invariants::onWrite));
@@ -65,23 +53,12 @@ final class Invariants {
   private void onMessage(Message message) {
     switch (message.body()) {
       case Envelope envelope ->
-          envelope.getMessagesList().forEach(each -> onRaft(message.from(), message.to(), each));
-      case Follow follow -> onPublished(follow.getEntriesList());
-      case Entries entries -> onPublished(entries.getEntriesList());
-      case HeartbeatReply reply -> {
-        NO_FALSE_ALARM.require(reply.getMismatchedCount() == 0, "digests differ: %s", reply);
-        onPublished(reply.getMissedList());
-      }
-      case Database database when message.method().equals(ControlCalls.CREATE_DATABASE) ->
-          ONE_FEED.require(
-              created.contains(database.getRoute()),
-              "no shard was given the create of %s",
-              database);
-      case Database database when message.method().equals(ControlCalls.DELETE_DATABASE) ->
-          ONE_FEED.require(
-              deleted.contains(database.getRoute()),
-              "no shard was given the delete of %s",
-              database);
+          envelope
+              .getMessagesList()
+              .forEach(each -> {
+                onRaft(message.from(), message.to(), each);
+                leases.onRaft(message.from(), message.to(), each);
+              });
       case ScrubPoint point when message.method().name().equals("raft.diverged") ->
           NO_FALSE_ALARM.require(
               fleet.wasDamaged(message.to()),
@@ -156,17 +133,6 @@ final class Invariants {
               "%s made other changes on another replica",
               entry);
         });
-  }
-
-  private void onPublished(List<Entry> entries) {
-    for (Entry entry : entries) {
-      NO_FALSE_ALARM.require(
-          !entry.hasObjectRestored() && !entry.hasObjectRemoved(), "a repair: %s", entry);
-      created.add(entry.getDatabaseCreated().getRoute());
-      deleted.add(entry.getDatabaseDeleted().getRoute());
-      Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
-      ONE_FEED.require(first.equals(entry), "shards were given both %s and %s", first, entry);
-    }
   }
 
   private static int hash(Batch batch) {

@@ -1,0 +1,68 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.NO_FALSE_ALARM;
+import static dev.flotilla.sim.fleet.Check.ONE_FEED;
+
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.routing.Entries;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.shard.Follow;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Watches the catalog's entries on their way to shards, and what the sequencer acknowledges. */
+final class FeedInvariants {
+  private final Map<Long, Entry> feed = new HashMap<>();
+  private final Set<Route> created = new HashSet<>();
+  private final Set<Route> deleted = new HashSet<>();
+
+  private FeedInvariants() {}
+
+  static void watch(World world) {
+    world.network().observe(new FeedInvariants()::onMessage);
+  }
+
+  private void onMessage(Message message) {
+    switch (message.body()) {
+      case Follow follow -> onPublished(follow.getEntriesList());
+      case Entries entries -> onPublished(entries.getEntriesList());
+      case HeartbeatReply reply -> {
+        NO_FALSE_ALARM.require(reply.getMismatchedCount() == 0, "digests differ: %s", reply);
+        onPublished(reply.getMissedList());
+      }
+      case Database database when message.method().equals(ControlCalls.CREATE_DATABASE) ->
+          ONE_FEED.require(
+              created.contains(database.getRoute()),
+              "no shard was given the create of %s",
+              database);
+      case Database database when message.method().equals(ControlCalls.DELETE_DATABASE) ->
+          ONE_FEED.require(
+              deleted.contains(database.getRoute()),
+              "no shard was given the delete of %s",
+              database);
+      default -> {}
+    }
+  }
+
+  private void onPublished(List<Entry> entries) {
+    for (Entry entry : entries) {
+      Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
+      ONE_FEED.require(first.equals(entry), "shards were given both %s and %s", first, entry);
+      switch (entry.getChangeCase()) {
+        case DATABASE_CREATED -> created.add(entry.getDatabaseCreated().getRoute());
+        case DATABASE_DELETED -> deleted.add(entry.getDatabaseDeleted().getRoute());
+        case OBJECT_RESTORED, OBJECT_REMOVED ->
+            NO_FALSE_ALARM.require(false, "a repair: %s", entry);
+        default -> {}
+      }
+    }
+  }
+}
