@@ -20,6 +20,7 @@ public final class Disk {
   private long syncNanos = 400_000;
   private long syncs;
   private boolean failing;
+  private boolean swapped;
 
   Disk(RandomGenerator random) {
     this.random = random;
@@ -40,10 +41,16 @@ public final class Disk {
   public void restore(Image copy) {
     keepOnly(copy);
     forgetIncarnation();
+    swapped = true;
   }
 
   public void wipe() {
     restore(Image.EMPTY);
+  }
+
+  /** Whether it has ever been wiped or restored. */
+  public boolean wasSwapped() {
+    return swapped;
   }
 
   /** Changes the disk behind the node's back, in a way that the store's checksums do not see. */

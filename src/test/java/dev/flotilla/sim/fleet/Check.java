@@ -38,7 +38,7 @@ enum Check {
   EXPECTED_ERRORS,
 
   ONE_LEADER_A_TERM,
-  /** No replica votes twice in a term, or sends a promise before it is on disk. */
+  /** No replica votes twice in a term, and nothing is promised or applied before it is on disk. */
   DURABLE_PROMISES,
   /** A follower supports no candidate while a lease that it granted may be in use. */
   LEASES_ARE_KEPT,

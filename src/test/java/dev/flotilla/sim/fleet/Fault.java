@@ -16,6 +16,8 @@ enum Fault {
   ISOLATE_SITE,
   /** Some single directions between nodes are cut, so partitions are one-way and not transitive. */
   CUT_LINKS,
+  /** Two nodes are cut off from each other, and a third that both can reach restarts at once. */
+  BRIDGE_RESTART,
   LOSS,
   DELAY,
   CLOCK_JUMP,
@@ -46,6 +48,7 @@ enum Fault {
   /** These leave the sites healthy. */
   static final Set<Fault> CENTRAL = EnumSet.range(CENTRE_CUT_OFF, STORE_EMPTY);
 
-  /** These destroy synced data, which only a fleet of three sites or more is sure to survive. */
-  static final Set<Fault> LOSE_DATA = EnumSet.range(EMPTY_DISK, OLD_DISK_ALONE);
+  /** Most of these destroy synced data, which a smaller fleet is not sure to survive. */
+  static final Set<Fault> NEED_THREE_SITES =
+      EnumSet.of(EMPTY_DISK, OLD_DISK, DAMAGED_PAGES, OLD_DISK_ALONE, BRIDGE_RESTART);
 }

@@ -144,6 +144,7 @@ final class Nemesis {
       case ISOLATE_NODE -> isolate(machine -> machine == target);
       case ISOLATE_SITE -> isolate(machine -> machine.node().distanceTo(target.node()) <= 1);
       case CUT_LINKS -> cutLinks(target);
+      case BRIDGE_RESTART -> restartBridge();
       case LOSS -> during(() -> network.setLoss(random.nextDouble(0.3)), () -> network.setLoss(0));
       case DELAY ->
           during(
@@ -254,6 +255,15 @@ final class Nemesis {
     during(() -> {}, () -> mends.forEach(Runnable::run));
   }
 
+  private void restartBridge() {
+    Machine bridge = any(machine -> !isCentral(machine));
+    Machine left = anyOther(bridge, bridge);
+    Machine right = anyOther(bridge, left);
+    during(() -> {}, cut(left, right));
+    during(() -> {}, cut(right, left));
+    step(ofMillis(random.nextInt(800, 2_000)), bridge::restart);
+  }
+
   private Runnable cut(Machine from, Machine to) {
     network.cut(from.name(), to.name());
     return () -> network.mend(from.name(), to.name());
@@ -271,9 +281,8 @@ final class Nemesis {
   }
 
   private void leaveOldDiskAlone() {
-    Machine laggard = any(machine -> machine != victim && !isCentral(machine));
-    Machine current =
-        any(machine -> machine != victim && machine != laggard && !isCentral(machine));
+    Machine laggard = anyOther(victim, victim);
+    Machine current = anyOther(victim, laggard);
     Image copy = random.nextInt(3) == 0 ? null : victim.disk().synced();
     laggard.crash();
     step(
@@ -335,6 +344,10 @@ final class Nemesis {
   private Machine any(Predicate<Machine> which) {
     List<Machine> machines = world.machines().stream().filter(which).toList();
     return machines.get(random.nextInt(machines.size()));
+  }
+
+  private Machine anyOther(Machine one, Machine another) {
+    return any(machine -> machine != one && machine != another && !isCentral(machine));
   }
 
   private static void revive(Machine machine) {

@@ -8,6 +8,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.consensus.StoredReplica.Applied;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
@@ -17,6 +19,7 @@ import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -33,6 +36,7 @@ final class RaftInvariants {
   private final Fleet fleet;
   private final World world;
   private final Leases leases;
+  private final List<Machine> hosts;
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Ballot, Vote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
@@ -40,6 +44,7 @@ final class RaftInvariants {
   private RaftInvariants(Fleet fleet) {
     this.fleet = fleet;
     this.world = fleet.world();
+    this.hosts = world.machines().stream().filter(each -> each.node().has(Role.HOST)).toList();
     this.leases = new Leases(world);
   }
 
@@ -127,12 +132,29 @@ final class RaftInvariants {
   private void onWrite(Batch batch) {
     StoredReplica.appliedBy(batch)
         .ifPresent(entry -> {
+          if (!effects.containsKey(entry)) {
+            requireDurable(entry);
+          }
           int hash = hash(batch);
           APPLIED_ENTRIES_AGREE.require(
               effects.computeIfAbsent(entry, _ -> hash) == hash,
               "%s made other changes on another replica",
               entry);
         });
+  }
+
+  /** A disk that was swapped gets the benefit of the doubt. */
+  private void requireDurable(Applied entry) {
+    long copies =
+        hosts.stream()
+            .map(Machine::disk)
+            .filter(disk ->
+                disk.wasSwapped()
+                    || new StoredReplica(disk.synced(), entry.shard()).reaches(entry.index()))
+            .limit(2)
+            .count();
+    DURABLE_PROMISES.require(
+        copies == Math.min(2, hosts.size()), "%s is on %s disks", entry, copies);
   }
 
   private static int hash(Batch batch) {

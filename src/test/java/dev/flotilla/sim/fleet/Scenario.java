@@ -42,7 +42,7 @@ record Scenario(
     Set<Fault> allowed =
         random.nextInt(8) == 0 ? EnumSet.copyOf(Fault.CENTRAL) : EnumSet.allOf(Fault.class);
     if (topology.sitesWith(ROUTING).size() < 3) {
-      allowed.removeAll(Fault.LOSE_DATA);
+      allowed.removeAll(Fault.NEED_THREE_SITES);
     }
     List<Fault> choices = List.copyOf(allowed);
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
