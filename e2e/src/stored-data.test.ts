@@ -1,0 +1,68 @@
+// Each archive in stored/ is a stopped cluster that a release wrote, and must open in every later
+// one. To add one: STORE_AS=0.2.0 node --test build/stored-data.test.js
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { mkdir, readdir, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { it } from "node:test";
+import { promisify } from "node:util";
+import { Cluster, flotilla } from "./support/cluster.js";
+import { eventually } from "./support/wait.js";
+
+const STORED = join(import.meta.dirname, "../stored");
+const execute = promisify(execFile);
+
+function commandsFor(cluster: Cluster) {
+  return (...args: string[]) => flotilla(...args, "--dir", cluster.dir, "--org", "acme");
+}
+
+async function setSecrets(cluster: Cluster, secrets: object): Promise<void> {
+  const file = join(cluster.dir, "fleet.json");
+  const fleet = JSON.parse(await readFile(file, "utf8")) as object;
+  await writeFile(file, JSON.stringify({ ...fleet, secrets }));
+}
+
+async function store(version: string): Promise<void> {
+  const cluster = await Cluster.start("store", ["--sites", "1"]);
+  const run = commandsFor(cluster);
+  await run("org", "create", "acme");
+  await run("db", "create", "shop");
+  await run("shell", "shop", "create table t(a); insert into t values ('shared')");
+  await run("db", "create", "preview", "--from", "shop");
+  await run("shell", "preview", "insert into t values ('branched')");
+  await run("db", "create", "gone");
+  await run("db", "delete", "gone", "--yes");
+  await cluster.down();
+
+  await setSecrets(cluster, {});
+  const unneeded = ["--exclude=tmp", "--exclude=LOG*", "--exclude=OPTIONS-*"];
+  const parts = (await readdir(cluster.dir)).filter((name) => /^(fleet|catalog|nodes)/.test(name));
+  await mkdir(STORED, { recursive: true });
+  const archive = join(STORED, `${version}.tar.gz`);
+  await execute("tar", ["-czf", archive, "-C", cluster.dir, ...unneeded, ...parts]);
+}
+
+if (process.env.STORE_AS) {
+  await store(process.env.STORE_AS);
+}
+
+for (const archive of await readdir(STORED)) {
+  it(`the cluster in ${archive} opens with its data, and takes more`, async () => {
+    const cluster = await Cluster.plan("stored");
+    await execute("tar", ["-xzf", join(STORED, archive), "-C", cluster.dir, "--no-same-owner"]);
+    const secret = randomBytes(32).toString("hex");
+    await setSecrets(cluster, { admin_token: secret, node: secret, tokens: [secret] });
+    await cluster.up();
+    const run = commandsFor(cluster);
+
+    assert.match(await run("db", "list"), /^NAME.*\npreview .*\nshop .*\n$/);
+    assert.match(await run("shell", "shop", "select * from t"), /-\nshared\n$/);
+    assert.match(await run("shell", "preview", "select * from t"), /-\nshared\nbranched\n$/);
+    await run("db", "create", "gone", "--from", "preview");
+    await run("shell", "gone", "insert into t values ('new')");
+    await eventually(async () => {
+      assert.match(await run("usage"), /Writes +4\n/);
+    });
+  });
+}
