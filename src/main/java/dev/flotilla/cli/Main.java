@@ -3,7 +3,6 @@ package dev.flotilla.cli;
 import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
 import dev.flotilla.client.Reply;
-import dev.flotilla.storage.StoreFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -98,7 +97,6 @@ public final class Main {
       case IOException _,
           IllegalArgumentException _,
           IllegalStateException _,
-          StoreFailure _,
           TypeConversionException _ ->
           report(command, String.valueOf(error.getMessage()));
       default -> error.printStackTrace(command.getErr());

@@ -22,6 +22,7 @@ import dev.flotilla.session.Sessions;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
+import dev.flotilla.storage.StoreFailure;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
@@ -78,9 +79,13 @@ public final class Node {
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
   public static void start(Path fleetPath, String name, Path dataDir) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
-    Node node = new Node(fleetPath, name, dataDir);
-    node.serve();
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+    try {
+      Node node = new Node(fleetPath, name, dataDir);
+      node.serve();
+      Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+    } catch (StoreFailure failure) {
+      Halt.because(failure);
+    }
   }
 
   private Node(Path fleetPath, String name, Path dataDir) throws IOException {

@@ -95,6 +95,7 @@ final class Connection extends ByteToMessageDecoder {
     if (buffer == null) {
       buffer = unflushed = channel.alloc().ioBuffer(HEADER_BYTES + body.length);
     }
+    buffer.ensureWritable(HEADER_BYTES + body.length); // So that a failure leaves no half frame.
     buffer.writeInt(body.length).writeByte(kind).writeLong(tag).writeShort(method).writeBytes(body);
     if (buffer.readableBytes() >= BUFFER_BYTES) {
       handOver();

@@ -30,8 +30,15 @@ class RequestsTest extends SessionFixture {
   void valuesComeBackAsTheyWent() {
     Client client = connect();
     Object[] values = {
-      null, Long.MIN_VALUE, 7.0, Double.NEGATIVE_INFINITY, "", "a\0é🚢", "x".repeat(100_000),
-      new byte[0], new byte[] {0, -1}
+      null,
+      Long.MIN_VALUE,
+      7.0,
+      Double.NEGATIVE_INFINITY,
+      "",
+      "a\0é🚢",
+      "x".repeat(100_000),
+      new byte[0],
+      new byte[] {0, -1}
     };
     for (Object value : values) {
       assertThat(client.execute("SELECT ?", value).getRows(0).getValues(0)).isEqualTo(value(value));
@@ -128,7 +135,9 @@ class RequestsTest extends SessionFixture {
   @Test
   void sequenceStopsAtItsFirstError() {
     Client client = connect();
-    assertThat(client.error(sequence("CREATE TABLE t (a); INSERT INTO t VALUES (1); oops; DROP TABLE t")))
+    assertThat(
+            client.error(
+                sequence("CREATE TABLE t (a); INSERT INTO t VALUES (1); oops; DROP TABLE t")))
         .contains("oops");
     assertThat(client.query("SELECT a FROM t")).isEqualTo("1");
   }
@@ -137,7 +146,11 @@ class RequestsTest extends SessionFixture {
   void describeChangesNothing() {
     Client client = connect("CREATE TABLE t (a INT)");
     DescribeResult insert =
-        client.send(describe("INSERT INTO t VALUES (?), (:x) RETURNING a")).getOk().getDescribe().getResult();
+        client
+            .send(describe("INSERT INTO t VALUES (?), (:x) RETURNING a"))
+            .getOk()
+            .getDescribe()
+            .getResult();
     assertThat(insert.getParamsList()).extracting(Param::getName).containsExactly("", ":x");
     assertThat(insert.getColsList()).extracting(Col::getName).containsExactly("a");
     assertThat(insert.getIsReadonly()).isFalse();
@@ -154,7 +167,13 @@ class RequestsTest extends SessionFixture {
     }
     assertThat(client.error(store(1000, "SELECT 1"))).startsWith("SQL_STORE_TOO_MANY");
     assertThat(client.error(store(7, "SELECT 1"))).startsWith("PROTOCOL_ERROR");
-    assertThat(text(client.send(execute(Stmt.newBuilder().setSqlId(7))).getOk().getExecute().getResult()))
+    assertThat(
+            text(
+                client
+                    .send(execute(Stmt.newBuilder().setSqlId(7)))
+                    .getOk()
+                    .getExecute()
+                    .getResult()))
         .isEqualTo("7");
   }
 
@@ -162,7 +181,8 @@ class RequestsTest extends SessionFixture {
   void closeRollsBackAndEndsThePipeline() {
     Client client = connect("CREATE TABLE t (a)");
     Session.Run run =
-        client.start(execute("BEGIN"), execute("INSERT INTO t VALUES (1)"), CLOSE, execute("COMMIT"));
+        client.start(
+            execute("BEGIN"), execute("INSERT INTO t VALUES (1)"), CLOSE, execute("COMMIT"));
     assertThat(run.advance()).isTrue();
     assertThat(run.closedStream()).isTrue();
     assertThat(run.results().getLast().hasError()).isTrue();
@@ -190,7 +210,8 @@ class RequestsTest extends SessionFixture {
     assertThat(database.isIdle()).isTrue();
     assertThat(client.query("SELECT last_insert_rowid(), changes(), total_changes()"))
         .isEqualTo("0|0|0");
-    assertThat(client.query("SELECT * FROM pragma_foreign_keys, pragma_user_version")).isEqualTo("1|0");
+    assertThat(client.query("SELECT * FROM pragma_foreign_keys, pragma_user_version"))
+        .isEqualTo("1|0");
     assertThat(client.error(execute(Stmt.newBuilder().setSqlId(1)))).contains("not stored");
     assertThat(client.error("SELECT sql FROM sqlite_stmt")).contains("no such table");
     client.run("DELETE FROM t WHERE a = 1");
