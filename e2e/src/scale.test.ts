@@ -105,4 +105,24 @@ describe("at scale", () => {
       assert.deepEqual(led_elsewhere.errors, {});
     }
   });
+
+  it("noisy neighbours cause bystanders no error", async () => {
+    const { bystanders } = await scenario<{ bystanders: Record<string, Traffic> }>(
+      "neighbours --databases 30 --rate 100 --seconds 1 --scans 1 --held 10 --viral-rate 300",
+    );
+
+    assert.equal(Object.keys(bystanders).length, 5);
+    for (const { queries, errors } of Object.values(bystanders)) {
+      assert.ok(queries > 0);
+      assert.deepEqual(errors, {});
+    }
+  });
+
+  it("twice the peak load brings no wrong answer", async () => {
+    const { peak, at_twice } = await scenario<{ peak: number; at_twice: { traffic: Traffic } }>(
+      "overload --databases 30 --queries 1000 --seconds 1",
+    );
+
+    assert.ok(peak > 0 && at_twice.traffic.queries > 0);
+  });
 });

@@ -22,6 +22,8 @@ import picocli.CommandLine.Option;
       MassRestart.class,
       BigTenant.class,
       Failover.class,
+      Neighbours.class,
+      Overload.class,
       Churn.class,
       Branching.class,
       Turnover.class

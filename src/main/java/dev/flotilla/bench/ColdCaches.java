@@ -109,7 +109,6 @@ final class ColdCaches extends Scenario {
   }
 
   private static long routeMisses(LocalFleet fleet) {
-    return (long)
-        fleet.metricsOf("edge").mapToDouble(m -> m.sum("flotilla_edge_route_misses_total")).sum();
+    return fleet.total("edge", "flotilla_edge_route_misses_total");
   }
 }

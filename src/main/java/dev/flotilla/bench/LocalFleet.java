@@ -94,6 +94,11 @@ final class LocalFleet implements AutoCloseable {
     return withRole(role).stream().flatMap(node -> Metrics.scrape(http, node).join().stream());
   }
 
+  /** The sum of a metric over those nodes. */
+  long total(String role, String metric) {
+    return (long) metricsOf(role).mapToDouble(metrics -> metrics.sum(metric)).sum();
+  }
+
   /** The calls that those nodes have served to other nodes since they started, by method. */
   Map<String, Long> callsServedBy(String role) {
     Map<String, Long> calls = new TreeMap<>();

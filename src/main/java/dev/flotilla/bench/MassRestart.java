@@ -81,12 +81,7 @@ final class MassRestart extends Scenario {
     }
     Map<String, Long> controlCalls = fleet.callsServedBy("control");
 
-    Tally tally = new Tally(workload.timeout());
-    tally.begin();
-    Load load = new Load(stage.workers(), workload, stage.population(), tally, tally::sentLate);
-    Thread.sleep(Duration.ofSeconds(seconds));
-    load.stop();
-    Tally.Summary traffic = tally.summary();
+    Tally.Summary traffic = Crowd.of(stage, workload).runFor(seconds);
     return new Outcome(
         new Figures(
             workload.databases,

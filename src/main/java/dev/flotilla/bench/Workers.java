@@ -127,12 +127,16 @@ final class Workers implements AutoCloseable {
           if (!again.test(outcome) || System.nanoTime() - endNanos > 0) {
             return CompletableFuture.completedFuture(outcome);
           }
-          CompletableFuture<Void> pause = new CompletableFuture<>();
-          thread(task)
-              .loop()
-              .schedule(() -> pause.complete(null), RETRY_PAUSE_MILLIS, MILLISECONDS);
-          return pause.thenCompose(_ -> retry(task, attempt, again, endNanos));
+          return pause(task, RETRY_PAUSE_MILLIS)
+              .thenCompose(_ -> retry(task, attempt, again, endNanos));
         });
+  }
+
+  /** Completes later, on the task's thread. */
+  CompletableFuture<Void> pause(int task, long millis) {
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    thread(task).loop().schedule(() -> pause.complete(null), millis, MILLISECONDS);
+    return pause;
   }
 
   @Override

@@ -1,0 +1,116 @@
+package dev.flotilla.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Finds the fleet's peak, and shows how it behaves a little below it and far above it. */
+@Command(
+    name = "overload",
+    description = "Find the peak rate, then offer 70%% of it, and twice it beside a small account.")
+final class Overload extends Scenario {
+  private static final int BYSTANDER_DATABASES = 100;
+  private static final int BYSTANDER_RATE = 200;
+
+  /**
+   * @param goodput right answers a second, until the last request had ended
+   * @param elections those that any shard held meanwhile
+   */
+  record Phase(
+      double offered,
+      double goodput,
+      long elections,
+      Tally.Summary traffic,
+      Tally.Summary bystander) {}
+
+  /**
+   * @param peak right answers a second, to clients that each wait for one before the next
+   */
+  record Figures(int databases, double peak, Phase atSeventyPercent, Phase atTwice) {}
+
+  @Option(names = "--seconds", description = "How long each rate is offered.")
+  int seconds = 30;
+
+  @Option(names = "--queries", description = "Queries to warm up with, and again to find the peak.")
+  int queries = 1_000_000;
+
+  @Override
+  Outcome run(Stage stage) throws InterruptedException {
+    checkArgument(seconds > 0 && queries > 0, "--seconds and --queries must be at least 1");
+    checkArgument(workload.databases >= workload.threads, "--databases must be at least --threads");
+    fill(stage);
+    // With connections of its own, the bystander cannot queue behind the flood in this process.
+    try (Workers own = new Workers(stage.cluster().edges(), 1, workload.timeout())) {
+      return measure(stage, Crowd.create(stage, own, BYSTANDER_DATABASES, BYSTANDER_RATE));
+    }
+  }
+
+  private Outcome measure(Stage stage, Crowd bystander) throws InterruptedException {
+    terminal.progress("Finding the peak");
+    Tally.Summary warmUp = saturate(stage);
+    long startNanos = System.nanoTime();
+    Tally.Summary saturated = saturate(stage);
+    double peak = saturated.queries() * 1e9 / (System.nanoTime() - startNanos);
+
+    Phase below = offer(stage, 0.7 * peak, bystander);
+    Phase above = offer(stage, 2 * peak, bystander);
+    return new Outcome(
+        new Figures(workload.databases, peak, below, above),
+        Stream.of(
+                warmUp,
+                saturated,
+                below.traffic(),
+                below.bystander(),
+                above.traffic(),
+                above.bystander())
+            .mapToLong(Tally.Summary::wrongAnswers)
+            .sum());
+  }
+
+  private Tally.Summary saturate(Stage stage) {
+    Popularity popularity = new Popularity(workload.databases, workload.zipf, 0);
+    Tally tally = new Tally(workload.timeout());
+    tally.begin();
+    stage.workers().forEach(queries, task -> query(stage, task, popularity).thenAccept(tally));
+    return tally.summary();
+  }
+
+  private CompletableFuture<Sample> query(Stage stage, int task, Popularity popularity) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    int index;
+    do {
+      index = popularity.draw(random, 0);
+    } while (index % workload.threads != task % workload.threads);
+    Database database = stage.population().database(index);
+    boolean write = random.nextDouble() < workload.writes;
+    Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
+    Sample.Kind kind = write ? Sample.Kind.WRITE : Sample.Kind.WARM_READ;
+    long sentNanos = System.nanoTime();
+    database.usedNanos = sentNanos;
+    return query
+        .send(
+            stage.workers().edge(index, random.nextDouble() < workload.remote ? index + 1 : index))
+        .thenApply(verdict -> new Sample(kind, database.name, sentNanos, verdict));
+  }
+
+  private Phase offer(Stage stage, double rate, Crowd bystander) throws InterruptedException {
+    terminal.progress("Offering " + Math.round(rate) + " queries a second");
+    workload.rate = rate;
+    long electionsBefore = elections(stage);
+    long startNanos = System.nanoTime();
+    Crowd.Run beside = bystander.start();
+    Tally.Summary traffic = Crowd.of(stage, workload).runFor(seconds);
+    double goodput = traffic.queries() * 1e9 / (System.nanoTime() - startNanos);
+    Tally.Summary besideTraffic = beside.stop();
+    return new Phase(rate, goodput, elections(stage) - electionsBefore, traffic, besideTraffic);
+  }
+
+  private static long elections(Stage stage) {
+    return stage.fleet().total("host", "flotilla_raft_elections_won_total");
+  }
+}
