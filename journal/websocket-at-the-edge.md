@@ -25,4 +25,5 @@ is that a cursor cannot read more than one answer's limit.
 hundreds of MiB to parse. A pass that builds nothing counts the messages first. That bounded one request and not many: thirty
 bodies of 4 MB, each with a million tiny requests, fitted the byte budget and ran an edge out of heap. Decoded requests are
 now charged by their number of parts. Answers had the mirror image: five of 28 MB passed the check together and became 160 MiB of
-JSON each, so the largest are encoded one at a time.
+JSON each, so the largest are coded one at a time. Pipelines of half a million requests also held an edge's loop for up to 1.2 s (on a
+machine at load 80), hence the limit of 100,000 statements.

@@ -1,5 +1,6 @@
 package dev.flotilla.hrana;
 
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Conditions;
 import dev.flotilla.wire.hrana.Step;
@@ -15,11 +16,21 @@ public final class Footprint {
   /** A request, step, argument or condition is two or three small objects. */
   private static final long PART_BYTES = 100;
 
+  /** Requests and steps together. Each has a result, and loops handle all of those in one task. */
+  private static final int MAX_STATEMENTS = 100_000;
+
   private Footprint() {}
 
+  /** Throws {@code TOO_LARGE} if they hold too many statements. */
   public static long of(List<StreamRequest> requests) {
     long parts = 0;
+    long statements = 0;
     for (StreamRequest request : requests) {
+      statements += Math.max(1, request.getBatch().getBatch().getStepsCount());
+      if (statements > MAX_STATEMENTS) {
+        throw Code.TOO_LARGE.because(
+            "the request has more than the limit of " + MAX_STATEMENTS + " statements");
+      }
       parts += parts(request.getExecute().getStmt());
       for (Step step : request.getBatch().getBatch().getStepsList()) {
         parts += parts(step.getStmt()) + parts(step.getCondition());

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
@@ -18,7 +19,7 @@ public final class Budget {
   /** Most requests and answers are no larger. */
   public static final int SMALL_BYTES = 64 << 10;
 
-  /** Larger answers are encoded one at a time. */
+  /** Larger messages are coded one at a time, because they grow by an unknown amount. */
   private static final int HUGE_BYTES = 1 << 20;
 
   /** The capacity, in answers of the largest size. */
@@ -74,7 +75,10 @@ public final class Budget {
 
   /** Decodes a request whose bytes are already held. */
   public <T> CompletableFuture<T> decode(int sizeBytes, Supplier<T> work) {
-    return sizeBytes <= SMALL_BYTES ? now(work) : context.offload(work);
+    if (sizeBytes <= SMALL_BYTES) {
+      return now(work);
+    }
+    return sizeBytes <= HUGE_BYTES ? context.offload(work) : inTurn(() -> context.offload(work));
   }
 
   /**
@@ -93,23 +97,23 @@ public final class Budget {
     }
     checkRoomForAnswer(sizeBytes);
     hold(sizeBytes);
-    CompletableFuture<T> encoded = sizeBytes <= HUGE_BYTES ? context.offload(work) : inTurn(work);
+    CompletableFuture<T> encoded =
+        sizeBytes <= HUGE_BYTES ? context.offload(work) : inTurn(() -> encodeIfRoom(work));
     return encoded.whenComplete((_, _) -> release(sizeBytes));
   }
 
+  /** JSON can be six times the size of what it spells, so the room may have gone meanwhile. */
+  private <T> CompletableFuture<T> encodeIfRoom(Supplier<T> work) {
+    return heldBytes > capacityBytes ? failedFuture(noRoomForAnswer()) : context.offload(work);
+  }
+
   /**
-   * JSON can be six times the size of what it spells, so each is counted before the next is made.
+   * The next starts in a later task, once whoever takes this one's result has been charged for it.
    */
-  private <T> CompletableFuture<T> inTurn(Supplier<T> work) {
-    CompletableFuture<T> encoded =
-        lastHuge.thenCompose(_ -> {
-          if (heldBytes > capacityBytes) {
-            throw noRoomForAnswer();
-          }
-          return context.offload(work);
-        });
-    lastHuge = encoded.handleAsync((_, _) -> true, context.loop());
-    return encoded;
+  private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<T> result = lastHuge.thenCompose(_ -> work.get());
+    lastHuge = result.handleAsync((_, _) -> true, context.loop());
+    return result;
   }
 
   private static Failure noRoomForAnswer() {

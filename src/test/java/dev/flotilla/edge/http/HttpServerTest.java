@@ -7,7 +7,11 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.Value;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -104,12 +108,25 @@ class HttpServerTest {
   @Test
   void requestsOfManySmallPartsAreChargedForTheirHeap() {
     rig.peers.queryTime = Duration.ofSeconds(1);
-    String closes = "\022\002\n\000".repeat(450_000);
+    StreamRequest.Builder request = StreamRequest.newBuilder();
+    Value one = Value.newBuilder().setInteger(1).build();
+    request.getExecuteBuilder().getStmtBuilder().addAllArgs(Collections.nCopies(450_000, one));
+    byte[] body = PipelineRequest.newBuilder().addRequests(request).build().toByteArray();
     List<Wire> others = Stream.generate(rig::connect).limit(3).toList();
-    others.forEach(
-        other -> other.send(Wire.request("POST", "/v3-protobuf/pipeline", token, closes)));
+    for (Wire other : others) {
+      other.send(head("Content-Length: " + body.length).replace("/v2/", "/v3-protobuf/"));
+      other.send(body);
+    }
     assertThat(others.stream().map(other -> other.receive().status()))
         .containsExactlyInAnyOrder(200, 200, 429);
+  }
+
+  @Test
+  void tooManyStatementsAreRefused() {
+    String closes = String.join(",", Collections.nCopies(100_001, "{\"type\":\"close\"}"));
+    Wire.Received refusal = wire.call("POST", PIPELINE, token, "{\"requests\":[" + closes + "]}");
+    assertThat(refusal.status()).isEqualTo(413);
+    assertThat(refusal.message()).contains("100000 statements");
   }
 
   @Test
