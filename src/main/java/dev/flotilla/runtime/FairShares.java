@@ -26,9 +26,4 @@ public final class FairShares {
   public int total() {
     return total;
   }
-
-  /** The least capacity under which the accounts could have taken all that they hold. */
-  public int capacityUsed() {
-    return total + byAccount.values().stream().max(Integer::compare).orElse(0);
-  }
 }

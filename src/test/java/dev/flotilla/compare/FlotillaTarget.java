@@ -5,6 +5,7 @@ import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
+import dev.flotilla.client.Reply;
 import dev.flotilla.client.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,10 +61,19 @@ final class FlotillaTarget implements Target {
       throw new IllegalStateException(setUp.failure().get().message());
     }
     return statement ->
-        database
-            .execute(statement)
+        execute(database, statement)
             .thenApply(reply -> reply.value().rows(0).rows().getFirst())
             .thenApply(row -> new Item((Long) row.get(0), (String) row.get(1)));
+  }
+
+  /** A query that is shed is sent again, and its wait and CPU count against the answer. */
+  private static CompletableFuture<Reply<Answer>> execute(DatabaseClient database, Sql statement) {
+    return database
+        .execute(statement)
+        .thenCompose(reply ->
+            reply.status() == 429
+                ? execute(database, statement)
+                : CompletableFuture.completedFuture(reply));
   }
 
   private EdgeClient edge(int number) {

@@ -8,10 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A loop that can serve 10 queries a millisecond, and whose timers wait for its backlog. */
+/**
+ * A loop whose every turn takes all the requests that have reached its sockets, and then runs its
+ * timers. It can serve 10,000 queries a second, and a refusal costs three tenths of a query.
+ */
 class ShedderTest implements Loop {
   private static final long MILLI = 1_000_000;
-  private static final int SERVED_PER_MILLI = 10;
+  private static final long SERVE_NANOS = 100_000;
+  private static final long REFUSE_NANOS = 30_000;
   private static final long GREEDY = 1;
   private static final long MODEST = 2;
 
@@ -20,7 +24,8 @@ class ShedderTest implements Loop {
   private final List<Due> timers = new ArrayList<>();
   private long now;
   private final Shedder shedder = new Shedder(this);
-  private int backlog;
+  private long arrivedUpTo;
+  private long longestTurn;
   private int admitted;
   private int modestRefused;
 
@@ -29,9 +34,10 @@ class ShedderTest implements Loop {
     offer(20, Duration.ofSeconds(5));
     offer(20, Duration.ofSeconds(10));
 
-    assertThat(admitted).isBetween(81_000, 95_000);
+    // With 21,000 offered, the most that it can serve is (10,000 - 0.3 * 21,000) / 0.7 a second.
+    assertThat(admitted + 10_000).isGreaterThan(52_857 * 95 / 100);
     assertThat(modestRefused).isZero();
-    assertThat(backlog).isLessThan(100 * SERVED_PER_MILLI);
+    assertThat(longestTurn).isLessThan(400 * MILLI);
 
     offer(5, Duration.ofSeconds(2));
     offer(5, Duration.ofSeconds(1));
@@ -46,23 +52,33 @@ class ShedderTest implements Loop {
 
   private void offer(int greedyPerMilli, Duration time) {
     admitted = 0;
-    for (long end = now + time.toNanos(); now < end; now += MILLI) {
-      for (int i = 0; i < greedyPerMilli; i++) {
-        int taken = shedder.admit(GREEDY) ? 1 : 0;
-        admitted += taken;
-        backlog += taken;
+    modestRefused = 0;
+    longestTurn = 0;
+    for (long end = arrivedUpTo + time.toNanos(); arrivedUpTo < end; ) {
+      now = Math.max(now, arrivedUpTo + MILLI);
+      long start = now;
+      for (; arrivedUpTo + MILLI <= Math.min(start, end); arrivedUpTo += MILLI) {
+        for (int i = 0; i < greedyPerMilli; i++) {
+          admitted += take(GREEDY) ? 1 : 0;
+        }
+        modestRefused += take(MODEST) ? 0 : 1;
       }
-      modestRefused += shedder.admit(MODEST) ? 0 : 1;
-      backlog = Math.max(0, backlog + 1 - SERVED_PER_MILLI);
+      longestTurn = Math.max(longestTurn, now - start);
       List<Due> due = timers.stream().filter(timer -> timer.nanos() <= now).toList();
       timers.removeAll(due);
       due.forEach(timer -> timer.task().run());
     }
   }
 
+  private boolean take(long account) {
+    boolean served = shedder.admit(account);
+    now += served ? SERVE_NANOS : REFUSE_NANOS;
+    return served;
+  }
+
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    Due due = new Due(now + delay.toNanos() + backlog * MILLI / SERVED_PER_MILLI, task);
+    Due due = new Due(now + delay.toNanos(), task);
     timers.add(due);
     return () -> timers.remove(due);
   }
