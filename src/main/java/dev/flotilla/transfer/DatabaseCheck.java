@@ -70,9 +70,11 @@ final class DatabaseCheck {
   }
 
   private static void checkRowSizes(LocalDatabase database, Limits limits) {
+    // Under a name of our own, because the upload may have a table named dbstat.
+    database.connection().execute("CREATE VIRTUAL TABLE temp.sizes USING dbstat");
     List<String> tables =
         database.column(
-            "SELECT name FROM dbstat('main', TRUE) WHERE mx_payload > %d LIMIT 1"
+            "SELECT name FROM temp.sizes('main', TRUE) WHERE mx_payload > %d LIMIT 1"
                 .formatted(limits.valueBytes()));
     if (!tables.isEmpty()) {
       throw Code.TOO_LARGE.because(

@@ -44,6 +44,7 @@ class ConversionTest {
       CREATE TABLE parent (id INTEGER PRIMARY KEY AUTOINCREMENT, "a ""b"";" -- a comment
       );
       CREATE TABLE keyed (k TEXT PRIMARY KEY, v) WITHOUT ROWID;
+      CREATE TABLE dbstat (a);
       CREATE TABLE note (body, rowid);
       CREATE VIRTUAL TABLE search USING fts5 (body, content = note, content_rowid = oid);
       CREATE VIRTUAL TABLE box USING rtree (id, x0, x1);
@@ -254,6 +255,30 @@ class ConversionTest {
         "vec0");
     limits = SMALL;
     refuses(create("CREATE TABLE big AS SELECT zeroblob(30000)"), "row of big", "20480 bytes");
+  }
+
+  @Test
+  void randomDamageIsRefusedOrHarmless() throws Exception {
+    byte[] file = create("PRAGMA page_size = 512;" + AWKWARD.replace("500000", "500"));
+    Random random = new Random(3);
+    int refused = 0;
+    for (int round = 0; round < 1000; round++) {
+      byte[] damaged = file.clone();
+      for (int flip = 0; flip < 4; flip++) {
+        damaged[random.nextInt(flip == 0 && round % 4 == 0 ? 100 : file.length)] =
+            (byte) random.nextInt();
+      }
+      byte[] accepted;
+      try {
+        accepted = load(damaged);
+      } catch (Failure failure) {
+        assertThat(failure.code().httpStatus()).isIn(400, 413);
+        refused++;
+        continue;
+      }
+      assertThat(Arrays.equals(load(accepted), accepted)).as("round %d", round).isTrue();
+    }
+    assertThat(refused).isBetween(100, 999);
   }
 
   @Test

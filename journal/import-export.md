@@ -1,0 +1,21 @@
+# Import and export
+
+**Problem.** A gigabyte must go in and out with bounded memory, a broken input must change nothing, and one transaction may change
+only 256 MiB. The options were reasoned about; the chosen ones are measured in `docs/import-export.md`.
+
+| Where an upload is converted | Verdict |
+|---|---|
+| Run a dump on the database's own object | It needs many commits, so a failure would leave half a database. Dumps of FTS5 tables also need `writable_schema`. |
+| Stream a file's pages straight to the shard | A corrupt file would be found only after three replicas had stored it. |
+| A scratch file on the edge, checked whole, then sent as one commit | Chosen. It costs the edge's disk, and the steps do not overlap. |
+
+A dump runs with defensive mode off, and so can corrupt its own file. Its result therefore gets the same checks as an uploaded file.
+
+SQLite finds where a dump's statements end, in a window twice as long as the longest statement. Asking `sqlite3_complete` after each
+line would be quadratic in a long value with many lines.
+
+Other page sizes are converted with `VACUUM INTO`. A plain `VACUUM` may renumber rowids, which breaks a full-text index over another
+table's content. Dumps spell out rowids for the same reason.
+
+**A wrong guess:** that 18 digits bring any real back exactly. Of 25,000 random bit patterns SQLite 3.40 misread about 60, all
+below 1e-290. Those are now written as a product with a power of two.
