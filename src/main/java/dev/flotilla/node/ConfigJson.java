@@ -52,6 +52,9 @@ final class ConfigJson {
   private ConfigJson() {}
 
   static <T> T read(Path file, Class<T> type) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a folder, and not a JSON file");
+    }
     try {
       T value = JSON.readValue(Files.readAllBytes(file), type);
       if (value == null) {

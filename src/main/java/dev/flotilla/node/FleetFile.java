@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fleet's configuration, of which every node has a copy. {@code docs/operations.md} describes
+ * A fleet's configuration, of which every node has a copy. {@code docs/deployment.md} describes
  * each field.
  *
  * @param id tells this fleet's data from another's, so it never changes
@@ -128,8 +128,9 @@ public record FleetFile(
   }
 
   public static FleetFile read(Path file) throws IOException {
+    FleetFile fleet = ConfigJson.read(file, FleetFile.class);
     PrivateFiles.checkOwnerOnly(file);
-    return ConfigJson.read(file, FleetFile.class);
+    return fleet;
   }
 
   public void write(Path file) throws IOException {
