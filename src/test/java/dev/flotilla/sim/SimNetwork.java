@@ -134,7 +134,7 @@ public final class SimNetwork {
           message.method().name(),
           message.isAnswer() ? "answered to" : "to",
           message.to(),
-          Ascii.truncate(body, 600, "..."));
+          Ascii.truncate(body, 4_000, "..."));
     }
     observers.forEach(observer -> observer.accept(message));
     return doomed.test(message) || (!message.from().equals(message.to()) && happens(lossRate));

@@ -21,9 +21,18 @@ final class Leases {
 
   private record Member(String node, int shard) {}
 
+  /**
+   * One turn's messages leave by peer, not in the order decided, so a promise binds later turns.
+   */
+  private record Promise(long madeAt, long until, long earlierUntil) {
+    long bindsUntil(long now) {
+      return now == madeAt ? earlierUntil : until;
+    }
+  }
+
   private final World world;
   private final Map<Heartbeat, Long> sentAt = new HashMap<>();
-  private final Map<Member, Long> promisedUntil = new HashMap<>();
+  private final Map<Member, Promise> promises = new HashMap<>();
 
   Leases(World world) {
     this.world = world;
@@ -36,15 +45,18 @@ final class Leases {
       sentAt.putIfAbsent(new Heartbeat(from, message.getHeartbeat().getSentNanos()), world.nanos());
     } else if (message.getHeartbeatReply().hasSentNanos()) {
       long start = sentAt.get(new Heartbeat(to, message.getHeartbeatReply().getSentNanos()));
-      promisedUntil.put(sender, start + LEASE.toNanos());
+      promises.put(sender, new Promise(world.nanos(), start + LEASE.toNanos(), boundUntil(sender)));
 
     } else if (message.getVoteReply().getGranted() && message.getVoteReply().getPreVote()) {
       // Every election but a hand-over starts here. A real vote waits for its sync, and so can
       // leave after a later promise.
       LEASES_ARE_KEPT.require(
-          world.nanos() >= promisedUntil.getOrDefault(sender, 0L),
-          "%s supports a candidate during a lease",
-          sender);
+          world.nanos() >= boundUntil(sender), "%s supports a candidate during a lease", sender);
     }
+  }
+
+  private long boundUntil(Member member) {
+    Promise promise = promises.get(member);
+    return promise == null ? 0 : promise.bindsUntil(world.nanos());
   }
 }
