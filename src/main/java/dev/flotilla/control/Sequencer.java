@@ -1,5 +1,7 @@
 package dev.flotilla.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Checkpoint;
@@ -43,8 +45,10 @@ final class Sequencer {
     this.writer = new Writer(term, publisher::onStored);
     this.courier = new Courier(term);
     this.published = new Watermark(log.published().getSequence());
-    Entry last = log.entry(log.last().getSequence());
-    this.clockOriginMillis = last == null ? 0 : last.getClockMillis();
+    this.clockOriginMillis =
+        log.last().equals(log.published())
+            ? log.clockMillis()
+            : requireNonNull(log.entry(log.last().getSequence())).getClockMillis();
     this.clockOriginNanos = term.nanoTime();
   }
 

@@ -70,6 +70,19 @@ class CentralFaultsTest {
   }
 
   @Test
+  void aSequencerThatIsCutOffFromTheSitesSaysNeitherNotFoundNorConflict() {
+    rig.create("app");
+    String sequencer = rig.sequencer();
+    rig.replicas.forEach(replica -> world.network().cut(sequencer, replica));
+
+    CompletableFuture<Database> delete = rig.send(rig.deleting("other"));
+    CompletableFuture<Database> create = rig.send(rig.creating("app"));
+
+    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(world.awaitFailure(create).code()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
   void aCursorThatALaterSequencerLeftAcknowledgesNothing() {
     String old = rig.sequencer();
     rig.store.setHung(true);
@@ -128,6 +141,7 @@ class CentralFaultsTest {
         .isEqualTo(Code.UNAVAILABLE);
     rig.awaitHealth();
     assertThat(rig.store.copy().rows()).containsAllEntriesOf(rows);
+    assertThat(rig.list("site-1-a")).extracting(Database::getName).containsExactly("app");
   }
 
   @Test

@@ -15,10 +15,13 @@ import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -57,24 +60,46 @@ class RoutingTest {
   void aReplicaWithAnOldDiskDoesNotCountWhileTheOnlyOtherCopyIsDown() {
     Machine restored = world.machine("site-2-a");
     Image backup = restored.disk().copy();
-    world.network().isolate("site-3-a");
+    world.machine("site-3-a").crash();
     Database app = rig.create("app");
     rig.controls.forEach(control -> world.machine(control).crash());
     world.machine("site-1-a").crash();
     restored.crash();
     restored.disk().restore(backup);
     restored.restart();
-    world.network().heal();
+    world.machine("site-3-a").restart();
     rig.runSeconds(3);
 
-    assertThat(rig.lookUp("site-2-a", "app").getComplete()).isFalse();
-    assertThat(rig.lookUp("site-3-a", "app").getComplete()).isFalse();
+    assertThat(rig.lookUp("site-2-a", "app")).isEqualTo(Candidates.getDefaultInstance());
+    assertThat(rig.lookUp("site-3-a", "app")).isEqualTo(Candidates.getDefaultInstance());
     assertThat(rig.stuck()).singleElement().asString().contains("disk is new or may be old");
 
     world.machine("site-1-a").restart();
     rig.await(() -> rig.stuck().isEmpty());
     world.machine("site-1-a").crash();
     assertThat(rig.list("site-3-a")).containsExactly(app);
+  }
+
+  @Test
+  void anAcknowledgementFromADiskThatIsThenLostPublishesNothing() {
+    Set<String> starved = new HashSet<>(Set.of("site-2-a", "site-3-a"));
+    world
+        .network()
+        .dropIf(message ->
+            message.body() instanceof Append it
+                && it.getEntriesCount() > 0
+                && starved.contains(message.to()));
+    CompletableFuture<Database> create = rig.send(rig.creating("app"));
+    world.runFor(Duration.ofMillis(100));
+
+    starved.add("site-1-a");
+    world.machine("site-1-a").crash();
+    world.machine("site-1-a").disk().wipe();
+    world.machine("site-1-a").restart();
+    world.runUntil(() -> rig.status("site-1-a").getStuckCount() == 0);
+    starved.remove("site-2-a");
+
+    assertThat(world.awaitFailure(create).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.CreateDatabase;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,7 @@ class UpkeepTest {
     sleep(Duration.ofHours(23));
     assertThat(world.await(rig.send(create))).isEqualTo(first);
 
+    world.machine(rig.sequencer()).crash();
     sleep(Duration.ofHours(1));
     assertThat(rig.store.copy().rows().values()).noneMatch(Entry::hasDatabaseCreated);
     assertThat(world.await(rig.send(create)).getRoute()).isNotEqualTo(first.getRoute());
@@ -138,9 +140,10 @@ class UpkeepTest {
 
   /** Paused machines cost the simulator nothing, and their clocks run on. */
   private void sleep(Duration duration) {
-    world.machines().forEach(Machine::pause);
+    List<Machine> running = world.machines().stream().filter(Machine::isUp).toList();
+    running.forEach(Machine::pause);
     world.runFor(duration);
-    world.machines().forEach(Machine::resume);
+    running.forEach(Machine::resume);
     rig.runSeconds(15);
   }
 
