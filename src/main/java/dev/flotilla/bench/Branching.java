@@ -76,7 +76,7 @@ final class Branching implements Callable<Integer> {
   int creates = 30_000;
 
   @Option(names = "--clients", description = "Creates in flight at once.")
-  int clients = 96;
+  int clients = 384;
 
   private final RandomGenerator random = new SplittableRandom(1);
 
