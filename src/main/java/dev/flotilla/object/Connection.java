@@ -92,6 +92,11 @@ final class Connection implements Backing {
     return limit > 0 ? limit : Long.MAX_VALUE;
   }
 
+  @Override
+  public long account() {
+    return engine.account();
+  }
+
   private void pin(long version) {
     if (stream != null) {
       stream.snapshotVersion = version;

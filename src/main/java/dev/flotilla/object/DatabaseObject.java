@@ -143,6 +143,11 @@ public final class DatabaseObject {
     }
   }
 
+  void sleep() {
+    engine.retireSpare();
+    stop(Code.UNAVAILABLE.because("the database is going to sleep"));
+  }
+
   void onTurn(Turn turn) {
     if (turn.damage() != null && stopped == null) {
       stop(home.reportDamage(turn.damage()));

@@ -91,6 +91,17 @@ final class Engine {
     });
   }
 
+  /** Passes the spare connection on. The object has no request or stream, and stops next. */
+  void retireSpare() {
+    mailbox.execute(() -> {
+      if (spare != null) {
+        connections.remove(spare);
+        spare.session.retire();
+        spare = null;
+      }
+    });
+  }
+
   void stop() {
     stopped = true;
     Session.Run run = running;
@@ -130,7 +141,11 @@ final class Engine {
   }
 
   boolean isOverLimit() {
-    return node.quotas.isOverLimit(object.database().getAccount());
+    return node.quotas.isOverLimit(account());
+  }
+
+  long account() {
+    return object.database().getAccount();
   }
 
   Failure noteDamage(DamagedPageException found) {

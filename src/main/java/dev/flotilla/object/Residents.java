@@ -150,7 +150,7 @@ public final class Residents {
       oldest.object.expire(oldest);
     }
     while (hasTooManyObjects()) {
-      quiet.getFirst().stop(Code.UNAVAILABLE.because("the database is going to sleep"));
+      quiet.getFirst().sleep();
     }
     evictionDue = false;
   }

@@ -50,4 +50,9 @@ public interface Backing {
 
   /** The most bytes in use that the database's configuration lets it grow to. */
   long sizeLimitBytes();
+
+  /** The account whose other databases may use this one's connection after it, or 0 for none. */
+  default long account() {
+    return 0;
+  }
 }

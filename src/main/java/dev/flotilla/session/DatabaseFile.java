@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -28,11 +29,11 @@ final class DatabaseFile implements VfsFile {
     void beforeCommit();
   }
 
-  private final Backing backing;
   private final Gate gate;
   private final Allowance allowance;
   private final long databaseBytes;
 
+  private Backing backing;
   private TreeMap<Integer, byte[]> staged = new TreeMap<>();
   private int pageCount;
   private boolean sealed;
@@ -57,6 +58,13 @@ final class DatabaseFile implements VfsFile {
     this.gate = gate;
     this.allowance = allowance;
     this.databaseBytes = databaseBytes;
+  }
+
+  /** Becomes another database's file. SQLite drops its cached pages when it next takes a lock. */
+  void moveTo(Backing other) {
+    checkState(!reading && !writing && !sealed, "the file is in use");
+    backing = other;
+    cacheIsSuspect = true;
   }
 
   @Override

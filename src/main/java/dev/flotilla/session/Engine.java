@@ -228,6 +228,10 @@ final class Engine {
     return !sandbox.guard().settingsChanged() && !connection.hasTemporaryDatabase();
   }
 
+  void dropCachedPages() {
+    connection.releaseMemory();
+  }
+
   long heapBytes() {
     return compiler.heapBytes();
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import com.google.common.hash.Hasher;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -11,8 +12,9 @@ final class Header {
   private static final int PAGE_COUNT = 28;
   private static final int FREE_PAGES = 36;
   private static final int SCHEMA_COOKIE = 40;
+  private static final int TEXT_ENCODING = 56;
   private static final int LAST_WRITER = 92;
-  private static final int END = 100;
+  static final int END = 100;
 
   private Header() {}
 
@@ -22,6 +24,17 @@ final class Header {
 
   static int schemaCookie(byte[] page) {
     return ByteBuffer.wrap(page).getInt(SCHEMA_COOKIE);
+  }
+
+  static int textEncoding(byte[] page) {
+    return ByteBuffer.wrap(page).getInt(TEXT_ENCODING);
+  }
+
+  /** Hashes all of the header but what changes with the data. */
+  static void putSettings(byte[] page, Hasher hasher) {
+    hasher
+        .putBytes(page, 0, CHANGE_COUNTER)
+        .putBytes(page, SCHEMA_COOKIE, LAST_WRITER - SCHEMA_COOKIE);
   }
 
   /** Whether this is the page that merely locking an empty database creates. */

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * statement compiles or runs. Our own rollbacks, which must not fail, run outside them.
  */
 final class Sandbox implements Supervisor, DatabaseFile.Gate {
-  private final Backing backing;
   private final Path tempDir;
   private final Guard guard = new Guard();
   private final Allowance memory;
   private final Allowance stagedPages;
   private final Allowance temporaryFiles;
   private final DatabaseFile file;
+  private Backing backing;
   private @Nullable Terms terms;
   private @Nullable Execution running;
 
@@ -39,6 +39,11 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void enforce(Terms terms, @Nullable Execution execution) {
     this.terms = terms;
     this.running = execution;
+  }
+
+  void moveTo(Backing other) {
+    backing = other;
+    file.moveTo(other);
   }
 
   void relax() {

@@ -61,6 +61,12 @@ public interface Session extends AutoCloseable {
   /** Roughly the memory that the session holds, native and heap. It is cheap to ask. */
   long memoryBytes();
 
+  /**
+   * Closes a session that has been recycled, because its database is going to sleep. Its connection
+   * may go on to serve another database of the same account and schema.
+   */
+  void retire();
+
   @Override
   void close();
 }

@@ -24,7 +24,8 @@ public final class Sessions implements Session.Factory {
       Allowance.Pool memory,
       Allowance.Pool stagedPages,
       Allowance.Pool temporaryFiles,
-      Allowance.Pool answers) {}
+      Allowance.Pool answers,
+      SpareConnections spares) {}
 
   private final Shared shared;
 
@@ -54,16 +55,18 @@ public final class Sessions implements Session.Factory {
                 temporaryBytes,
                 4 * temporaryBytes),
             new Allowance.Pool(
-                "answers",
-                SQLITE_NOMEM,
-                32 << 10,
-                limits.answerBytes(),
-                5L * limits.answerBytes()));
+                "answers", SQLITE_NOMEM, 32 << 10, limits.answerBytes(), 5L * limits.answerBytes()),
+            new SpareConnections());
   }
 
   /** Costs almost nothing: the connection is opened by the first statement. */
   @Override
   public Session open(Backing backing) {
     return new SqlSession(shared, backing);
+  }
+
+  /** Frees the connections that retired sessions have left. */
+  public void closeSpares() {
+    shared.spares().clear();
   }
 }

@@ -2,6 +2,8 @@ package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.flotilla.session.SpareConnections.Kind;
+import dev.flotilla.session.SpareConnections.Spare;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,9 @@ final class SqlSession implements Session {
   private static final long OWN_HEAP_BYTES = 1024;
 
   private final Sessions.Shared shared;
-  private final Sandbox sandbox;
+  private final Backing backing;
   private final StoredSql storedSql;
+  private Sandbox sandbox;
   private @Nullable Engine engine;
   private @Nullable Pipeline unfinished;
   private boolean closed;
@@ -22,6 +25,7 @@ final class SqlSession implements Session {
 
   SqlSession(Sessions.Shared shared, Backing backing) {
     this.shared = shared;
+    this.backing = backing;
     this.sandbox = new Sandbox(shared, backing);
     this.storedSql = new StoredSql(shared.limits().requestBytes());
   }
@@ -52,6 +56,9 @@ final class SqlSession implements Session {
   }
 
   Engine engine(Terms terms) {
+    if (engine == null && !shared.spares().isEmpty()) {
+      Kind.of(backing).map(shared.spares()::take).ifPresent(this::adopt);
+    }
     if (engine == null) {
       try {
         sandbox.enforce(terms, null);
@@ -61,6 +68,12 @@ final class SqlSession implements Session {
       }
     }
     return engine;
+  }
+
+  private void adopt(Spare spare) {
+    sandbox = spare.sandbox();
+    engine = spare.engine();
+    sandbox.moveTo(backing);
   }
 
   StoredSql storedSql() {
@@ -102,6 +115,22 @@ final class SqlSession implements Session {
   public long memoryBytes() {
     long cacheBytes = engine == null ? 0 : engine.heapBytes();
     return OWN_HEAP_BYTES + sandbox.memoryBytes() + storedSql.bytes() + cacheBytes;
+  }
+
+  @Override
+  public void retire() {
+    Kind kind = engine == null ? null : Kind.of(backing).orElse(null);
+    if (engine == null || kind == null) {
+      close();
+      return;
+    }
+    engine.dropCachedPages();
+    closed = true;
+    Spare spare = new Spare(sandbox, engine);
+    // Another thread may adopt them at once, so this session must not reach them again.
+    engine = null;
+    sandbox = new Sandbox(shared, backing);
+    shared.spares().give(kind, spare);
   }
 
   @Override

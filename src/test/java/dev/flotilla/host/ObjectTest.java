@@ -13,10 +13,13 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectTest extends OneDatabase {
   @Test
@@ -101,6 +104,31 @@ class ObjectTest extends OneDatabase {
         .isLessThan(100);
     for (Database each : many) {
       assertThat(rig.number(each, "SELECT * FROM t")).isEqualTo(each.getRoute().getSequence());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE u(v)", "VIRTUAL TABLE u USING fts5(v)"})
+  void databasesThatPassConnectionsOnSeeOnlyTheirOwnDataAndSchema(String table) {
+    List<Database> many = Stream.generate(rig::create).limit(120).toList();
+    for (Database each : many) {
+      long number = each.getRoute().getSequence();
+      List<String> setUp = new ArrayList<>(List.of("CREATE " + table));
+      // Enough for a schema of several pages, whose last one differs between thirds of them.
+      for (int i = 0; i < 12; i++) {
+        setUp.add("CREATE VIEW w%d AS SELECT '%s'".formatted(i, "x".repeat(600)));
+      }
+      setUp.add("CREATE VIEW third AS SELECT " + number % 3);
+      setUp.add("INSERT INTO u VALUES (" + number + ")");
+      rig.run(each, setUp.toArray(String[]::new));
+    }
+    for (int round = 1; round <= 3; round++) {
+      for (Database each : many) {
+        long number = each.getRoute().getSequence();
+        assertThat(rig.number(each, "SELECT sum(v) FROM u")).isEqualTo(round * number);
+        assertThat(rig.number(each, "SELECT * FROM third")).isEqualTo(number % 3);
+        rig.run(each, "INSERT INTO u SELECT max(v) FROM u");
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import dev.flotilla.session.Backing;
 import dev.flotilla.session.Session;
+import dev.flotilla.session.Sessions;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,8 +16,10 @@ final class TrackedSessions implements AutoCloseable {
   private static final long SESSION_BYTES = 48 << 10;
 
   private final Set<Session> open = new LinkedHashSet<>();
+  private final Set<Sessions> factories = new LinkedHashSet<>();
 
-  Session open(Session.Factory factory, Backing backing) {
+  Session open(Sessions factory, Backing backing) {
+    factories.add(factory);
     Session session = factory.open(backing);
     open.add(session);
     return new Session() {
@@ -41,6 +44,12 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
+      public void retire() {
+        open.remove(session);
+        session.retire();
+      }
+
+      @Override
       public void close() {
         open.remove(session);
         session.close();
@@ -51,5 +60,6 @@ final class TrackedSessions implements AutoCloseable {
   @Override
   public void close() {
     open.forEach(Session::close);
+    factories.forEach(Sessions::closeSpares);
   }
 }
