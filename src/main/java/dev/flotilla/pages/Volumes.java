@@ -123,6 +123,17 @@ public final class Volumes {
   public void drop(long index, long layer, Volume volume, Batch batch) {
     forgetStaged(layer, volume.getStagedParts(), batch);
     visitLater(index, layer, batch);
+    Ancestry ancestry = ancestry(layer, volume);
+    int root = ancestry.getLayersCount() - 1;
+    if (root > 1) {
+      // Only its source and its family matter now, and a long line of savepoints would otherwise
+      // take space that grows with the square of its length.
+      Ancestry.Builder ends = Ancestry.newBuilder();
+      for (int end : new int[] {0, root}) {
+        ends.addLayers(ancestry.getLayers(end)).addVersions(ancestry.getVersions(end));
+      }
+      batch.put(STATE, keys.ancestry(layer), ends.build().toByteArray());
+    }
   }
 
   /** Removes what a {@link GarbageFinder} found. */
