@@ -3,6 +3,8 @@ package dev.flotilla.client;
 import static dev.flotilla.client.EdgeClient.segment;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ public final class DatabaseClient {
   private final Map<String, String> headers;
 
   DatabaseClient(EdgeClient edge, String org, String name, String token) {
-    this(edge, "/db/" + segment(org) + "/" + segment(name) + "/v2/pipeline", token, Map.of());
+    this(edge, "/db/" + segment(org) + "/" + segment(name) + "/", token, Map.of());
   }
 
   private DatabaseClient(EdgeClient edge, String path, String token, Map<String, String> headers) {
@@ -56,7 +58,14 @@ public final class DatabaseClient {
         json -> Pipelines.statementsAnswer(json, statements.size()));
   }
 
+  /** Fills an empty database from a SQLite file or a SQL dump that fits in memory. */
+  public CompletableFuture<Reply<byte[]>> upload(byte[] file) {
+    FullHttpRequest request = Http.request(HttpMethod.POST, path + "v1/upload", file);
+    request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
+    return edge.http().send(edge.url(), request, edge.timeout());
+  }
+
   private CompletableFuture<Reply<Answer>> post(JsonNode body, Function<JsonNode, Answer> decoder) {
-    return edge.call(HttpMethod.POST, path, token, headers, body, decoder);
+    return edge.call(HttpMethod.POST, path + "v2/pipeline", token, headers, body, decoder);
   }
 }

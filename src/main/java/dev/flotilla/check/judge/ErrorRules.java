@@ -139,7 +139,7 @@ final class ErrorRules {
             .anyMatch(life -> life.earliestDeath() < transaction.end());
   }
 
-  /** A keyed write whose first attempt was cut short has no answer to repeat. */
+  /** An upload has found the database full, or a keyed write has no answer to repeat. */
   private static boolean followsUnknownAttempt(Operation operation) {
     return operation instanceof Transaction
         && operation.exchanges().stream().anyMatch(Exchange::unknown);

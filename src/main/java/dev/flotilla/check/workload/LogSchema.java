@@ -1,5 +1,7 @@
 package dev.flotilla.check.workload;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.flotilla.client.Sql;
 import java.util.List;
 
@@ -42,6 +44,14 @@ final class LogSchema {
 
   static Sql append(long value) {
     return Sql.of("INSERT INTO log (value) VALUES (?) RETURNING position, value", value);
+  }
+
+  /** A database whose log holds the value, and which is too large to travel in one piece. */
+  static String dump(long value) {
+    return TABLES.stream().map(table -> table.text() + ";\n").collect(joining())
+        + "CREATE TABLE filler (pad);\n"
+        + "INSERT INTO filler VALUES (randomblob(1500000));\n"
+        + "INSERT INTO log (value) VALUES (%d);\n".formatted(value);
   }
 
   /** Changes one row. */

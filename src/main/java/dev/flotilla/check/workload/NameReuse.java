@@ -18,6 +18,7 @@ import java.util.function.Function;
 final class NameReuse {
   private static final int GENERATIONS = 4;
   private static final int TRANSACTIONS = 4;
+  private static final int UPLOAD_ODDS = 12;
   private static final int PAUSE_MILLIS = 400;
 
   private final Edges edges;
@@ -71,7 +72,11 @@ final class NameReuse {
       Deadline.dawdle(PAUSE_MILLIS);
       return false;
     }
-    if (!end.retry(() -> transactions.migrate(database), done -> done)) {
+    boolean hasLog =
+        oneIn(UPLOAD_ODDS)
+            ? transactions.upload(database, end)
+            : end.retry(() -> transactions.migrate(database), done -> done);
+    if (!hasLog) {
       return false;
     }
     use(database);

@@ -1,6 +1,7 @@
 package dev.flotilla.check.workload;
 
 import static dev.flotilla.check.workload.LogSchema.READ;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -15,7 +16,7 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Result;
 import dev.flotilla.client.Sql;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +49,33 @@ final class Transactions {
     List<Sql> statements = new ArrayList<>(LogSchema.TABLES);
     statements.add(draft.append());
     return draft.batch(statements).outcome() == Outcome.COMMITTED;
+  }
+
+  /** An upload is a database's first write. Returns whether the database now has a log. */
+  boolean upload(Database database, Deadline end) {
+    long value = nextValue();
+    byte[] dump = LogSchema.dump(value).getBytes(UTF_8);
+    List<Exchange> attempts = new ArrayList<>();
+    Exchange last =
+        end.retry(
+            () -> {
+              attempts.add(
+                  Edges.send(edges.any(), edge -> database.at(edge).upload(dump)).exchange());
+              return attempts.getLast();
+            },
+            attempt -> !attempt.inconclusive());
+    List<Step> steps = last.ok() ? List.of(new Step(true, 1, value)) : List.of();
+    edges.record(
+        new Transaction(
+            attempts,
+            database.name(),
+            database.id(),
+            List.of(value),
+            0,
+            steps,
+            outcomeOf(attempts)));
+    // A 409 says that an earlier attempt got through.
+    return last.ok() || last.conflict();
   }
 
   void any(Database database) {
@@ -98,6 +126,14 @@ final class Transactions {
     once.run();
   }
 
+  private long nextValue() {
+    return (count.incrementAndGet() * SCATTER) & VALUE_MASK;
+  }
+
+  private static Outcome outcomeOf(List<Exchange> attempts) {
+    return Collections.min(attempts.stream().map(Transactions::outcomeOf).toList());
+  }
+
   private static Outcome outcomeOf(Exchange commit) {
     if (commit.ok()) {
       return Outcome.COMMITTED;
@@ -130,7 +166,7 @@ final class Transactions {
     }
 
     Sql append() {
-      appends.add((count.incrementAndGet() * SCATTER) & VALUE_MASK);
+      appends.add(nextValue());
       rows++;
       return LogSchema.append(appends.getLast());
     }
@@ -166,11 +202,7 @@ final class Transactions {
           exchanges.add(reply.exchange());
         }
       }
-      finish(
-          exchanges.stream()
-              .map(Transactions::outcomeOf)
-              .min(Comparator.naturalOrder())
-              .orElseThrow());
+      finish(outcomeOf(exchanges));
     }
 
     void interactive(Sql begin, Runnable beforeBody, List<Sql> body, Runnable beforeCommit) {
