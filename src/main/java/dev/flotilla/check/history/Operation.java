@@ -89,6 +89,11 @@ public sealed interface Operation {
       TURNED_AWAY
     }
 
+    /** Whether it is an upload, which writes pages and changes no row. */
+    public boolean uploads() {
+      return rows == 0 && !appends.isEmpty();
+    }
+
     public long start() {
       return exchanges.getFirst().start();
     }

@@ -2,6 +2,8 @@ package dev.flotilla.check.judge;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
@@ -10,6 +12,7 @@ import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +27,7 @@ final class Evidence {
   private final Timeline timeline;
   private final Lives lives;
   private final Map<String, Log> logs = new LinkedHashMap<>();
+  private final ListMultimap<Name, Transaction> uploads = ArrayListMultimap.create();
 
   Evidence(List<Operation> history, List<Fault> faults) {
     operations =
@@ -47,6 +51,9 @@ final class Evidence {
     }
     for (Transaction transaction : all(Transaction.class)) {
       logs.computeIfAbsent(transaction.id(), _ -> new Log(transaction.name())).add(transaction);
+      if (transaction.uploads()) {
+        uploads.put(transaction.name(), transaction);
+      }
     }
   }
 
@@ -60,6 +67,10 @@ final class Evidence {
 
   Set<String> limitedAccounts() {
     return all(LimitProbe.class).stream().map(probe -> probe.name().account()).collect(toSet());
+  }
+
+  List<Transaction> uploadsTo(Name name) {
+    return uploads.get(name);
   }
 
   Timeline timeline() {

@@ -41,7 +41,8 @@ final class LivenessRules {
     for (Operation operation : evidence.all(Operation.class)) {
       for (Exchange exchange : operation.exchanges()) {
         if (timeline.sitesWell(exchange) && timeline.centreWell(exchange)) {
-          verdict.expect(served(exchange), "with nothing broken: %s", operation);
+          verdict.expect(
+              served(operation, exchange, evidence), "with nothing broken: %s", operation);
         }
       }
     }
@@ -60,7 +61,7 @@ final class LivenessRules {
       for (Exchange exchange : operation.exchanges()) {
         if (timeline.sitesWell(exchange) && !timeline.centreWell(exchange)) {
           verdict.expect(
-              served(exchange) && !(reads && exchange.micros() > SLOW_READ),
+              served(operation, exchange, evidence) && !(reads && exchange.micros() > SLOW_READ),
               "with only the centre broken: %s",
               operation);
         }
@@ -68,8 +69,17 @@ final class LivenessRules {
     }
   }
 
-  /** The workload holds locks briefly, so a writer that gives up waiting for one was let down. */
-  private static boolean served(Exchange exchange) {
+  /**
+   * The workload holds locks briefly, so a writer that gives up waiting for one was let down. A
+   * database refuses queries while a file is being uploaded to it.
+   */
+  private static boolean served(Operation operation, Exchange exchange, Evidence evidence) {
+    if (exchange.turnedAway()
+        && operation instanceof Lookup lookup
+        && lookup.way() == Lookup.Way.QUERY) {
+      return evidence.uploadsTo(lookup.name()).stream()
+          .anyMatch(upload -> upload.start() < exchange.end() && exchange.start() < upload.end());
+    }
     return !exchange.inconclusive() && !exchange.code().equals("SQLITE_BUSY");
   }
 

@@ -3,16 +3,22 @@ package dev.flotilla.check.judge;
 import static dev.flotilla.check.history.Fault.Scope.CENTRE;
 import static dev.flotilla.check.history.Fault.Scope.CLOCK;
 import static dev.flotilla.check.history.Fault.Scope.SITES;
+import static dev.flotilla.check.history.Operation.Transaction.Outcome.COMMITTED;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.TURNED_AWAY;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.UNKNOWN;
 import static dev.flotilla.check.judge.Story.EDGE;
+import static dev.flotilla.check.judge.Story.ID;
+import static dev.flotilla.check.judge.Story.NAME;
 import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.put;
 import static dev.flotilla.check.judge.Story.saw;
 import static dev.flotilla.check.judge.Story.status;
 
+import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.client.Reply;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LivenessRulesTest {
@@ -42,6 +48,21 @@ class LivenessRulesTest {
     story
         .attempt(exchange(2, 32, 200, "SQLITE_BUSY"), UNKNOWN, 20L)
         .breaks(Judge.AVAILABLE, "SQLITE_BUSY");
+  }
+
+  @Test
+  void anUploadExcusesRefusalsOnlyWhileItRuns() {
+    Story uploading =
+        new Story()
+            .add(
+                new Transaction(
+                    List.of(ok(1)), NAME, ID, List.of(10L), 0, List.of(put(1, 10)), COMMITTED))
+            .add(new Lookup(status(1.2, 503), NAME, Lookup.Way.QUERY, ""));
+    uploading.isSound();
+
+    uploading
+        .add(new Lookup(status(2, 503), NAME, Lookup.Way.QUERY, ""))
+        .breaks(Judge.AVAILABLE, "503");
   }
 
   @Test
