@@ -53,4 +53,6 @@ acknowledgement of a follower that has come back older. The price is up to one w
 They count ticks and not time, so a node that stalls does not blame its peers. With a time-out of
 0.8 to 1.2 s, the first commit after the leader was killed or paused came after 0.88 s at the median
 and 1.17 s at worst, in 100 simulated runs of each (`ElectionTest`, virtual time). A shorter one
-would have to shorten the lease, which has to outlast a few heartbeats across a region.
+would have to shorten the lease, which has to outlast a few heartbeats across a region. A
+refused connection could start the election sooner, but votes are held for 0.6 s in any case, so it
+would save about 0.3 s. That was not built.

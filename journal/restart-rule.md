@@ -28,8 +28,7 @@ Three details follow from it.
 
 ## Wrong guesses
 
-`RandomFaultsTest` found each of these. The first 40 seeds showed two of them, and the worst
-showed once in 2,000.
+`RandomFaultsTest` found each of these. The worst, which comes first, showed once in 2,000 seeds.
 
 **"The other voters know of every promise."** Not in a group of two. From {a, b}, b can promote c
 and commit that with c alone, and then remove a. When b's disk was emptied it heard from a, asked
@@ -46,6 +45,9 @@ member passes through a group of two.
 **"A damaged replica must never stand."** It goes on acknowledging entries, so it may have the only
 log that the others would vote for. In 3 of the first 40 seeds the shard never had a leader again.
 It now stands after 3 s without a leader, serves nothing, spreads its log and hands over.
+
+**"The best log that anyone reports is the floor."** A learner can hold entries that the leader
+lost before its sync, and no candidate ever reaches those. Only voters' logs count.
 
 **"Probe whoever speaks to you."** Two removed members woke each other for ever.
 
@@ -64,5 +66,4 @@ has committed. Within one such era, a contradiction is a bug and stops the node.
 
 Twelve bugs were planted one at a time, among them an acknowledgement before the sync, no floor, no
 vote hold after a start, an unchecked lease, and a commit of an earlier term's entry. Eleven were
-caught. The twelfth, a probe answered before the sync, now has a test. The 40 default seeds alone
-caught only five of the twelve, so the named scenarios are not redundant.
+caught. The twelfth, a probe answered before the sync, now has a test. At that time the 40 default seeds alone caught only five of the twelve, so the named scenarios are not redundant.
