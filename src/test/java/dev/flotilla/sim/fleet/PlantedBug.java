@@ -48,7 +48,7 @@ enum PlantedBug {
       "cause"),
   STALE_SNAPSHOT_WRITES(
       "object/Connection", "snapshot.getVersion() != pages.head().getVersion()", "false"),
-  EDGE_RESENDS_BLINDLY("edge/Attempts", "settle(failure);", "attempt();"),
+  EDGE_RESENDS_BLINDLY("edge/Deliveries", "settle(failure);", "attempt();"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/Sequencer",
       "return entry.getShard() == 0",
