@@ -46,7 +46,6 @@ final class Engine {
 
   // What the current turn has done.
   private List<Commit> commits = List.of();
-  private long commitBytes;
   private @Nullable DamagedPageException damage;
 
   // The loop reads the first of these and writes the second.
@@ -133,7 +132,7 @@ final class Engine {
       commits = new ArrayList<>(parts.size());
     }
     commits.addAll(parts);
-    commitBytes += (long) written.size() * Connection.PAGE_BYTES;
+    parts.forEach(progress::expect);
   }
 
   Configuration configuration() {
@@ -180,7 +179,7 @@ final class Engine {
   }
 
   private boolean mayWrite() {
-    return writer == null && progress.hasRoom(commitBytes);
+    return writer == null && progress.hasRoom();
   }
 
   private void takeTurn(Request request, boolean wasParked) {
@@ -220,7 +219,6 @@ final class Engine {
   private void report(Request request, Turn.Outcome outcome) {
     Turn turn = new Turn(request, commits, pages.head().getVersion(), outcome, damage);
     commits = List.of();
-    commitBytes = 0;
     damage = null;
     node.context.loop().execute(() -> object.onTurn(turn));
   }

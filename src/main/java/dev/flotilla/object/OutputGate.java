@@ -36,14 +36,19 @@ final class OutputGate {
       return storedVersion;
     }
 
-    /** Whether to take another write, with {@code more} bytes on their way here. */
-    boolean hasRoom(long more) {
-      return backlog.get() + more < OBJECT_BACKLOG_BYTES && nodeBacklog.get() < NODE_BACKLOG_BYTES;
+    /** Whether to take another write. */
+    boolean hasRoom() {
+      return backlog.get() < OBJECT_BACKLOG_BYTES && nodeBacklog.get() < NODE_BACKLOG_BYTES;
     }
 
-    private void add(long bytes) {
-      backlog.addAndGet(bytes);
-      nodeBacklog.addAndGet(bytes);
+    /** The engine counts its own commits, as it may ask for room before the loop has seen them. */
+    void expect(Commit commit) {
+      backlog.addAndGet(weight(commit));
+    }
+
+    private void remove(Commit commit) {
+      backlog.addAndGet(-weight(commit));
+      nodeBacklog.addAndGet(-weight(commit));
     }
   }
 
@@ -68,7 +73,7 @@ final class OutputGate {
 
   void submit(List<Proposal> proposals) {
     for (Proposal proposal : proposals) {
-      progress.add(weight(proposal.commit()));
+      progress.nodeBacklog.addAndGet(weight(proposal.commit()));
       unsent.addLast(proposal);
     }
     send();
@@ -87,7 +92,7 @@ final class OutputGate {
   void close(Runnable whenDrained) {
     closed = true;
     held.clear();
-    unsent.forEach(proposal -> progress.add(-weight(proposal.commit())));
+    unsent.forEach(proposal -> progress.remove(proposal.commit()));
     unsent.clear();
     if (bytesInLog == 0) {
       whenDrained.run();
@@ -110,7 +115,7 @@ final class OutputGate {
    */
   private void onSettled(Commit commit, boolean stored) {
     bytesInLog -= commit.getSerializedSize();
-    progress.add(-weight(commit));
+    progress.remove(commit);
     if (closed) {
       if (bytesInLog == 0) {
         whenDrained.run();
@@ -126,8 +131,11 @@ final class OutputGate {
     }
   }
 
-  /** The working copy holds whole pages until their commit is stored, however small the deltas. */
+  /**
+   * The working copy holds whole pages until their commit is stored, however small the deltas. A
+   * commit that changes rows but no page still takes a log entry, so it weighs as one page.
+   */
   private static long weight(Commit commit) {
-    return (long) commit.getPagesCount() * Connection.PAGE_BYTES;
+    return (long) Math.max(1, commit.getPagesCount()) * Connection.PAGE_BYTES;
   }
 }

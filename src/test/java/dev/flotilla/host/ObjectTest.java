@@ -14,6 +14,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -181,6 +182,21 @@ class ObjectTest extends OneDatabase {
         .contains("")
         .anyMatch(message -> message.contains("shared limit on answers"));
     rig.run(database, large);
+  }
+
+  @Test
+  void commitsThatChangeNoPageWaitForTheLogToo() {
+    rig.run(database, INSERT);
+    world.machine("b").disk().setSyncTime(Duration.ofMillis(200));
+    world.machine("c").disk().setSyncTime(Duration.ofMillis(200));
+    String[] script = Collections.nCopies(5000, "UPDATE t SET v = v").toArray(String[]::new);
+    script[script.length - 1] = INSERT;
+    CompletableFuture<Answer> writes = rig.send(rig.query(database, script));
+    world.runFor(Duration.ofMillis(50));
+
+    assertThat(rig.number(database, COUNT)).as("rows before the script's end").isEqualTo(1);
+    world.await(writes);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
   }
 
   @Test
