@@ -38,6 +38,37 @@ final class Allowance {
     }
   }
 
+  /** What stays drawn from a pool for memory that has left its session. Thread-safe. */
+  static final class Debt {
+    private final Pool pool;
+    private long bytes;
+    private boolean closed;
+
+    Debt(Pool pool) {
+      this.pool = pool;
+    }
+
+    synchronized void repay() {
+      if (bytes > 0) {
+        pool.availableBytes.addAndGet(bytes);
+        bytes = 0;
+      }
+    }
+
+    /** Repays it, and whatever is added later. */
+    synchronized void close() {
+      closed = true;
+      repay();
+    }
+
+    private synchronized void add(long more) {
+      bytes += more;
+      if (closed) {
+        repay();
+      }
+    }
+  }
+
   private final Pool pool;
   private long usedBytes;
   private long grantedBytes;
@@ -70,6 +101,16 @@ final class Allowance {
   void take(long bytes) {
     require(bytes);
     add(bytes);
+  }
+
+  /** Moves the use beyond the modest amount to a debt of the same pool. */
+  void passTo(Debt debt) {
+    long drawn = usedBytes - pool.modestBytes;
+    if (drawn > 0) {
+      usedBytes -= drawn;
+      grantedBytes -= drawn;
+      debt.add(drawn);
+    }
   }
 
   /** Gives back to the pool what is no longer used. */

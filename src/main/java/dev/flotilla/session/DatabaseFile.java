@@ -26,6 +26,8 @@ final class DatabaseFile implements VfsFile {
 
     void beforeWrite();
 
+    void afterWriteLock();
+
     void beforeCommit();
   }
 
@@ -86,6 +88,7 @@ final class DatabaseFile implements VfsFile {
       if (!writing) {
         return false;
       }
+      gate.afterWriteLock();
     }
     access = wanted;
     return true;

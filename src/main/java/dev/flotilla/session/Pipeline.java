@@ -194,5 +194,6 @@ final class Pipeline implements Session.Run {
   @Override
   public void release() {
     terms.answer().release();
+    terms.committedPages().close();
   }
 }

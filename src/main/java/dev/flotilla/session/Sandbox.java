@@ -114,6 +114,14 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     }
   }
 
+  /** The Backing grants the lock only once little of the earlier commits is left to replicate. */
+  @Override
+  public void afterWriteLock() {
+    if (terms != null) {
+      terms.committedPages().repay();
+    }
+  }
+
   private void checkGrowth(Tally.Effect effect) {
     if (backing.isOverLimit() && (effect.adds() || file.raisesPagesInUse())) {
       throw BLOCKED.because(
@@ -137,6 +145,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     if (effect.mayGrow()) {
       checkGrowth(effect);
     }
+    stagedPages.passTo(running.terms().committedPages());
     if (running.endsAtCommit()) {
       // SQLite checks progress once more on its way out, and must not call a commit interrupted.
       relax();

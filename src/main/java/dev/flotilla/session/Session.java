@@ -36,7 +36,8 @@ public interface Session extends AutoCloseable {
     void interrupt();
 
     /**
-     * The results have been sent on or dropped, so others may have their memory. For any thread.
+     * The results have been sent on and the commits stored, or both dropped, so others may have
+     * their memory. For any thread.
      */
     void release();
   }

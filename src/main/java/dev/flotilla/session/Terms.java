@@ -11,6 +11,7 @@ final class Terms {
   private final long requestMillis;
   private final LongSupplier nanoClock;
   private final Answer answer;
+  private final Allowance.Debt committedPages;
   private volatile boolean interrupted;
   private long rowsRead;
 
@@ -20,6 +21,7 @@ final class Terms {
     this.requestMillis = shared.limits().requestMillis();
     this.nanoClock = shared.nanoClock();
     this.answer = new Answer(shared.limits().answerBytes(), shared.answers());
+    this.committedPages = new Allowance.Debt(shared.stagedPages());
   }
 
   boolean isReadOnly() {
@@ -28,6 +30,11 @@ final class Terms {
 
   Answer answer() {
     return answer;
+  }
+
+  /** A commit's pages stay on the heap until they have been replicated. */
+  Allowance.Debt committedPages() {
+    return committedPages;
   }
 
   long nowNanos() {

@@ -96,6 +96,26 @@ class LimitsTest extends SessionFixture {
   }
 
   @Test
+  void committedPagesCountAgainstTheNodeUntilTheirRunIsReleased() {
+    limits = SMALL;
+    Session.Run unreplicated = connect("CREATE TABLE t (a)").start(execute(fill(7)));
+    unreplicated.advance();
+    database = new MemoryDatabase();
+    connect("CREATE TABLE t (a)").run("BEGIN", fill(7));
+    database = new MemoryDatabase();
+    Client third = connect("CREATE TABLE t (a)");
+    assertThat(third.error(fill(7))).contains("shared limit");
+    unreplicated.release();
+    third.run(fill(7));
+  }
+
+  @Test
+  void aRunsEarlierCommitsLeaveRoomForItsNext() {
+    limits = SMALL;
+    connect("CREATE TABLE t (a);" + (fill(7) + "; DELETE FROM t;").repeat(4));
+  }
+
+  @Test
   void greedyQueryFailsAlone() {
     limits = SMALL;
     Client greedy = connect();
