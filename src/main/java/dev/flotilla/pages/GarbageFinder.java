@@ -82,6 +82,7 @@ public final class GarbageFinder {
     needed.removeIf(revision -> revision.getVersion() > newest);
     needed.sort(comparingLong(Revision::getVersion).reversed());
 
+    int firstPage = page;
     byte[] allPages = keys.written(layer);
     try (View.Scan pages = snapshot.scan(STATE, keys.written(layer, page), Key.after(allPages))) {
       while (pages.next()) {
@@ -100,10 +101,17 @@ public final class GarbageFinder {
         floor.map(at -> keys.history(layer, at)).orElse(history), Key.after(history))) {
       return false;
     }
-    if (needed.isEmpty() && ancestry != null) {
+    // If the layer was deleted during this visit, the delete's own visit still needs its ancestry.
+    if (needed.isEmpty() && ancestry != null && !hasPagesBefore(layer, firstPage)) {
       leaveSource(layer, ancestry);
     }
     return true;
+  }
+
+  private boolean hasPagesBefore(long layer, int end) {
+    try (View.Scan pages = snapshot.scan(STATE, keys.written(layer), keys.written(layer, end))) {
+      return pages.next();
+    }
   }
 
   /** Removes the page's records, up to {@code newest}, that no needed revision is made of. */

@@ -87,6 +87,19 @@ class VolumesTest {
   }
 
   @Test
+  void aBranchThatIsDeletedBetweenTwoPassesOverItLeavesNothing() {
+    Model source = create();
+    Model branch = branch(source, now);
+    commit(branch, 10_000, false);
+    expire(branch, now);
+    assertThat(collectOnce().exhausted()).isFalse();
+    delete(branch);
+    collect();
+
+    assertThat(keyCount()).isZero();
+  }
+
+  @Test
   void aBranchAThousandDeepSeesItsWholeAncestry() {
     Model model = create();
     commit(model, 8, false);
@@ -182,15 +195,20 @@ class VolumesTest {
   private void collect() {
     GarbageFinder.Result found;
     do {
-      found =
-          new GarbageFinder(
-                  store, SHARD, layer -> Optional.ofNullable(live.get(layer)).map(it -> it.volume))
-              .find(position);
-      position = found.next();
-      Batch batch = new Batch();
-      volumes.remove(++now, found.garbage(), batch);
-      store.write(batch);
+      found = collectOnce();
     } while (!found.exhausted() || found.garbage().getRevisitCount() > 0);
+  }
+
+  private GarbageFinder.Result collectOnce() {
+    GarbageFinder.Result found =
+        new GarbageFinder(
+                store, SHARD, layer -> Optional.ofNullable(live.get(layer)).map(it -> it.volume))
+            .find(position);
+    position = found.next();
+    Batch batch = new Batch();
+    volumes.remove(++now, found.garbage(), batch);
+    store.write(batch);
+    return found;
   }
 
   private void verify(Model model) {
