@@ -94,7 +94,9 @@ final class Templates {
                 Seed.newBuilder()
                     .setShard(shard.replica().shard())
                     .setLayer(layer)
-                    .setRevision(volumeOf(layer).getHead())
+                    .setRevision(
+                        volumeOf(layer).getHead().toBuilder()
+                            .setTimeMillis(snapshot.getRevision().getTimeMillis()))
                     .build());
     Copy copy = new Copy(layer, seed);
     copies.put(snapshot, copy);

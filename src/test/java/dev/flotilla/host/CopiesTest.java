@@ -93,6 +93,17 @@ class CopiesTest extends OneDatabase {
   }
 
   @Test
+  void aTemplatesSeedIsDatedByTheCommitThatWasCopied() {
+    Snapshot snapshot = rig.snapshot(database);
+    world.runFor(Duration.ofSeconds(5));
+    var copy = CopyTemplate.newBuilder().setShard(OTHER_SHARD).setSnapshot(snapshot);
+    Seed seed = world.await(rig.call(OTHER_SHARD, CopyCalls.TEMPLATE, copy.build()));
+
+    assertThat(seed.getRevision().getTimeMillis())
+        .isEqualTo(snapshot.getRevision().getTimeMillis());
+  }
+
+  @Test
   void anUploadShowsOnlyWhenWholeAndOnlyInAnEmptyDatabase() {
     rig.run(database, fill(200));
     Snapshot file = rig.snapshot(database);
