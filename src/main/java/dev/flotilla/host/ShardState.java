@@ -90,9 +90,13 @@ final class ShardState {
     count(index, database, 1, storageBytes(record.getVolume()), batch);
   }
 
-  /** Makes the object of a live database, if it has none. */
+  /**
+   * Makes the object of a live database, if it has none. While pages of the lost one remain it is
+   * left missing, because they would show through the new one's.
+   */
   void restore(long index, Database database, Batch batch) {
-    if (records.get(database.getRoute().getSequence()).isEmpty()) {
+    long sequence = database.getRoute().getSequence();
+    if (records.get(sequence).isEmpty() && !volumes.hasPages(sequence)) {
       create(index, database, batch);
     }
   }

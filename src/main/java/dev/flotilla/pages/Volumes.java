@@ -56,6 +56,12 @@ public final class Volumes {
     }
   }
 
+  public boolean hasPages(long layer) {
+    try (View.Scan scan = store.scanPrefix(STATE, keys.written(layer))) {
+      return scan.next();
+    }
+  }
+
   /** Whether a revision of the volume can still be read and branched. */
   public static boolean keeps(Volume volume, Revision revision) {
     return volume.getFloor().getVersion() <= revision.getVersion()

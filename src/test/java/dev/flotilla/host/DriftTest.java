@@ -1,0 +1,152 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.consensus.Tuning;
+import dev.flotilla.control.Control;
+import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.node.Roles;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.Sessions;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.shard.Receipt;
+import dev.flotilla.wire.usage.Total;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plants drift in every replica of a shard, in a whole fleet of the production roles. */
+class DriftTest implements ShardState.Listener {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final World world = new World(1, Topologies.fleet(3, 1, 1));
+  private final MemoryCatalogStore catalog = new MemoryCatalogStore(world);
+  private final Map<String, Roles> roles = new TreeMap<>();
+  private Claims.Api account;
+  private Database database;
+
+  @BeforeEach
+  void start(@TempDir Path temporary) {
+    world.boot(
+        context -> roles.put(context.name(), Roles.start(context, services(context, temporary))));
+    world.runFor(Duration.ofSeconds(15));
+    world.await(management().accounts().create("acme", OptionalLong.empty()));
+    account = world.await(management().accounts().identify("acme"));
+    database = world.await(management().databases().create(account, "one", "default", ""));
+  }
+
+  @Test
+  void aMissingObjectIsMadeAgain() {
+    plant((state, batch) -> state.delete(1, database, batch));
+
+    assertThat(world.runUntil(this::isHeld, PATIENCE)).isTrue();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(
+            world.await(management().databases().describe(account, "one")).getDatabase().getRoute())
+        .isEqualTo(database.getRoute());
+    assertThat(stuck()).isEmpty();
+  }
+
+  @Test
+  void aMissedDeleteIsRepeated() {
+    world.await(management().databases().delete(account, "one", ""));
+    plant((state, batch) -> state.create(1, database, batch));
+
+    assertThat(world.runUntil(() -> !isHeld(), PATIENCE)).isTrue();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(world.awaitFailure(management().databases().describe(account, "one")).code())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(stuck()).isEmpty();
+  }
+
+  @Test
+  void anObjectThatTheCatalogNeverKnewIsKeptAndReported() {
+    Database.Builder stranger = database.toBuilder().setName("stranger");
+    stranger.getRouteBuilder().setId("stranger-id").setSequence(1);
+    database = stranger.build();
+    plant((state, batch) -> state.create(1, database, batch));
+
+    world.runFor(PATIENCE);
+    assertThat(isHeld()).isTrue();
+    assertThat(stuck()).anyMatch(reason -> reason.contains("stranger-id"));
+  }
+
+  private void plant(BiConsumer<ShardState, Batch> change) {
+    world.runFor(Duration.ofSeconds(2));
+    List<Machine> hosts = world.machines().stream().filter(it -> it.node().has(Role.HOST)).toList();
+    hosts.forEach(host -> world.await(host.context().store().sync()));
+    for (Machine host : hosts) {
+      host.crash();
+      Batch batch = new Batch();
+      change.accept(
+          new ShardState(host.disk().copy(), database.getRoute().getShard(), this), batch);
+      host.disk().tamper(batch);
+    }
+    hosts.forEach(Machine::restart);
+  }
+
+  private boolean isHeld() {
+    View store = world.context("site-1-a").store();
+    return new ObjectRecords(store, database.getRoute().getShard())
+        .find(database.getRoute())
+        .isPresent();
+  }
+
+  private List<String> stuck() {
+    return roles.values().stream().flatMap(node -> node.status().getStuckList().stream()).toList();
+  }
+
+  private Management management() {
+    return roles.get("site-1-a").edge().orElseThrow().management();
+  }
+
+  private Roles.Services services(NodeContext context, Path temporary) {
+    return new Roles.Services(
+        () -> new Sessions(Sqlite.load(), context.limits(), context.loop()::nanoTime, temporary),
+        context.background(),
+        1 << 20,
+        Tuning.DEFAULT,
+        () -> catalog,
+        3_000,
+        Control.DEFAULT_LOST_AFTER,
+        new EdgeSettings("admin", List.of("secret"), "", ""));
+  }
+
+  @Override
+  public void onTotal(Total total) {}
+
+  @Override
+  public void onReceipt(Receipt receipt) {}
+
+  @Override
+  public void onChanged(Database changed) {}
+
+  @Override
+  public void onDeleted(ObjectRecord last) {}
+
+  @Override
+  public void onRejected(Commit commit) {}
+
+  @Override
+  public void onGarbage() {}
+}
