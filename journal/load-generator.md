@@ -37,3 +37,20 @@ public API, about three a second.
 
 `pg_stat_statements` of PostgreSQL 15 showed 87 `BEGIN`s and 3 `COMMIT`s, one for each connection: the driver prepares its
 `COMMIT`, and only the first run was counted. Each `BEGIN` now counts for two.
+
+## Waits of 7 s on a cold node, and a fix that was not kept
+
+Three fresh nodes given 6,000 queries a second had a p50 of 15 to 40 ms and a p99 of 6.4 to 7.1 s. The first guess, from
+the 7 s, was retransmitted SYNs, but the kernel counted none. `ss` showed over 2,000 connections in the listener's accept
+queue. Netty's epoll listener takes one connection a turn, whatever `maxMessagesPerRead` says, because it reads the new
+descriptor as a short read. Slow turns make clients open connections, and their requests wait where the shedder cannot see them.
+
+| On a machine with a load average of 31 to 77 | One a turn, as shipped | Up to 256 a turn, through a `RecvByteBufAllocator` |
+|---|---|---|
+| Longest accept queue | 2,449 | 430 |
+| p99 of reads until any reply | 6.4 to 7.1 s | 2.7 to 3.8 s |
+| Refused with 429 | none | 6 to 22% |
+| Kill trials of `bench failover`: errors; p99 until a shard answers | none; 2.0 s (25 trials) | 3%; 6.4 s (6 trials) |
+
+Accepting sooner turns waits into refusals, and seems to slow the loop that also runs elections. The slow accept is back-pressure
+by accident. It stays until a cold node can be kept from taking full load.
