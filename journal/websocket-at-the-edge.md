@@ -27,3 +27,7 @@ bodies of 4 MB, each with a million tiny requests, fitted the byte budget and ra
 now charged by their number of parts. Answers had the mirror image: five of 28 MB passed the check together and became 160 MiB of
 JSON each, so the largest are coded one at a time. Pipelines of half a million requests also held an edge's loop for up to 1.2 s (on a
 machine at load 80), hence the limit of 100,000 statements.
+
+**Cursors over HTTP looked slow, and it was the client.** 80,000 rows as protobuf took 1,335 ms over HTTP and 449 ms over a WebSocket
+(medians of 7, on a busy machine). `@libsql/hrana-client` copies its whole receive buffer for each entry. With that one copy removed
+from a scratch install, the times were 499 and 411 ms.

@@ -73,6 +73,7 @@ public final class FakePeers {
   public int listPagesLeft = Integer.MAX_VALUE;
   public int listPagesServed;
   public int searches;
+  public int snapshots;
   public long sourceVersion = 1;
   public Duration queryTime = Duration.ZERO;
   public Optional<Failure> queryFailure = Optional.empty();
@@ -238,6 +239,7 @@ public final class FakePeers {
   }
 
   private Snapshot snapshot(Route route) {
+    snapshots++;
     Snapshot.Builder snapshot = Snapshot.newBuilder().setRoute(held(route).getRoute());
     snapshot.getRevisionBuilder().setVersion(sourceVersion).setPageCount(10);
     return snapshot.build();

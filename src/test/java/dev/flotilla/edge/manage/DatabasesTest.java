@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DatabasesTest {
@@ -82,6 +83,21 @@ class DatabasesTest {
       world.await(branch("later-" + i, ""));
       assertThat(peers.creates.getLast().getSeed().getRevision().getVersion()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void branchesShareOnlyASnapshotThatIsTakenAfterTheyAsk() {
+    peers.create("main", 1001);
+    CompletableFuture<Database> early = branch("early", "");
+    world.runUntil(() -> peers.snapshots == 1);
+    peers.sourceVersion = 2;
+    IntStream.range(0, 10).mapToObj(i -> branch("late-" + i, "")).toList().forEach(world::await);
+    world.await(early);
+    assertThat(peers.snapshots).isEqualTo(2);
+    assertThat(peers.creates)
+        .filteredOn(create -> create.getName().startsWith("late"))
+        .extracting(create -> create.getSeed().getRevision().getVersion())
+        .containsOnly(2L);
   }
 
   private CompletableFuture<Database> create() {
