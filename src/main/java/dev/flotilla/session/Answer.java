@@ -90,8 +90,16 @@ final class Answer {
   /** Every request gets its error, but a long one only while there is room. */
   SqlError error(SqlFailure failure) {
     int length = failure.getMessage().length();
-    bytes += length;
-    return (bytes > limitBytes && length > SHORT_MESSAGE_CHARS ? tooLarge() : failure).toError();
+    if (length <= SHORT_MESSAGE_CHARS) {
+      bytes += length;
+      return failure.toError();
+    }
+    try {
+      charge(length);
+      return failure.toError();
+    } catch (SqlFailure noRoom) {
+      return noRoom.toError();
+    }
   }
 
   Row readRow(Statement statement, int columns) {

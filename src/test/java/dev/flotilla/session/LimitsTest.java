@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.wire.hrana.StreamRequest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
@@ -67,6 +69,20 @@ class LimitsTest extends SessionFixture {
     assertThat(run.results())
         .extracting(result -> result.getError().getCode())
         .containsExactly("", "RESPONSE_TOO_LARGE", "");
+  }
+
+  @Test
+  void longErrorsShareTheNodesLimitOnAnswers() {
+    limits = SMALL;
+    StreamRequest[] failing = new StreamRequest[250];
+    Arrays.fill(failing, execute("SELECT " + "x".repeat(4000)));
+    long heldChars = 0;
+    for (int stream = 0; stream < 20; stream++) {
+      Session.Run run = connect().start(failing);
+      run.advance();
+      heldChars += run.results().stream().mapToInt(it -> it.getError().getMessage().length()).sum();
+    }
+    assertThat(heldChars).isLessThan(7L * SMALL.answerBytes());
   }
 
   @Test
