@@ -102,12 +102,10 @@ public final class Queries {
     };
   }
 
-  /** Runs {@code requests} on the stream of {@code baton}, or on a new one if that is empty. */
-  public CompletableFuture<Result> run(Access access, String baton, List<StreamRequest> requests) {
-    return run(access, baton, requests, new Caller("", () -> true));
-  }
-
-  /** The same, but if a pipeline with the caller's key has written, gives its answer again. */
+  /**
+   * Runs {@code requests} on the stream of {@code baton}, or on a new one if that is empty. If a
+   * pipeline with the caller's key has written, gives its answer again.
+   */
   public CompletableFuture<Result> run(
       Access access, String baton, List<StreamRequest> requests, Caller caller) {
     // A stream that is open may hold a lock, so it is let through to finish.

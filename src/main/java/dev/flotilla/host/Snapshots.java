@@ -65,7 +65,19 @@ final class Snapshots {
     });
   }
 
+  /**
+   * Pages of a committed revision are right on any replica, but a refusal needs the true leader.
+   */
   CompletableFuture<Pages> read(ReadPages request) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(this::readHere)
+        .exceptionallyCompose(refusal ->
+            leadership
+                .confirmLeadership()
+                .thenCompose(_ -> CompletableFuture.failedFuture(refusal)));
+  }
+
+  private CompletableFuture<Pages> readHere(ReadPages request) {
     Snapshot snapshot = request.getSnapshot();
     checkArgument(request.getCount() <= CopyCalls.MAX_PAGES, "too many pages");
     checkArgument(

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.object.Turn.After;
+import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -91,7 +92,7 @@ public final class DatabaseObject {
     long runningNanos = Duration.ofMillis(node.context.limits().requestMillis()).toNanos();
     Request request = new Request(query, stream, node.context.loop().nanoTime() + runningNanos);
     requests.add(request);
-    node.onAdmitted(this);
+    node.onAdmitted(this, request);
     engine.run(request);
     return request.reply;
   }
@@ -134,7 +135,8 @@ public final class DatabaseObject {
     engine.stop();
     idleStreams.clear();
     parked.clear();
-    node.onStopped(this, requests.size(), spareBytes);
+    requests.forEach(request -> node.onAnswered(this, request));
+    node.onStopped(this, spareBytes);
     gate.close(() -> home.forget(this));
     List<Request> unanswered = List.copyOf(requests);
     requests.clear();
@@ -172,8 +174,10 @@ public final class DatabaseObject {
     }
   }
 
-  void onBroken(Throwable bug) {
-    stop(Failure.of(bug));
+  void onBroken(Throwable bug, @Nullable DamagedPageException damage) {
+    if (stopped == null) {
+      stop(damage == null ? Failure.of(bug) : home.reportDamage(damage));
+    }
   }
 
   /** Ends an idle stream that has timed out, or whose memory is wanted. */
@@ -230,7 +234,7 @@ public final class DatabaseObject {
 
   private void retire(Request request) {
     requests.remove(request);
-    node.onAnswered(this);
+    node.onAnswered(this, request);
     sleepIfWanted();
   }
 

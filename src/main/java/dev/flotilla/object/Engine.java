@@ -166,7 +166,8 @@ final class Engine {
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
         // The working copy can no longer be trusted, but the node's other objects can.
         stopped = true;
-        node.context.loop().execute(() -> object.onBroken(bug));
+        DamagedPageException found = damage;
+        node.context.loop().execute(() -> object.onBroken(bug, found));
       }
     });
   }

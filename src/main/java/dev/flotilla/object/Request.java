@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class Request {
   static final long NO_COMMIT = Long.MAX_VALUE;
 
+  private static final int BYTES_PER_WEIGHT = 32 << 10;
+
   final Query query;
+
+  /** How many small requests it counts as. */
+  final int weight;
+
   final Stream stream;
   final long deadlineNanos;
   final CompletableFuture<Answer> reply = new CompletableFuture<>();
@@ -24,6 +30,7 @@ final class Request {
 
   Request(Query query, Stream stream, long deadlineNanos) {
     this.query = query;
+    this.weight = 1 + query.getSerializedSize() / BYTES_PER_WEIGHT;
     this.stream = stream;
     this.deadlineNanos = deadlineNanos;
   }

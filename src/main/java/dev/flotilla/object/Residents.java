@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * object, so past half of it the oldest idle stream is closed early.
  */
 public final class Residents {
+  /** A large request counts as several, so this bounds their bytes too. */
   private static final int MAX_REQUESTS = 8_192;
 
   /** An object's heap, without its connections. */
@@ -100,13 +101,13 @@ public final class Residents {
     return requests.hasRoomFor(account, MAX_REQUESTS);
   }
 
-  void onAdmitted(DatabaseObject object) {
-    requests.add(object.database().getAccount(), 1);
+  void onAdmitted(DatabaseObject object, Request request) {
+    requests.add(object.database().getAccount(), request.weight);
     quiet.remove(object);
   }
 
-  void onAnswered(DatabaseObject object) {
-    requests.add(object.database().getAccount(), -1);
+  void onAnswered(DatabaseObject object, Request request) {
+    requests.add(object.database().getAccount(), -request.weight);
   }
 
   void onQuiet(DatabaseObject object) {
@@ -114,9 +115,8 @@ public final class Residents {
     evictIfFull();
   }
 
-  void onStopped(DatabaseObject object, int unanswered, long connectionBytes) {
+  void onStopped(DatabaseObject object, long connectionBytes) {
     awake--;
-    requests.add(object.database().getAccount(), -unanswered);
     objectBytes -= OBJECT_BYTES + connectionBytes;
     quiet.remove(object);
   }

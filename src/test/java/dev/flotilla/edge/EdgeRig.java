@@ -82,7 +82,11 @@ public final class EdgeRig {
   public CompletableFuture<String> query(String token, String name) {
     Queries queries = edge.queries();
     return queries
-        .run(queries.authorize(token, new Address(ORG.slug(), name)), "", List.of())
+        .run(
+            queries.authorize(token, new Address(ORG.slug(), name)),
+            "",
+            List.of(),
+            new Queries.Caller("", () -> true))
         .thenApply(Queries.Result::databaseId);
   }
 

@@ -31,6 +31,7 @@ final class Conversation {
   private static final int MAX_STREAMS = 1_024;
 
   private final Queries queries;
+  private final Queries.Caller caller;
   private final Budget budget;
   private final Address address;
   private final int maxPipelineBytes;
@@ -43,7 +44,9 @@ final class Conversation {
 
   private String token = "";
 
-  Conversation(Limits limits, Queries queries, Budget budget, Address address) {
+  Conversation(
+      Limits limits, Queries queries, Budget budget, Address address, Queries.Caller caller) {
+    this.caller = caller;
     this.queries = queries;
     this.budget = budget;
     this.address = address;
@@ -121,7 +124,8 @@ final class Conversation {
         // The token is checked for each pipeline, since it can expire or be replaced.
         streams.put(
             stream,
-            new SocketStream(queries, () -> queries.authorize(token, address), maxPipelineBytes));
+            new SocketStream(
+                queries, () -> queries.authorize(token, address), caller, maxPipelineBytes));
       }
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {

@@ -55,7 +55,13 @@ public final class SocketEndpoint {
       WebSocketDecoderConfig frames =
           WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(maxBytes).build();
       new WebSocketServerHandshaker13("", subprotocol, frames).handshake(channel, head);
-      Conversation conversation = new Conversation(context.limits(), queries, budget, address);
+      Conversation conversation =
+          new Conversation(
+              context.limits(),
+              queries,
+              budget,
+              address,
+              new Queries.Caller("", channel::isActive));
       new Socket(context, budget, channel, encoding, conversation).start();
     });
   }

@@ -33,6 +33,7 @@ final class SocketStream {
 
   private final Queries queries;
   private final Supplier<Queries.Access> authorize;
+  private final Queries.Caller caller;
   private final int maxPipelineBytes;
   private final Queue<Pending> waiting = new ArrayDeque<>();
 
@@ -40,7 +41,12 @@ final class SocketStream {
   private boolean busy;
   private @Nullable Failure lost;
 
-  SocketStream(Queries queries, Supplier<Queries.Access> authorize, int maxPipelineBytes) {
+  SocketStream(
+      Queries queries,
+      Supplier<Queries.Access> authorize,
+      Queries.Caller caller,
+      int maxPipelineBytes) {
+    this.caller = caller;
     this.queries = queries;
     this.authorize = authorize;
     this.maxPipelineBytes = maxPipelineBytes;
@@ -96,7 +102,7 @@ final class SocketStream {
     busy = true;
     List<StreamRequest> requests = pipeline.stream().map(Pending::request).toList();
     completedFuture(requests)
-        .thenCompose(_ -> queries.run(authorize.get(), baton, requests))
+        .thenCompose(_ -> queries.run(authorize.get(), baton, requests, caller))
         .thenAccept(result -> {
           baton = result.answer().getBaton();
           if (baton.isEmpty()) {
