@@ -10,9 +10,11 @@ import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.edge.http.Json;
+import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Query;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -24,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +111,25 @@ class SocketTest {
     assertThat(statements()).containsExactly("BEGIN");
     assertThat(queries.getLast().getBaton()).isEqualTo("baton-1");
     assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
+  }
+
+  @Test
+  void aHostLearnsThatNobodyAwaitsAQueuedWrite() {
+    greet();
+    rig.peers.queryTime = Duration.ofMillis(500);
+    send(OPEN, execute("INSERT"), "{'type':'close_stream','stream_id':1}");
+    wire.runFor(Duration.ofMillis(10));
+    Attempts queued = Attempts.newBuilder().addAttempts(queries.getFirst().getAttempt()).build();
+    Supplier<Attempts> awaited =
+        () ->
+            rig.world.await(
+                rig.world
+                    .context("host")
+                    .network()
+                    .call("edge", EdgeCalls.AWAITED, queued, Duration.ofSeconds(1)));
+    assertThat(awaited.get()).isEqualTo(queued);
+    wire.channel.close();
+    assertThat(awaited.get().getAttemptsList()).isEmpty();
   }
 
   @Test
