@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -36,11 +37,7 @@ final class Nemesis {
   private final MemoryCatalogStore store;
   private final RandomGenerator random;
   private final List<Fault> faults;
-
-  /** What ends each fault that is under way, and the later steps of those that have several. */
-  private final Set<Runnable> undos = new LinkedHashSet<>();
-
-  private final Set<Runnable> steps = new LinkedHashSet<>();
+  private final Timetable timetable;
 
   /** The methods that have been seen on the network, and the one that sets off the next fault. */
   private final Set<Integer> methods = new LinkedHashSet<>();
@@ -59,6 +56,7 @@ final class Nemesis {
     this.store = fleet.store();
     this.random = world.random();
     this.faults = List.copyOf(faults);
+    this.timetable = new Timetable(world);
     network.observe(this::onMessage);
   }
 
@@ -79,17 +77,13 @@ final class Nemesis {
     Machine exile = any(machine -> !spareSites || isCentral(machine));
     LOG.debug("Fault: {} is exiled", exile.name());
     meanGapMillis *= 3;
-    Runnable mend = cutOff(machine -> machine == exile);
-    undos.add(mend);
-    step(duration, mend);
+    timetable.undoAfter(duration, cutOff(machine -> machine == exile));
   }
 
   /** Ends every fault. */
   void heal() {
-    steps.clear();
     ambushedMethod = 0;
-    List.copyOf(undos).forEach(Runnable::run);
-    undos.clear();
+    timetable.end();
     world.machines().forEach(Nemesis::revive);
   }
 
@@ -109,7 +103,7 @@ final class Nemesis {
    * the short windows inside rare exchanges, such as votes and snapshots.
    */
   private void strikeLater() {
-    step(
+    timetable.step(
         ofMillis((long) (random.nextExponential() * meanGapMillis)),
         () -> {
           if (methods.isEmpty() || random.nextBoolean()) {
@@ -126,7 +120,8 @@ final class Nemesis {
     if (message.method().number() == ambushedMethod && random.nextInt(3) == 0) {
       ambushedMethod = 0;
       Machine target = world.machine(random.nextBoolean() ? message.from() : message.to());
-      step(Duration.ofNanos(random.nextLong(1L << random.nextInt(1, 24))), () -> strike(target));
+      timetable.step(
+          Duration.ofNanos(random.nextLong(1L << random.nextInt(1, 24))), () -> strike(target));
     }
   }
 
@@ -145,22 +140,23 @@ final class Nemesis {
       case ISOLATE_SITE -> isolate(machine -> machine.node().distanceTo(target.node()) <= 1);
       case CUT_LINKS -> cutLinks(target);
       case BRIDGE_RESTART -> restartBridge();
-      case LOSS -> during(() -> network.setLoss(random.nextDouble(0.3)), () -> network.setLoss(0));
+      case LOSS ->
+          timetable.during(() -> network.setLoss(random.nextDouble(0.3)), () -> network.setLoss(0));
       case DELAY ->
-          during(
-              () -> network.setDelay(random.nextDouble(0.3), upTo(2_000)),
+          timetable.during(
+              () -> network.setDelay(random.nextDouble(0.3), timetable.upTo(2_000)),
               () -> network.setDelay(0, Duration.ZERO));
       case CLOCK_JUMP -> jumpClock(target);
       case SLOW_DISK ->
-          during(
-              () -> target.disk().setSyncTime(upTo(2_000)),
+          timetable.during(
+              () -> target.disk().setSyncTime(timetable.upTo(2_000)),
               () -> target.disk().setSyncTime(Duration.ofNanos(400_000)));
       case SLOW_WORKERS ->
-          during(
-              () -> target.setBackgroundTime(upTo(1_500)),
+          timetable.during(
+              () -> target.setBackgroundTime(timetable.upTo(1_500)),
               () -> target.setBackgroundTime(Duration.ofNanos(200_000)));
       case FAILING_DISK ->
-          during(
+          timetable.during(
               () -> target.disk().setFailing(true),
               () -> {
                 target.disk().setFailing(false);
@@ -176,15 +172,17 @@ final class Nemesis {
       case CENTRE_CUT_OFF -> isolate(Nemesis::isCentral);
       case SEQUENCER_PAUSE -> pause(control);
       case SEQUENCER_CRASH -> stop(control, random.nextBoolean());
-      case STORE_DOWN -> during(() -> store.setDown(true), () -> store.setDown(false));
-      case STORE_HUNG -> during(() -> store.setHung(true), () -> store.setHung(false));
+      case STORE_DOWN -> timetable.during(() -> store.setDown(true), () -> store.setDown(false));
+      case STORE_HUNG -> timetable.during(() -> store.setHung(true), () -> store.setHung(false));
       case STORE_SLOW ->
-          during(() -> store.setDelay(upTo(2_000)), () -> store.setDelay(ofMillis(1)));
+          timetable.during(
+              () -> store.setDelay(timetable.upTo(2_000)), () -> store.setDelay(ofMillis(1)));
       case STORE_FLAKY ->
-          during(() -> store.setFailureRate(random.nextDouble(0.6)), () -> store.setFailureRate(0));
+          timetable.during(
+              () -> store.setFailureRate(random.nextDouble(0.6)), () -> store.setFailureRate(0));
       case STORE_OLD -> {
         var copy = store.copy();
-        step(upTo(4_000), () -> store.restore(copy));
+        timetable.step(timetable.upTo(4_000), () -> store.restore(copy));
       }
       case STORE_EMPTY -> store.empty();
     }
@@ -192,20 +190,19 @@ final class Nemesis {
 
   private void stop(Machine machine, boolean power) {
     anotherRebooted |= power && machine != victim && !isCentral(machine);
-    during(power ? machine::powerLoss : machine::crash, () -> revive(machine));
+    timetable.during(power ? machine::powerLoss : machine::crash, () -> revive(machine));
   }
 
   private void restartInOrder(Machine machine) {
     if (machine.isUp() && !machine.isPaused()) {
-      Runnable restart = machine::restart;
-      undos.add(restart);
+      BooleanSupplier stillDue = timetable.undoAtEnd(machine::restart);
       fleet
           .handOver(machine)
           .thenRun(() ->
-              step(
+              timetable.step(
                   Duration.ZERO,
                   () -> {
-                    if (undos.remove(restart)) {
+                    if (stillDue.getAsBoolean()) {
                       stop(machine, /* power= */ false);
                     }
                   }));
@@ -224,12 +221,12 @@ final class Nemesis {
 
   private void pause(Machine machine) {
     if (machine.isUp()) {
-      during(machine::pause, machine::resume);
+      timetable.during(machine::pause, machine::resume);
     }
   }
 
   private void isolate(Predicate<Machine> inside) {
-    during(() -> {}, cutOff(inside));
+    timetable.undoSoon(cutOff(inside));
   }
 
   /** Gives what mends the cuts. */
@@ -252,16 +249,16 @@ final class Nemesis {
         mends.add(random.nextBoolean() ? cut(machine, other) : cut(other, machine));
       }
     }
-    during(() -> {}, () -> mends.forEach(Runnable::run));
+    timetable.undoSoon(() -> mends.forEach(Runnable::run));
   }
 
   private void restartBridge() {
     Machine bridge = any(machine -> !isCentral(machine));
     Machine left = anyOther(bridge, bridge);
     Machine right = anyOther(bridge, left);
-    during(() -> {}, cut(left, right));
-    during(() -> {}, cut(right, left));
-    step(ofMillis(random.nextInt(800, 2_000)), bridge::restart);
+    timetable.undoSoon(cut(left, right));
+    timetable.undoSoon(cut(right, left));
+    timetable.step(ofMillis(random.nextInt(800, 2_000)), bridge::restart);
   }
 
   private Runnable cut(Machine from, Machine to) {
@@ -271,13 +268,13 @@ final class Nemesis {
 
   /** Two days ahead expires the history of a host's databases. */
   private void jumpClock(Machine machine) {
-    Duration by = random.nextBoolean() ? upTo(600_000) : ofHours(random.nextInt(1, 72));
+    Duration by = random.nextBoolean() ? timetable.upTo(600_000) : ofHours(random.nextInt(1, 72));
     machine.jumpWallClock(random.nextInt(3) == 0 ? by.negated() : by);
   }
 
   private void rollBack(Machine machine) {
     Image copy = machine.disk().synced();
-    step(upTo(4_000), () -> swapDisk(machine, copy));
+    timetable.step(timetable.upTo(4_000), () -> swapDisk(machine, copy));
   }
 
   private void leaveOldDiskAlone() {
@@ -285,7 +282,7 @@ final class Nemesis {
     Machine current = anyOther(victim, laggard);
     Image copy = random.nextInt(3) == 0 ? null : victim.disk().synced();
     laggard.crash();
-    step(
+    timetable.step(
         ofMillis(random.nextInt(200, 2_500)),
         () -> {
           swapDisk(victim, copy);
@@ -309,36 +306,6 @@ final class Nemesis {
     } else {
       machine.disk().restore(copy);
     }
-  }
-
-  /** Some faults are too short for anyone to notice, and most outlast an election. */
-  private void during(Runnable fault, Runnable undo) {
-    fault.run();
-    Runnable once = undo::run;
-    undos.add(once);
-    step(
-        random.nextInt(3) == 0 ? upTo(500) : ofMillis(random.nextInt(500, 4_000)),
-        () -> {
-          undos.remove(once);
-          undo.run();
-        });
-  }
-
-  /** Runs {@code action} later, unless the storm is over by then. */
-  private void step(Duration delay, Runnable action) {
-    steps.add(action);
-    world.after(
-        delay,
-        () -> {
-          if (steps.remove(action)) {
-            action.run();
-          }
-        });
-  }
-
-  /** As likely to be near a millisecond as near the limit. */
-  private Duration upTo(long millis) {
-    return Duration.ofNanos((long) (Math.pow((double) millis, random.nextDouble()) * 1e6));
   }
 
   private Machine any(Predicate<Machine> which) {

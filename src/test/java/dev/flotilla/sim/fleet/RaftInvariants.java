@@ -23,8 +23,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Watches every message and every write to a disk. It stops a run at the event that breaks a
- * protocol's rule, which is often long before any caller could tell.
+ * Watches every message and every write to a disk. It stops a run at the event that breaks one of
+ * Raft's rules, which is often long before any caller could tell.
  */
 final class RaftInvariants {
   private record Term(int shard, long term) {}
