@@ -130,6 +130,17 @@ public final class CatalogMap {
     });
   }
 
+  /**
+   * The databases past a name that {@link #databases} leaves out only for an unpublished delete.
+   */
+  public List<Database> deletedInTail(long account, String afterName) {
+    byte[] from = Keys.database(account, afterName + '\0');
+    return tail.subjects().subMap(from, Key.after(Keys.database(account, ""))).values().stream()
+        .filter(Entry::hasDatabaseDeleted)
+        .map(Entry::getDatabaseDeleted)
+        .toList();
+  }
+
   /** The entry that a request with this key made in the last day. */
   public @Nullable Entry request(ByteString requestKey) {
     return latest(Keys.request(requestKey));

@@ -5,11 +5,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.flotilla.catalog.CatalogMap;
-import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.routing.MapDirectory;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers published entries to their shards, and knows which shards answer. */
-final class Courier implements ShardClient.Directory {
+final class Courier {
   private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
   private static final int PROBES_PER_PERIOD = 100;
 
@@ -40,7 +39,7 @@ final class Courier implements ShardClient.Directory {
   Courier(Term term) {
     this.term = term;
     this.map = term.log.map();
-    this.client = new ShardClient(term.context, this);
+    this.client = new ShardClient(term.context, new MapDirectory(map));
   }
 
   /**
@@ -99,19 +98,6 @@ final class Courier implements ShardClient.Directory {
                 .formatted(shard, delivery.committed()));
       }
     });
-  }
-
-  @Override
-  public CompletableFuture<Placement> placement(int shard) {
-    Entry placed = map.placementEntries().get(shard);
-    return placed == null
-        ? CompletableFuture.failedFuture(Code.UNAVAILABLE.because("shard " + shard + " is unknown"))
-        : CompletableFuture.completedFuture(placed.getPlacement());
-  }
-
-  @Override
-  public List<Placement> known() {
-    return map.placements();
   }
 
   private Delivery delivery(int shard) {

@@ -3,16 +3,22 @@ package dev.flotilla.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** Answers questions about accounts, their databases, and shards. */
 final class Listings {
   private static final int MAX_PAGE_DATABASES = 1_000;
+  private static final Comparator<Database> BY_NAME = Comparator.comparing(Database::getName);
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofMillis(1_500);
 
   private final CatalogMap map;
+  private final ShardClient shards;
   private final Rounds rounds;
 
-  Listings(CatalogMap map, Rounds rounds) {
+  Listings(CatalogMap map, Rounds rounds, ShardClient shards) {
+    this.shards = shards;
     this.map = map;
     this.rounds = rounds;
   }
@@ -68,9 +78,47 @@ final class Listings {
           if (!complete) {
             throw tooFewSites();
           }
-          return map.databases(query.getAccount(), query.getAfterName(), limit + 1);
+          List<Database> doubtful = map.deletedInTail(query.getAccount(), query.getAfterName());
+          return map.databases(query.getAccount(), query.getAfterName(), limit + 1)
+              .thenCompose(found -> withSurvivors(found, doubtful, limit));
         })
         .thenApply(found -> page(found, limit));
+  }
+
+  /**
+   * A delete in the tail may have been acknowledged, or may never be published, so its object
+   * decides. {@code found} has one database more than the page, if the list goes on.
+   */
+  private CompletableFuture<List<Database>> withSurvivors(
+      List<Database> found, List<Database> doubtful, int limit) {
+    if (doubtful.isEmpty()) {
+      return completedFuture(found);
+    }
+    List<Database> all = new ArrayList<>(found);
+    CompletableFuture<?>[] answers =
+        doubtful.stream()
+            .filter(it -> found.size() <= limit || BY_NAME.compare(it, found.getLast()) < 0)
+            .map(it ->
+                exists(it.getRoute())
+                    .thenAccept(exists -> {
+                      if (exists) {
+                        all.add(it);
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(answers).thenApply(_ -> all.stream().sorted(BY_NAME).toList());
+  }
+
+  private CompletableFuture<Boolean> exists(Route route) {
+    return shards
+        .call(route.getShard(), ShardCalls.DESCRIBE, route, DESCRIBE_TIMEOUT)
+        .handle((_, thrown) -> {
+          if (thrown != null && Failure.of(thrown).code() != Code.NOT_FOUND) {
+            throw Code.UNAVAILABLE.because(
+                "a database is being deleted, and its shard is out of reach");
+          }
+          return thrown == null;
+        });
   }
 
   private static DatabasePage page(List<Database> found, int limit) {

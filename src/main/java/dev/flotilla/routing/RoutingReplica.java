@@ -14,6 +14,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network;
@@ -110,7 +111,8 @@ public final class RoutingReplica {
 
   private void serveEdgesAndHosts() {
     Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
-    Listings listings = new Listings(log.map(), rounds);
+    ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
+    Listings listings = new Listings(log.map(), rounds, shards);
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));

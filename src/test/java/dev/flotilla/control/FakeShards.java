@@ -15,6 +15,7 @@ import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.routing.Heartbeat;
@@ -23,6 +24,7 @@ import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.shard.Incarnation;
 import dev.flotilla.wire.shard.ListObjects;
+import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.ObjectPage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +77,7 @@ final class FakeShards {
     network.serve(
         ShardCalls.FOLLOW,
         (_, follow) -> completedFuture(follow(led(follow.getShard()), follow.getEntriesList())));
+    network.serve(ShardCalls.DESCRIBE, (_, route) -> completedFuture(describe(route)));
     network.serve(ShardCalls.LIST_OBJECTS, (_, list) -> completedFuture(list(list)));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, change) -> completedFuture(change(change)));
     RoutingClient routing = new RoutingClient(context);
@@ -155,6 +158,14 @@ final class FakeShards {
 
   private static void remove(Shard shard, Database database) {
     shard.objects.remove(database.getRoute().getSequence());
+  }
+
+  private ObjectInfo describe(Route route) {
+    Database database = led(route.getShard()).objects.get(route.getSequence());
+    if (database == null || !database.getRoute().equals(route)) {
+      throw Code.NOT_FOUND.because("no such object");
+    }
+    return ObjectInfo.newBuilder().setDatabase(database).build();
   }
 
   private ObjectPage list(ListObjects list) {

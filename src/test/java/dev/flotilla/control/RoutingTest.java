@@ -44,6 +44,23 @@ class RoutingTest {
   }
 
   @Test
+  void aDeleteThatIsNeverPublishedHidesNothingFromAList() {
+    Database app = rig.create("app");
+    Database other = rig.create("other");
+    rig.runSeconds(1);
+    world
+        .network()
+        .dropIf(message -> message.body() instanceof Append && !message.to().equals("site-1-a"));
+    CompletableFuture<Database> delete = rig.send(rig.deleting("app"));
+    world.runFor(Duration.ofMillis(100));
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+
+    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(rig.shards.holds(app)).isTrue();
+    assertThat(rig.list("site-1-a")).containsExactly(app, other);
+  }
+
+  @Test
   void aReplicaAloneGivesWhatItHasAndNeverClaimsThatANameIsFree() {
     Database app = rig.create("app");
     rig.runSeconds(1);
