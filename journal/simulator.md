@@ -1,0 +1,53 @@
+# The simulator: what it runs, how it judges, and what it found
+
+## The problem
+
+Each part had seeded tests of its own, and the end-to-end tests passed on their first run. Neither
+reaches a window of a few milliseconds between two overlapping faults in different roles. The aim was
+100,000 whole-fleet runs on about 12 cores, which allows about 100 ms of CPU a run.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| SQL | A fake session; real SQLite | Real. It fits the budget, and the first bug found was in the VFS. Only its memory figure is replaced, because that follows malloc and would not replay. |
+| Judging histories | A general search for a linearization (only reasoned about); a workload that shows its own order | Every write appends its number to a list that every answer returns. The check is then a prefix comparison, which names the answer at fault. |
+| Judging names | One linearizable register (only reasoned about); a rule for each promise | Rules. A list may show a create that is not yet acknowledged, so the register would be stricter than the contract. |
+| When to judge | As answers arrive; at the end | Names at the end. A delete in flight excuses a 404, and later it usually turns out to have been refused. |
+| Exceptions in callbacks | Review; a wrapper that every role must use (both only reasoned about); instrumenting `CompletableFuture` | Instrumenting, in tests only. It needs no discipline from the roles. |
+| Disks | Copying a sorted map (only reasoned about); an immutable tree | The tree. A snapshot, a backup and each state that a crash may leave are one pointer. |
+| Planted bugs | Switches; patch files; substitutions in the source | Substitutions. Switches would ship, and patches break when nearby lines move. |
+
+## Bugs that it found
+
+| Bug | Check | How often | Root |
+|---|---|---|---|
+| A deposed sequencer acknowledged creates and deletes that never happened. | `ONE_OBJECT` | 1 seed in 8,000 | It took a shard's cursor from a later epoch as proof that its own entries, with the same numbers, were committed. |
+| One flipped bit on one disk made a scrub condemn the only good copy. | `NO_FALSE_ALARM` | 15 in 8,000 | A damaged leader sent its bytes in a snapshot unchecked, and two bad copies then outvoted the good one. |
+| A healthy database answered "file is not a database". | `EXPECTED_ERRORS` | 1 in 1,000 | A refused first commit left its change counter in SQLite's cache. |
+| Half-founded shards stayed on hosts, and in `status` as stuck, for ever. | `PROGRESS` | 3 in 1,000 | A founding that lost one message was abandoned, and nothing told the founders. |
+| Some shards were never scrubbed. | `PROGRESS` | 1 in 8,000 | When a pass took longer than the period, the lowest-numbered shard that was due always won. |
+| A live database vanished from one site's list. | `COMPLETE_LIST` | 1 in 120,000 | The list trusted a delete that had reached that site alone, and that was then dropped. |
+
+For the last one, waiting until the delete is published or dropped was set aside: that can take as
+long as a central outage, and lists must work through one. The routing replica asks the object.
+
+## Wrong guesses and mistakes
+
+- The first guess at "file is not a database" was a stale page of zeros in SQLite's cache. It was the
+  change counter.
+- Two planted bugs escaped the first 1,491 seeds. A leader that counts its own unsynced log loses data
+  only if it crashes within one fsync of an acknowledgement, while just one follower has the entry. A
+  restart that forgets its lease needs an election and a write inside 500 ms. Checking each rule where
+  it is made, and one fault that restarts the node between two that are cut apart, caught them at
+  seeds 1 and 7.
+- The first run of the planted bugs reported all as caught. Three of those failures were real bugs that
+  the seed hit anyway. The command now runs the failing seed without the planted bug too.
+- "No replica votes twice in a term" was too strict. A candidate whose requests were all lost, and
+  whose disk was then emptied, may vote for another in that term: its candidacy died with its process.
+  Only that case is now excused.
+- The lease check first fired on a resumed node that had granted a pre-vote and then answered a
+  heartbeat, in one turn. Messages leave by peer, not in the order decided, so a promise now binds
+  from the next instant.
+- Twice the audit itself was wrong. It compared the ledger's count of databases without allowing for
+  its lag, and the write that was to pass a limit sometimes shrank its own row.
