@@ -26,7 +26,7 @@ final class Nemesis {
   /**
    * Long enough for recovery and counting, so that the judges of timing have something to judge.
    */
-  private static final Duration CALM = Duration.ofSeconds(20);
+  static final Duration CALM = Duration.ofSeconds(20);
 
   private final Fleet fleet;
   private final SplittableRandom random;

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     sortOptions = false)
 final class Soak implements Callable<Integer> {
-  /** The short form: one fault of each family, and then a spell without the centre. */
+  /** The short form: one fault of each family, a spell without the centre, and then a calm. */
   private static final List<List<Kind>> SHORT_FORM =
       List.of(
           List.of(Kind.PAUSE_NODE, Kind.JUMP_CLOCK, Kind.EMPTY_STORE),
@@ -106,6 +106,7 @@ final class Soak implements Callable<Integer> {
         for (List<Kind> episode : SHORT_FORM) {
           nemesis.play(episode);
         }
+        Thread.sleep(Nemesis.CALM);
       } else {
         nemesis.playAtRandom(kinds, overlap, Duration.ofSeconds((long) (minutes * 60)));
       }
