@@ -163,6 +163,9 @@ public sealed interface Operation {
   /** A query with a database token from before or after the latest acknowledged rotation. */
   record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
 
-  /** A call that only prepares or tidies up. */
+  /** The closing of a stream of the object {@code id}, after a statement has failed. */
+  record Close(Exchange exchange, String id) implements Call {}
+
+  /** A call that only prepares. */
   record Chore(Exchange exchange, String purpose) implements Call {}
 }

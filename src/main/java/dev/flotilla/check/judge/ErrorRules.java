@@ -134,9 +134,14 @@ final class ErrorRules {
   }
 
   private static boolean hasOldToken(Operation operation, Lives lives) {
-    return operation instanceof Transaction transaction
-        && withId(lives, transaction.id()).stream()
-            .anyMatch(life -> life.earliestDeath() < transaction.end());
+    String id =
+        switch (operation) {
+          case Transaction transaction -> transaction.id();
+          case Operation.Close close -> close.id();
+          default -> "";
+        };
+    long end = operation.exchanges().getLast().end();
+    return withId(lives, id).stream().anyMatch(life -> life.earliestDeath() < end);
   }
 
   /** An upload has found the database full, or a keyed write has no answer to repeat. */

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import dev.flotilla.check.history.Exchange;
-import dev.flotilla.check.history.Operation.Chore;
+import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
@@ -218,7 +218,7 @@ final class Transactions {
       finish(Outcome.ABORTED);
       if (baton != null) {
         var closed = Edges.send(edge, via -> database.at(via).stream(baton, List.of(), true));
-        edges.record(new Chore(closed.exchange(), "close a stream of " + database.name()));
+        edges.record(new Close(closed.exchange(), database.id()));
       }
     }
 

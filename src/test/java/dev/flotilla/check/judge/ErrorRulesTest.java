@@ -12,6 +12,7 @@ import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.status;
 
 import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
@@ -105,5 +106,12 @@ class ErrorRulesTest {
   @Test
   void currentTokenIsRefused() {
     story.add(new TokenUse(status(1, 401), NAME, false)).breaks(Judge.KNOWN_ERRORS, "401");
+  }
+
+  @Test
+  void aTokenMayBeForbiddenOnlyOnceItsDatabaseIsDeleted() {
+    story.delete(ok(5), 0, "key").add(new Close(status(6, 403), Story.ID)).isSound();
+
+    story.add(new Close(status(1, 403), Story.ID)).breaks(Judge.KNOWN_ERRORS, "403");
   }
 }
