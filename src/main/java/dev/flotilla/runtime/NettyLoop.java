@@ -7,6 +7,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -62,6 +63,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return new ServerBootstrap()
         .group(eventLoop)
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, EPOLL ? new BurstAccepts() : null)
         .childHandler(
             new ChannelInitializer<>() {
               @Override

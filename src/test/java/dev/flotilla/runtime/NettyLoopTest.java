@@ -2,12 +2,18 @@ package dev.flotilla.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +36,33 @@ class NettyLoopTest {
     loop.execute(() -> loop.atEndOfTurn(task));
 
     assertThat(List.of(halts.take(), halts.take(), halts.take())).containsOnly(broken);
+  }
+
+  @Test
+  void connectionsThatArriveDuringOneTurnAreAcceptedInTheNext() throws IOException {
+    List<Channel> accepted = new ArrayList<>();
+    CompletableFuture<Integer> inOneTurn = new CompletableFuture<>();
+    Consumer<Channel> serve =
+        channel -> {
+          accepted.add(channel);
+          loop.atEndOfTurn(() -> inOneTurn.complete(accepted.size()));
+        };
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Channel listener = loop.listen(anyPort, null, serve).syncUninterruptibly().channel();
+    CompletableFuture<Void> busy = new CompletableFuture<>();
+    CompletableFuture<Void> connected = new CompletableFuture<>();
+    loop.execute(() -> {
+      busy.complete(null);
+      connected.join();
+    });
+
+    busy.join();
+    for (int i = 0; i < 10; i++) {
+      SocketChannel.open(listener.localAddress()).close();
+    }
+    connected.complete(null);
+
+    assertThat(inOneTurn.join()).isEqualTo(10);
   }
 
   @Test
