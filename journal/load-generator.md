@@ -38,19 +38,25 @@ public API, about three a second.
 `pg_stat_statements` of PostgreSQL 15 showed 87 `BEGIN`s and 3 `COMMIT`s, one for each connection: the driver prepares its
 `COMMIT`, and only the first run was counted. Each `BEGIN` now counts for two.
 
-## Waits of 7 s on a cold node, and a fix that was not kept
+## Waits of 7 s on a cold node
 
 Three fresh nodes given 6,000 queries a second had a p50 of 15 to 40 ms and a p99 of 6.4 to 7.1 s. The first guess, from
 the 7 s, was retransmitted SYNs, but the kernel counted none. `ss` showed over 2,000 connections in the listener's accept
 queue. Netty's epoll listener takes one connection a turn, whatever `maxMessagesPerRead` says, because it reads the new
 descriptor as a short read. Slow turns make clients open connections, and their requests wait where the shedder cannot see them.
 
-| On a machine with a load average of 31 to 77 | One a turn, as shipped | Up to 256 a turn, through a `RecvByteBufAllocator` |
+| On a machine with a load average of 31 to 77 | One a turn | Up to 256 a turn, through a `RecvByteBufAllocator` |
 |---|---|---|
 | Longest accept queue | 2,449 | 430 |
 | p99 of reads until any reply | 6.4 to 7.1 s | 2.7 to 3.8 s |
 | Refused with 429 | none | 6 to 22% |
 | Kill trials of `bench failover`: errors; p99 until a shard answers | none; 2.0 s (25 trials) | 3%; 6.4 s (6 trials) |
 
-Accepting sooner turns waits into refusals, and seems to slow the loop that also runs elections. The slow accept is back-pressure
-by accident. It stays until a cold node can be kept from taking full load.
+Accepting sooner turns waits into refusals, and seems to slow the loop that also runs elections. So it was set aside at first.
+
+Two findings brought it back. At 70% of peak on an idle machine, reads had a p50 of 4.8 ms and a p99 of 908 ms, which fits
+the same queue. And the outside checker saw creates miss their 3 s after a restart of every node: with one accept a turn,
+2 were late and 119 calls refused; with 16, none and 85; with 256, none of either (one run each, on 4 cores).
+
+On 2 cores that was not enough, because five JVMs' optimising compilers took both: the short fault run passed 1 time of 2,
+and 4 of 4 with only the quick compiler. `flotilla up` now chooses that when there is under half a core for each node.

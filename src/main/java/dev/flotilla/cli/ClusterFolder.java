@@ -69,12 +69,18 @@ record ClusterFolder(Path path) {
     return path.resolve("program");
   }
 
-  List<String> command(String node) throws IOException {
+  /** The command that starts one of a cluster of {@code nodes}. */
+  List<String> command(String node, int nodes) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))
         .forEach(command::add);
+    if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
+      // The optimising compilers would take every core after a start, and calls would miss their
+      // deadlines.
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     command.add("-XX:ErrorFile=" + logs().resolve(node + ".crash"));
     Path cache = program().resolve("node.aot");
     if (Files.exists(cache)) {

@@ -60,7 +60,7 @@ final class LocalCluster {
       if (fleet.nodesUseTls()) {
         new Authority(fleet, folder.path()).issue(node, folder.path());
       }
-      List<String> command = folder.command(node.name());
+      List<String> command = folder.command(node.name(), fleet.nodes().size());
       ProcessBuilder builder = new ProcessBuilder("setsid"); // It execs, so the pid is the JVM's.
       builder.command().addAll(command);
       Process process =

@@ -10,7 +10,7 @@ import io.netty.util.UncheckedBooleanSupplier;
  * requests can be neither served nor refused.
  */
 final class BurstAccepts extends DefaultMaxMessagesRecvByteBufAllocator {
-  private static final int PER_TURN = 32;
+  private static final int PER_TURN = 256;
 
   BurstAccepts() {
     super(PER_TURN);
