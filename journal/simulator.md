@@ -10,7 +10,7 @@ reaches a window of a few milliseconds between two overlapping faults in differe
 
 | Question | Options | Choice and reason |
 |---|---|---|
-| SQL | A fake session; real SQLite | Real. It fits the budget, and the first bug found was in the VFS. Only its memory figure is replaced, because that follows malloc and would not replay. |
+| SQL | A fake session; real SQLite | Real. A run costs 170 ms of CPU in all, over the budget but affordable, and the first bug found was in the VFS. Only its memory figure is replaced, because that follows malloc and would not replay. |
 | Judging histories | A general search for a linearization (only reasoned about); a workload that shows its own order | Every write appends its number to a list that every answer returns. The check is then a prefix comparison, which names the answer at fault. |
 | Judging names | One linearizable register (only reasoned about); a rule for each promise | Rules. A list may show a create that is not yet acknowledged, so the register would be stricter than the contract. |
 | When to judge | As answers arrive; at the end | Names at the end. A delete in flight excuses a 404, and later it usually turns out to have been refused. |
