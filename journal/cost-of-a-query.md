@@ -40,5 +40,7 @@ pacing fsyncs were expected to be the large wins, and neither showed under load.
 
 - A cache of database records and account totals in front of RocksDB: about 5% of the profile.
 - Followers that apply in batches every 100 ms, so that repeated keys are written once.
+- A collector that does not pause. With 100,000 databases G1 copies the page cache's arrays, and pauses for 16 to 54 ms about
+  once a second, which alone rules out a p99 of 5 ms.
 - `io_uring`, to write a turn's answers in one call.
 - Caching results was set aside on paper: with one write in ten, a database's results rarely live to be asked for again.
