@@ -32,6 +32,10 @@ the 90% that read: one database takes 58 µs a read and 474 µs a write.
 | A sleeping database's connection goes to the next one with its schema (4c1dde7) | With 100,000 databases a tenth of queries woke one, and the SQL threads outspent the loop. It does nothing for databases whose schemas all differ. |
 | [Four other designs](trade-offs.md) | None was better. |
 
+Timed against the baseline, these changes together gave 119 µs against 127 with 10,000 databases, within the baseline's own
+spread, and 169 against 191 with 150,000, in single runs. So no gain is shown. The connection hand-over is the one that adds
+real complexity, and it should go if a longer trial with many sleeping databases shows none either.
+
 **Wrong guesses.** The first profile, at 706 µs a query, was taken for a fault in the code. It was five cold JVMs on four
 busy cores, with the compiler starved: a node needs a minute of load before it can be measured. Running SQL on the loop and
 pacing fsyncs were expected to be the large wins, and neither showed under load.

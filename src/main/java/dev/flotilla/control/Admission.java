@@ -17,8 +17,8 @@ import java.util.function.Consumer;
  * half of the places, n of them get an equal share each, and room always remains for a quiet one.
  */
 final class Admission {
-  /** With one sweep, this keeps every answer within 2.5 s. */
-  private static final Duration DEADLINE = Duration.ofMillis(2_300);
+  /** With one sweep, this keeps every answer within 2.1 s. */
+  private static final Duration DEADLINE = Duration.ofMillis(1_900);
 
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
 

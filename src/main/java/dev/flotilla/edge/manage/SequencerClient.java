@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * resends a request only when the last attempt is known to have done nothing.
  */
 final class SequencerClient {
-  private static final Duration DEADLINE = Duration.ofMillis(2_600);
+  /** The rest of the promised 3 s is for a loop that is cold or short of CPU. */
+  private static final Duration DEADLINE = Duration.ofMillis(2_200);
 
   /** No attempt starts later, so that each has time to finish rather than end unknown. */
   private static final Duration SEARCH = Duration.ofMillis(1_200);
