@@ -19,9 +19,15 @@ final class Shedder {
   /** Refusing so few would save no time, whatever else is slowing the machine. */
   private static final int MIN_CAPACITY = 512;
 
+  /** A new JVM is slow at any load, and soon catches up, so its clients do better to wait. */
+  private static final Duration COLD = Duration.ofSeconds(20);
+
+  private static final int COLD_MIN_CAPACITY = 4_096;
+
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
   private final Loop loop;
+  private final long bornNanos;
   private FairShares admitted = new FairShares();
   private int capacity = UNLIMITED;
   private long startNanos;
@@ -29,6 +35,7 @@ final class Shedder {
 
   Shedder(Loop loop) {
     this.loop = loop;
+    this.bornNanos = loop.nanoTime();
   }
 
   boolean admit(long account) {
@@ -37,7 +44,8 @@ final class Shedder {
       loop.schedule(SHORTEST_ROUND, this::endRound);
     } else if (lastWasLong && capacity == UNLIMITED && isLong()) {
       // The margin is for the accounts that have had little so far.
-      capacity = Math.max(MIN_CAPACITY, admitted.total() + admitted.total() / 2);
+      int least = startNanos - bornNanos < COLD.toNanos() ? COLD_MIN_CAPACITY : MIN_CAPACITY;
+      capacity = Math.max(least, admitted.total() + admitted.total() / 2);
     }
     if (!admitted.hasRoomFor(account, capacity)) {
       return false;

@@ -31,6 +31,7 @@ class ShedderTest implements Loop {
 
   @Test
   void twiceTheLoadIsCutToWhatTheLoopCanDoAtTheGreedyAccountsCost() {
+    offer(5, Duration.ofSeconds(20));
     offer(20, Duration.ofSeconds(5));
     offer(20, Duration.ofSeconds(10));
 
@@ -42,6 +43,12 @@ class ShedderTest implements Loop {
     offer(5, Duration.ofSeconds(2));
     offer(5, Duration.ofSeconds(1));
     assertThat(admitted).isEqualTo(5_000);
+  }
+
+  @Test
+  void aNewEdgeWorksOffAShortBacklogWithoutRefusing() {
+    offer(20, Duration.ofMillis(200));
+    assertThat(admitted).isEqualTo(4_000);
   }
 
   @Test
