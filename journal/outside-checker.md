@@ -1,0 +1,73 @@
+# Checking the promises from outside
+
+**Problem.** The promises are about what clients see while things break. The simulator runs the
+protocols, but not Netty, RocksDB, the JVM's start-up or a kernel's TCP. The checker was written from
+the API's contract by a model that wrote none of the code under test.
+
+## Judging without a search
+
+| Option | Outcome |
+|---|---|
+| Registers, and a search for a linearization | Reasoned about. Each write with an unknown outcome stays open for ever and doubles the search, and one failover makes hundreds. |
+| A dependency graph over several keys | Reasoned about. A database has one writer at a time, so a graph finds nothing that a total order does not. |
+| One log table, and values that are each appended once | Built. SQLite's row ids are the serial order, so every rule is a comparison. |
+
+The last read of each log settles every unknown outcome, which is what lets usage be judged exactly
+and not just within bounds. Names get the same treatment: their client numbers the generations, and
+retires a name when a request on it is left in doubt.
+
+## Making faults
+
+Network namespaces were the plan, but the kernel at hand had no `netem`, and the tests should need no
+root. A proxy for each ordered pair of nodes turned out to be the harsher network: it can deliver ten
+seconds of old messages after a partition, and its one-way cut does not stall the other direction, as
+lost ACKs would. Real packet loss is left to the run on separate machines.
+
+One preloaded library of 100 lines replaces libfaketime, a small tmpfs and a failing block device
+(none of which was tried). It also gives power loss, by noting each file's size at each sync. The log
+is written just before it is synced, so at first sight a power loss has nothing to drop; the fault
+therefore slows the syncs before it strikes.
+
+## Does it see anything?
+
+The first runs passed, which proved little. Seven bugs were planted in a scratch copy of 0a13917,
+ and each got one run, of a minute of the faults that should expose it.
+
+| Planted bug | First judge to object | Violations |
+|---|---|---|
+| The log is not synced | `linearizable` (judged offline, as the fleet never healed) | 77 |
+| Reads ignore the lease | `linearizable` | 21 |
+| An old or empty disk votes at once | `linearizable` | 926 |
+| Replies do not wait for replication | `linearizable` | 3,126 |
+| A delete is acknowledged before its shard has it | `deleted-stays-deleted` | 3,179 |
+| An unknown name is 404 without a catch-up round | `not-found` | 58 |
+| The ledger counts a write too many, now and then | `usage-exact` | 7 |
+
+## What it found
+
+No wrong answer; `docs/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
+
+| Finding | How it showed | Outcome |
+|---|---|---|
+| Queued `BEGIN IMMEDIATE`s of a dead edge each held the write lock for 10 s | Commits came in bursts 10 s apart, and then reads got 429 | Fixed: [the write queue](write-queue.md) |
+| A busy edge accepted one connection a turn, so creates waited up to 12 s before their timer started | Late answers with status 200; `ss` showed up to 378 connections in the accept queue | 256 a turn: [the load generator](load-generator.md) |
+| Five JVMs' optimising compilers took both cores of a small machine | The short form failed 6 runs of 8 on 2 cores, and none of 4 with the quick compiler alone (but 1 of the next 4) | `flotilla up` picks the quick compiler there |
+| Cold nodes drain a hot database's backlog slowly | 429 for 36 writes, 10 s after a restart of everything; commits rose steadily from 3 to 100 a second | Open |
+
+It never hit the bug that the simulator found in a resumed sequencer, though it paused sequencers
+in builds that had it. Real processes try few interleavings.
+
+## Wrong guesses
+
+- A long lock wait ends in `SQLITE_BUSY` with status 200, which the judges first counted as service.
+  The convoy was noticed only because its queue overflowed. `available` now objects to it.
+- The judges expected 404 for the token of a deleted database. If the name has been reused the answer
+  is 403, which says more, and the judge was changed.
+- The first late creates, with seven JVMs starting on four cores, were put down to the small machine, and
+  the runs moved to larger ones. They came back there, and the accept queue turned out to be a cause.
+- Uploads make a database refuse queries for a moment, by design. `available` now allows that, only for a
+  query that overlaps an upload to the same name.
+- The short form kept the centre broken nearly throughout, so on a slow machine too few creates
+  succeeded for `progress`. It now ends with 20 s of calm.
+- The harness at first let a reboot overlap the loss of another disk. The restart rule cannot tell
+  that from two lost disks and waits, so it is now outside the fault model, and stated there.
