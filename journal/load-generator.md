@@ -58,5 +58,9 @@ Two findings brought it back. At 70% of peak on an idle machine, reads had a p50
 the same queue. And the outside checker saw creates miss their 3 s after a restart of every node: with one accept a turn,
 2 were late and 119 calls refused; with 16, none and 85; with 256, none of either (one run each, on 4 cores).
 
-On 2 cores that was not enough, because five JVMs' optimising compilers took both: the short fault run passed 1 time of 2,
+The price was real. On a busy machine, 12 kill trials then had a p99 of 5.4 s and 1.9% refusals, where one accept a turn had had
+2.0 s and none in 25. On a quiet machine, 16 and 256 a turn both gave about 1.2 s and no error in 6. The root is the cold JVM,
+and the size of the burst only chooses who waits.
+
+On 2 cores the burst was not enough, because five JVMs' optimising compilers took both: the short fault run passed 1 time of 2,
 and 4 of 4 with only the quick compiler. `flotilla up` now chooses that when there is under half a core for each node.

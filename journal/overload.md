@@ -14,7 +14,8 @@ the kernel's sockets.
 | Give each round of the loop a time budget | Chosen. There is nothing to converge: the loop serves until its time is up and refuses the rest. In the same model it serves over 95% of what is possible. |
 
 Once connections were accepted in bursts, a freshly restarted edge refused 807 queries in 12 failover trials, at a load that it carried
-easily seconds later. So for its first 20 s an edge lets a far longer backlog wait.
+easily seconds later. So for its first 20 s an edge lets a far longer backlog wait. That is not shown to help:
+the next trials had no refusal on a quiet machine, but over 9,000 on a busy one.
 
 Fairness needs no list of accounts: an account may take only as much as is still free.
 
