@@ -33,6 +33,7 @@ final class Client {
   private final World world;
   private final Set<Pending<?>> pending = new LinkedHashSet<>();
   private long lastStamp;
+  private long orphansEndAt;
   private long calls;
   private long successes;
 
@@ -64,6 +65,13 @@ final class Client {
     return pending.size();
   }
 
+  /** A change outlives an edge that dies, so it gets the time that a live edge would give it. */
+  void awaitOrphanedChanges() {
+    if (orphansEndAt > world.nanos()) {
+      world.runFor(Duration.ofNanos(orphansEndAt - world.nanos()));
+    }
+  }
+
   long calls() {
     return calls;
   }
@@ -81,6 +89,9 @@ final class Client {
   private void sweep() {
     for (Pending<?> call : List.copyOf(pending)) {
       if (!call.edge.isUp() || call.edge.context() != call.process) {
+        if (call.deadline.equals(CHANGE_DEADLINE)) {
+          orphansEndAt = Math.max(orphansEndAt, call.sentAt + CHANGE_DEADLINE.toNanos());
+        }
         call.finish(null, Code.OUTCOME_UNKNOWN.because("the edge died"));
       } else if (!call.edge.isPaused()) {
         call.checkInTime();

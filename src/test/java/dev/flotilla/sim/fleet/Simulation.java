@@ -110,6 +110,7 @@ final class Simulation implements AutoCloseable {
     for (int i = 0; i < 100 && workload.askAgain(); i++) {
       drain();
     }
+    client.awaitOrphanedChanges();
     fleet.awaitHealth();
     workload.tenants().forEach(Tenant::judge);
     workload.tenants().forEach(audit::requireExactBooks);
