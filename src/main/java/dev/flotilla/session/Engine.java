@@ -162,14 +162,18 @@ final class Engine {
       Execution execution, SqlFailure failure, int code, boolean wasInTransaction) {
     sandbox.relax();
     Prepared prepared = execution.prepared();
+    Effect effect = execution.effect();
+    String sql = effect.rowsWritten() > 0 ? prepared.statement().sql() : "";
     prepared.release();
     // Under OR FAIL a statement keeps the changes that came before its error.
-    Effect effect = execution.effect();
     if (file.isSealed() || (prepared.kind().changesRows() && connection.changes() > 0)) {
       tally.add(effect);
-    } else if (effect.rowsWritten() > 0) {
-      // Only its triggers wrote, and SQLite does not say whether their rows were kept.
-      tally.add(new Effect(0, false, effect.mayGrow()));
+    } else if (effect.rowsWritten() > 0 && !connection.isAutocommit()) {
+      boolean kept =
+          code == ResultCode.CONSTRAINT
+              && ConflictRules.keptChanges(connection, sql, failure.getMessage());
+      // In case that is misjudged, the commit is still held to the storage limit.
+      tally.add(kept ? effect : new Effect(0, false, effect.mayGrow()));
     }
     settle();
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.

@@ -135,6 +135,29 @@ class UsageTest extends SessionFixture {
   }
 
   @Test
+  void triggerRowsCountOnlyIfTheFailedStatementKeptThem() {
+    Client client =
+        connect(
+            SCHEMA
+                + """
+                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
+                  INSERT INTO log VALUES (1);
+                  SELECT RAISE(FAIL, 'kept') WHERE NEW.rowid = 8;
+                  SELECT RAISE(ABORT, 'not kept') WHERE NEW.rowid = 9;
+                END
+                """);
+    String before = client.query("SELECT count(*) FROM log");
+    client.run("BEGIN");
+    client.error("INSERT INTO t VALUES (8, 0)");
+    client.error("INSERT INTO t VALUES (9, 0)");
+    client.error("; INSERT OR FAIL INTO t VALUES (1, 0)");
+    client.error("INSERT INTO t VALUES (1, 0)");
+    client.run("COMMIT");
+    assertThat(client.query("SELECT count(*) - " + before + " FROM log")).isEqualTo("2");
+    assertThat(database.commits).containsExactly(2L);
+  }
+
+  @Test
   void limitThatArrivesDuringATransactionBlocksItsCommit() {
     Client client = connect(SCHEMA);
     client.run("BEGIN", "INSERT INTO t VALUES (3, 0)");
