@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountQuery;
@@ -33,9 +34,17 @@ public final class GroupCache {
     final Map<String, Group> groups = new HashMap<>();
     CompletableFuture<?> refresh = completedFuture(null);
     long askedAtNanos;
+    boolean answered;
 
     Known(long askedAtNanos) {
       this.askedAtNanos = askedAtNanos;
+    }
+
+    Group group(String name) {
+      if (!answered && !groups.containsKey(name)) {
+        throw Code.UNAVAILABLE.because("no routing replica can say whether the token is current");
+      }
+      return groups.getOrDefault(name, Group.getDefaultInstance());
     }
 
     /** A replica that is behind must not undo a rotation. */
@@ -61,11 +70,15 @@ public final class GroupCache {
     this.reads = reads;
   }
 
-  /** It does not fail. A group that is not known has the default of every field. */
+  /**
+   * Fails only if no replica has ever told this edge of the group's account, because a rotation
+   * could then be of any age. A group that is not known has the default of every field.
+   */
   public CompletableFuture<Group> get(long account, String name) {
     Known known = of(account);
     long ageNanos = loop.nanoTime() - known.askedAtNanos;
-    if (ageNanos >= FRESH.toNanos() && known.refresh.isDone()) {
+    boolean blind = !known.answered && !known.groups.containsKey(name);
+    if ((blind || ageNanos >= FRESH.toNanos()) && known.refresh.isDone()) {
       known.refresh =
           reads
               .fromRouting(RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(account).build())
@@ -73,8 +86,8 @@ public final class GroupCache {
               .handle((_, _) -> known.askedAtNanos = loop.nanoTime());
     }
     CompletableFuture<?> ready =
-        ageNanos < USABLE.toNanos() ? completedFuture(null) : known.refresh;
-    return ready.thenApply(_ -> known.groups.getOrDefault(name, Group.getDefaultInstance()));
+        !blind && ageNanos < USABLE.toNanos() ? completedFuture(null) : known.refresh;
+    return ready.thenApply(_ -> known.group(name));
   }
 
   /** Notes a change that this edge has just acknowledged. */
@@ -93,5 +106,6 @@ public final class GroupCache {
         .keySet()
         .retainAll(groups.stream().map(Group::getName).collect(Collectors.toSet()));
     groups.forEach(known::learn);
+    known.answered = true;
   }
 }

@@ -108,7 +108,16 @@ class LocatorTest {
   }
 
   @Test
+  void anEdgeThatNeverHeardOfTheGroupDoesNotTrustItsToken() {
+    List.of("routing", "standby", "sequencer").forEach(node -> rig.world.machine(node).crash());
+    peers.create("app", 1000);
+    assertFails(Code.UNAVAILABLE);
+    assertThat(peers.queries).isEmpty();
+  }
+
+  @Test
   void withNoRoutingAndNoCentreTheShardsFindTheDatabase() {
+    assertFails(Code.NOT_FOUND);
     List.of("routing", "standby", "sequencer").forEach(node -> rig.world.machine(node).crash());
     assertAnsweredBy(peers.create("app", 1000));
   }
