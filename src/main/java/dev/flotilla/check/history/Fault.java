@@ -13,7 +13,7 @@ public record Fault(
 
   /** What a fault touches, which decides what it excuses. */
   public enum Scope {
-    /** Wall clocks. It excuses nothing. */
+    /** Wall clocks. It excuses only the point that a restore starts from. */
     CLOCK,
     /** Control nodes, the central store or the links to them. It excuses management calls. */
     CENTRE,

@@ -13,8 +13,7 @@ public final class Micros {
   public static final long NEVER = Long.MAX_VALUE;
 
   @SuppressWarnings("TimeInStaticInitializer") // Any one moment will do.
-  private static final long ORIGIN =
-      ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1_000;
+  private static final long ORIGIN = of(Instant.now()) - System.nanoTime() / 1_000;
 
   private Micros() {}
 
@@ -22,9 +21,16 @@ public final class Micros {
     return ORIGIN + System.nanoTime() / 1_000;
   }
 
+  public static Instant toInstant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  public static long of(Instant instant) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, instant);
+  }
+
   /** In UTC, for finding the moment in the nodes' logs. */
   public static String timeOfDay(long micros) {
-    return LocalTime.ofInstant(Instant.EPOCH.plus(micros, ChronoUnit.MICROS), ZoneOffset.UTC)
-        .toString();
+    return LocalTime.ofInstant(toInstant(micros), ZoneOffset.UTC).toString();
   }
 }

@@ -146,6 +146,7 @@ public sealed interface Operation {
   /**
    * The first read of a branch, before anything was written to it.
    *
+   * @param restoredTo the time that it was asked to start from, or {@link Micros#NEVER} for now
    * @param requested when its create was first sent
    * @param acknowledged when that create succeeded
    * @param last the end of the log that it was born with
@@ -155,13 +156,17 @@ public sealed interface Operation {
       Name name,
       String id,
       String sourceId,
+      long restoredTo,
       long requested,
       long acknowledged,
       Transaction.Step last)
       implements Call {}
 
-  /** A query with a database token from before or after the latest acknowledged rotation. */
+  /** A query with a current token, or with a database's from before an acknowledged rotation. */
   record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
+
+  /** A query with a group's token, whose revocation was acknowledged at {@code rotated}. */
+  record OldGroupToken(Exchange exchange, Name name, long rotated) implements Call {}
 
   /** The closing of a stream of the object {@code id}, after a statement has failed. */
   record Close(Exchange exchange, String id) implements Call {}

@@ -10,6 +10,7 @@ import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.OldGroupToken;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
@@ -25,6 +26,9 @@ final class ErrorRules {
   private static final Set<String> SQL_ERRORS =
       Set.of("SQLITE_BUSY", "SQLITE_BUSY_SNAPSHOT", "STREAM_EXPIRED", "TRANSACTION_LOST");
 
+  /** A group's rotation may take 4 s from a site's routing replica to its edges, and 1 s to it. */
+  private static final long GROUP_ROTATION = 5 * Micros.SECOND;
+
   private ErrorRules() {}
 
   static void notFound(Evidence evidence, Verdict verdict) {
@@ -37,6 +41,7 @@ final class ErrorRules {
             case Audit audit -> withId(lives, audit.id());
             case Branch branch -> withId(lives, branch.id());
             case TokenUse use -> lives.named(use.name());
+            case OldGroupToken use -> lives.named(use.name());
             case Lookup lookup -> lives.named(lookup.name());
             case LimitProbe probe -> lives.named(probe.name());
             default -> List.of();
@@ -106,6 +111,15 @@ final class ErrorRules {
         verdict.expect(!use.exchange().answered(), "a revoked token still works: %s", use);
       }
     }
+    Timeline timeline = evidence.timeline();
+    for (OldGroupToken use : evidence.all(OldGroupToken.class)) {
+      Exchange exchange = use.exchange();
+      if (use.rotated() + GROUP_ROTATION < exchange.start()
+          && timeline.sitesWell(exchange, GROUP_ROTATION)
+          && timeline.centreWell(exchange, GROUP_ROTATION)) {
+        verdict.expect(!exchange.answered(), "a group's revoked token still works: %s", use);
+      }
+    }
   }
 
   /** Valid requests get no 500, no 401 and no error of SQLite's but for contention. */
@@ -120,8 +134,13 @@ final class ErrorRules {
             switch (exchange.status()) {
               case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
               case 404 -> concernsOneDatabase(operation);
-              case 401 -> operation instanceof TokenUse use && use.revoked();
-              case 403 -> mayBlock ? exchange.blocked() : hasOldToken(operation, evidence.lives());
+              case 401 ->
+                  operation instanceof OldGroupToken
+                      || (operation instanceof TokenUse use && use.revoked());
+              case 403 ->
+                  mayBlock
+                      ? exchange.blocked()
+                      : nameWasReused(operation, exchange, evidence.lives());
               case 409 -> operation instanceof Create || followsUnknownAttempt(operation);
               default ->
                   exchange.ok()
@@ -133,15 +152,20 @@ final class ErrorRules {
     }
   }
 
-  private static boolean hasOldToken(Operation operation, Lives lives) {
+  /** A deleted database's token gets 404, unless a later database may have taken the name. */
+  private static boolean nameWasReused(Operation operation, Exchange refusal, Lives lives) {
     String id =
         switch (operation) {
           case Transaction transaction -> transaction.id();
           case Operation.Close close -> close.id();
           default -> "";
         };
-    long end = operation.exchanges().getLast().end();
-    return withId(lives, id).stream().anyMatch(life -> life.earliestDeath() < end);
+    Life old = lives.withId(id);
+    return old != null
+        && refusal.code().equals("FORBIDDEN")
+        && lives.named(old.name()).stream()
+            .mapToLong(Life::earliestBirth)
+            .anyMatch(birth -> old.earliestDeath() < birth && birth <= refusal.end());
   }
 
   /** An upload has found the database full, or a keyed write has no answer to repeat. */

@@ -9,6 +9,7 @@ public enum Judge {
   SERIALIZABLE(TransactionRules::serializable),
   INTACT(TransactionRules::intact),
   BRANCHES(TransactionRules::branches),
+  RESTORES(TransactionRules::restores),
   ONE_OBJECT(CatalogRules::oneObject),
   DELETED_STAYS_DELETED(CatalogRules::deletedStaysDeleted),
   LISTS(CatalogRules::lists),

@@ -17,6 +17,7 @@ final class Timeline {
 
   private final RangeSet<Long> sitesUnwell = TreeRangeSet.create();
   private final RangeSet<Long> centreUnwell = TreeRangeSet.create();
+  private final RangeSet<Long> clocksWrong = TreeRangeSet.create();
   private final Map<String, RangeSet<Long>> stoppedEdges = new HashMap<>();
 
   Timeline(List<Fault> faults) {
@@ -25,7 +26,7 @@ final class Timeline {
       switch (fault.scope()) {
         case SITES -> sitesUnwell.add(unwell);
         case CENTRE -> centreUnwell.add(unwell);
-        case CLOCK -> {}
+        case CLOCK -> clocksWrong.add(Range.closed(fault.start(), fault.end()));
       }
       for (String edge : fault.stoppedEdges()) {
         stoppedEdges
@@ -44,8 +45,16 @@ final class Timeline {
     return sitesWell(exchange, 0);
   }
 
+  boolean centreWell(Exchange exchange, long before) {
+    return !centreUnwell.intersects(Range.closed(exchange.start() - before, exchange.end()));
+  }
+
   boolean centreWell(Exchange exchange) {
-    return !centreUnwell.intersects(span(exchange));
+    return centreWell(exchange, 0);
+  }
+
+  boolean clocksRight(long from, long to) {
+    return !clocksWrong.intersects(Range.closed(from, to));
   }
 
   boolean edgeRan(Exchange exchange) {

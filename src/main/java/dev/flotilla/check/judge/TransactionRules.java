@@ -2,6 +2,7 @@ package dev.flotilla.check.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Transaction;
@@ -16,6 +17,9 @@ import java.util.List;
  * each transaction is whole.
  */
 final class TransactionRules {
+  /** How far the checker's wall clock may be from a leader's. */
+  private static final long SKEW = Micros.SECOND / 5;
+
   private TransactionRules() {}
 
   static void linearizable(Evidence evidence, Verdict verdict) {
@@ -159,15 +163,42 @@ final class TransactionRules {
     for (Log source : evidence.logs()) {
       Tally shown = source.lengthShown();
       for (Branch branch : source.branches()) {
-        long known = shown.before(branch.requested());
         Step last = branch.last();
-        verdict.expect(
-            last.position() >= known, "position %d had been seen before %s", known, branch);
         Transaction writer = source.ownerOf(last.position()).writerOf(last.value());
         verdict.expect(
             writer != null && writer.appends().getLast() == last.value(),
             "it does not end with a whole transaction of its source's: %s",
             branch);
+        if (branch.restoredTo() == Micros.NEVER) {
+          long known = shown.before(branch.requested());
+          verdict.expect(
+              last.position() >= known, "position %d had been seen before %s", known, branch);
+        }
+      }
+    }
+  }
+
+  /**
+   * A restore has what was acknowledged before its time, and nothing that was sent after it. A
+   * database's commit times never go back, so one wrong clock in its past excuses both.
+   */
+  static void restores(Evidence evidence, Verdict verdict) {
+    for (Log source : evidence.logs()) {
+      Tally shown = source.lengthShown();
+      for (Branch branch : source.branches()) {
+        long born = requireNonNull(evidence.lives().withId(branch.sourceId())).earliestBirth();
+        long time = branch.restoredTo();
+        if (time == Micros.NEVER || !evidence.timeline().clocksRight(born, branch.acknowledged())) {
+          continue;
+        }
+        Step last = branch.last();
+        long known = shown.before(time - SKEW);
+        verdict.expect(
+            last.position() >= known, "position %d had been seen by the time of %s", known, branch);
+        Transaction writer = source.writerOf(last.value());
+        if (writer != null) {
+          verdict.expect(writer.start() <= time + SKEW, "%s has the later %s", branch, writer);
+        }
       }
     }
   }

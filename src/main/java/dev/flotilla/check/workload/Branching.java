@@ -7,18 +7,21 @@ import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.workload.Tenant.Creation;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chains of branches, each from the one before, which is written to and then deleted. A chain
  * starts at a busy database, and its last branch stays for the audit, to show that it kept all the
- * pages that it shared.
+ * pages that it shared. Some are restores, which start from a moment of the last few seconds.
  */
 final class Branching {
   private static final int CHAIN = 40;
   private static final int TRANSACTIONS = 6;
   private static final int PAUSE_MILLIS = 400;
+  private static final int RESTORE_ODDS = 3;
+  private static final long RESTORE_REACH = 2 * Micros.SECOND;
 
   private final Edges edges;
   private final Tenant tenant;
@@ -49,14 +52,26 @@ final class Branching {
     }
   }
 
+  /** A recent time within the source's history, or {@code NEVER} for the present. */
+  private long momentOf(Database source) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    if (random.nextInt(RESTORE_ODDS) > 0) {
+      return Micros.NEVER;
+    }
+    long earliest = tenant.historyFrom(source);
+    long now = Micros.now();
+    return earliest < now ? Math.max(earliest, now - random.nextLong(RESTORE_REACH)) : Micros.NEVER;
+  }
+
   /** It outlasts the run if it must, because an audit cannot judge a branch of unknown origin. */
   private @Nullable Database branch(Name name, Database source) {
     Deadline patience = Deadline.after(Workload.PATIENCE);
     String key = Tenant.newKey();
+    long time = momentOf(source);
     long requested = Micros.now();
     Creation creation =
         patience.retry(
-            () -> tenant.branch(name, key, source), done -> !done.exchange().inconclusive());
+            () -> tenant.branch(name, key, source, time), done -> !done.exchange().inconclusive());
     Database branch = creation.database();
     if (branch == null) {
       return null;
@@ -72,6 +87,7 @@ final class Branching {
                           name,
                           branch.id(),
                           source.id(),
+                          time,
                           requested,
                           creation.exchange().end(),
                           first.steps().stream().findFirst().orElse(new Step(false, 0, 0))))

@@ -1,12 +1,19 @@
 package dev.flotilla.check.workload;
 
+import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Sql;
 
 /** One object, and a token that reaches it. */
 record Database(Name name, String id, String token) {
   DatabaseClient at(EdgeClient edge) {
     return edge.database(name.account(), name.database(), token);
+  }
+
+  /** A query that needs no table. The caller records it. */
+  Exchange ping(EdgeClient via) {
+    return Edges.send(via, edge -> at(edge).execute(Sql.of("SELECT 1"))).exchange();
   }
 }

@@ -3,7 +3,6 @@ package dev.flotilla.check.workload;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.client.EdgeClient;
-import dev.flotilla.client.Sql;
 
 /** Revokes one database's tokens again and again, and tries each token before and after. */
 final class Rotation {
@@ -41,8 +40,6 @@ final class Rotation {
 
   private void use(EdgeClient via, String token, boolean revoked) {
     Database bearer = new Database(database.name(), database.id(), token);
-    Exchange exchange =
-        Edges.send(via, edge -> bearer.at(edge).execute(Sql.of("SELECT 1"))).exchange();
-    edges.record(new TokenUse(exchange, database.name(), revoked));
+    edges.record(new TokenUse(bearer.ping(via), database.name(), revoked));
   }
 }

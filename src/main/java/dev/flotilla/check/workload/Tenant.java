@@ -4,7 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.Listing;
@@ -18,7 +22,8 @@ import dev.flotilla.client.AccountClient.Grant;
 import dev.flotilla.client.AccountClient.Usage;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
-import dev.flotilla.client.Sql;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Instant;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +41,7 @@ final class Tenant {
   private final Edges edges;
   private final String slug;
   private final String apiToken;
-  private final String groupToken;
+  private volatile String groupToken;
 
   /** Makes the account. A null limit means none. */
   Tenant(Edges edges, String adminToken, String purpose, @Nullable Long limitBytes) {
@@ -47,11 +52,25 @@ final class Tenant {
             edges.chore(
                 "make " + slug,
                 edge -> edge.admin(adminToken).createOrganization(slug, limitBytes)));
-    this.groupToken =
-        required(
-            edges.chore(
-                "mint a group token",
-                edge -> edge.account(slug, apiToken).mintGroupToken(GROUP, Grant.FULL)));
+    this.groupToken = required(mintGroupToken());
+  }
+
+  private Timed<String> mintGroupToken() {
+    return edges.chore("mint a group token", edge -> at(edge).mintGroupToken(GROUP, Grant.FULL));
+  }
+
+  /** Returns whether it got a new one. */
+  boolean renewGroupToken() {
+    Timed<String> reply = mintGroupToken();
+    groupToken = reply.map(token -> token, groupToken);
+    return reply.exchange().ok();
+  }
+
+  Exchange rotateGroup() {
+    String path = path("/groups/" + GROUP + "/auth/rotate");
+    return edges
+        .chore("rotate a group's tokens", edge -> edge.call("POST", path, apiToken, null))
+        .exchange();
   }
 
   private static String required(Timed<String> reply) {
@@ -74,20 +93,49 @@ final class Tenant {
 
   Creation create(Name name, int generation, String key) {
     return create(
-        name, generation, key, account -> account.createDatabase(name.database(), GROUP, key));
+        name, generation, key, edge -> at(edge).createDatabase(name.database(), GROUP, key));
   }
 
-  Creation branch(Name name, String key, Database source) {
-    String from = source.name().database();
-    return create(name, 0, key, account -> account.createBranch(name.database(), GROUP, from, key));
+  /** Branches the source as it was at {@code time}, or as it is now if that is {@code NEVER}. */
+  Creation branch(Name name, String key, Database source, long time) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    body.put("name", name.database()).put("group", GROUP).put("token", true);
+    ObjectNode seed =
+        body.putObject("seed").put("type", "database").put("name", source.name().database());
+    if (time != Micros.NEVER) {
+      seed.put("timestamp", Micros.toInstant(time).toString());
+    }
+    Map<String, String> headers = Map.of("Idempotency-Key", key);
+    return create(
+        name,
+        0,
+        key,
+        edge ->
+            edge.call(
+                HttpMethod.POST, path("/databases"), apiToken, headers, body, Tenant::created));
+  }
+
+  private static Created created(JsonNode json) {
+    String id = json.requiredAt("/database/DbId").asText();
+    return new Created(new AccountClient.Database(id, "", "", ""), json.required("jwt").asText());
+  }
+
+  /** The earliest time that the database can be restored to, or {@code NEVER} if none says. */
+  long historyFrom(Database database) {
+    String path = path("/databases/" + database.name().database());
+    return edges
+        .chore("ask for the history", edge -> edge.call("GET", path, apiToken, null))
+        .map(
+            json -> Micros.of(Instant.parse(json.requiredAt("/database/history_from").asText())),
+            Micros.NEVER);
   }
 
   private Creation create(
       Name name,
       int generation,
       String key,
-      Function<AccountClient, CompletableFuture<Reply<Created>>> call) {
-    Timed<Created> reply = Edges.send(edges.any(), edge -> call.apply(at(edge)));
+      Function<EdgeClient, CompletableFuture<Reply<Created>>> call) {
+    Timed<Created> reply = Edges.send(edges.any(), call);
     String id = reply.map(created -> created.database().id(), "");
     edges.record(new Create(reply.exchange(), name, generation, key, id));
     Created created = reply.body();
@@ -117,9 +165,7 @@ final class Tenant {
     edges.record(
         switch (way) {
           case QUERY -> {
-            var reply =
-                Edges.send(via, edge -> byName(name, "").at(edge).execute(Sql.of("SELECT 1")));
-            Exchange exchange = reply.exchange();
+            Exchange exchange = byName(name, "").ping(via);
             yield new Lookup(exchange, name, way, exchange.ok() ? exchange.answeredBy() : "");
           }
           case GET -> {
@@ -174,6 +220,10 @@ final class Tenant {
             usage.rowsWritten(),
             usage.storageBytes(),
             usage.databases()));
+  }
+
+  private String path(String below) {
+    return "/v1/organizations/" + slug + below;
   }
 
   private AccountClient at(EdgeClient edge) {

@@ -19,8 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in three accounts of its own: one whose databases last, one that
- * reuses names, and one that keeps crossing its storage limit.
+ * One run against a cluster, in four accounts of its own: one whose databases last, one that reuses
+ * names, one that keeps crossing its storage limit, and one that rotates its group's tokens.
  */
 public final class Workload implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
@@ -54,8 +54,10 @@ public final class Workload implements AutoCloseable {
   private final Tenant lasting;
   private final Tenant reusing;
   private final Tenant limited;
+  private final Tenant rotating;
   private final LimitCycle limitCycle;
   private final Rotation rotation;
+  private final GroupRotation groupRotation;
 
   /** Makes the accounts and the lasting databases, for which the cluster must be well. */
   public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
@@ -66,9 +68,11 @@ public final class Workload implements AutoCloseable {
     lasting = new Tenant(edges, cluster.adminToken(), "lasting", null);
     reusing = new Tenant(edges, cluster.adminToken(), "reusing", null);
     limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
+    rotating = new Tenant(edges, cluster.adminToken(), "rotating", null);
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
     rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
+    groupRotation = new GroupRotation(edges, rotating, rotating.mustCreate("db", setUp));
     for (int i = 0; i < load.databases(); i++) {
       Database database = lasting.mustCreate("db-" + i, setUp);
       checkState(
@@ -94,6 +98,7 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> idleInTransactions(end));
       clients.start(() -> new Branching(edges, lasting, transactions, this::anyDatabase).run(end));
       clients.start(() -> rotation.run(end));
+      clients.start(() -> groupRotation.run(end));
       for (int i = 0; i < load.names(); i++) {
         String prefix = "name-" + i + "-";
         clients.start(() -> reuseNames(prefix, end, onlookers));
@@ -105,7 +110,7 @@ public final class Workload implements AutoCloseable {
   public void audit() {
     Auditor auditor = new Auditor(edges, Deadline.after(PATIENCE));
     try (Clients clients = new Clients()) {
-      for (Tenant tenant : List.of(lasting, reusing, limited)) {
+      for (Tenant tenant : List.of(lasting, reusing, limited, rotating)) {
         clients.start(() -> auditor.audit(tenant));
       }
     }

@@ -1,6 +1,7 @@
 package dev.flotilla.check.judge;
 
 import static dev.flotilla.check.history.Fault.Scope.SITES;
+import static dev.flotilla.check.history.Micros.SECOND;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.ABORTED;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.TURNED_AWAY;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.UNKNOWN;
@@ -16,6 +17,7 @@ import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.OldGroupToken;
 import dev.flotilla.check.history.Operation.TokenUse;
 import org.junit.jupiter.api.Test;
 
@@ -109,9 +111,21 @@ class ErrorRulesTest {
   }
 
   @Test
-  void aTokenMayBeForbiddenOnlyOnceItsDatabaseIsDeleted() {
-    story.delete(ok(5), 0, "key").add(new Close(status(6, 403), Story.ID)).isSound();
+  void aTokenMayBeForbiddenOnlyOnceItsNameIsReused() {
+    story.delete(ok(1), 0, "key").create(ok(5), 1, "again", "second");
+    story.add(new Close(exchange(6, 7, 403, "FORBIDDEN"), Story.ID)).isSound();
 
-    story.add(new Close(status(1, 403), Story.ID)).breaks(Judge.KNOWN_ERRORS, "403");
+    story
+        .add(new Close(exchange(2, 3, 403, "FORBIDDEN"), Story.ID))
+        .breaks(Judge.KNOWN_ERRORS, "403");
+  }
+
+  @Test
+  void aGroupsOldTokenMayWorkForFiveSecondsOrDuringAFault() {
+    story.add(new OldGroupToken(ok(9), NAME, SECOND));
+    story.add(new OldGroupToken(ok(34), NAME, 30 * SECOND));
+    story.add(new OldGroupToken(status(36, 401), NAME, 30 * SECOND)).isSound();
+
+    story.add(new OldGroupToken(ok(36), NAME, 30 * SECOND)).breaks(Judge.ROTATION, "still works");
   }
 }

@@ -1,6 +1,8 @@
 package dev.flotilla.check.judge;
 
+import static dev.flotilla.check.history.Fault.Scope.CLOCK;
 import static dev.flotilla.check.history.Fault.Scope.SITES;
+import static dev.flotilla.check.history.Micros.NEVER;
 import static dev.flotilla.check.history.Micros.SECOND;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.ABORTED;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.COMMITTED;
@@ -163,7 +165,45 @@ class TransactionRulesTest {
   /** Asked for at 3 s, acknowledged at 4 s, and read at 5 s. */
   private Story branchEndingAt(long position, long value) {
     return story.add(
-        new Branch(ok(5), BRANCH, "branch", ID, 3 * SECOND, 4 * SECOND, saw(position, value)));
+        new Branch(
+            ok(5), BRANCH, "branch", ID, NEVER, 3 * SECOND, 4 * SECOND, saw(position, value)));
+  }
+
+  /** Of a log that grew at 1, 2 and 4 s, to the time of 3 s. */
+  private Story restoreEndingAt(long position, long value) {
+    return story
+        .commit(ok(2), put(2, 20))
+        .commit(ok(4), put(3, 30))
+        .add(
+            new Branch(
+                ok(7),
+                BRANCH,
+                "branch",
+                ID,
+                3 * SECOND,
+                5 * SECOND,
+                6 * SECOND,
+                saw(position, value)));
+  }
+
+  @Test
+  void aRestoreLeavesLaterWritesOut() {
+    restoreEndingAt(2, 20).isSound();
+  }
+
+  @Test
+  void restoreMissesAnEarlierWrite() {
+    restoreEndingAt(1, 10).breaks(Judge.RESTORES, "position 2 had been seen");
+  }
+
+  @Test
+  void restoreHasALaterWrite() {
+    restoreEndingAt(3, 30).breaks(Judge.RESTORES, "has the later");
+  }
+
+  @Test
+  void aRestoreFollowsAWrongClock() {
+    restoreEndingAt(1, 10).fault(CLOCK, 1.9, 2.6).isSound();
   }
 
   private static Audit auditOfBranch(Long... log) {
