@@ -4,6 +4,7 @@ import "./api/clients.js";
 import "./api/protocol.js";
 import "./api/sockets.js";
 import "./api/branches.js";
+import "./api/foreign-dumps.js";
 import "./api/configuration.js";
 import "./api/streams.js";
 import "./api/deletes.js";
