@@ -10,8 +10,8 @@
       <maxFileSize>16MB</maxFileSize>
       <checkIncrement>1 second</checkIncrement>
     </triggeringPolicy>
-    <encoder>
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %msg%n</pattern>
+    <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
+      <layout class="dev.flotilla.node.JsonLines"/>
     </encoder>
   </appender>
   <!-- A node's last words also go to standard error, in case the file's disk is the trouble. -->

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,13 @@ record Api(EdgeClient edge, String path, String token) {
       longer.append('/').append(EdgeClient.segment(part));
     }
     return new Api(edge, longer.toString(), token);
+  }
+
+  /** The same call with a query string. */
+  Api with(Map<String, String> parameters) {
+    QueryStringEncoder uri = new QueryStringEncoder(path);
+    parameters.forEach(uri::addParam);
+    return new Api(edge, uri.toString(), token);
   }
 
   JsonNode get() {

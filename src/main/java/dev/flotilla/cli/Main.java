@@ -43,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TokenCommand.class,
       UsageCommand.class,
       StatusCommand.class,
+      AuditCommand.class,
       ShardCommand.class,
       BenchCommand.class,
       CheckCommand.class,

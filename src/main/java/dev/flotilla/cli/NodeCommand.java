@@ -44,20 +44,19 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
-    if (log != null) {
-      logTo(log);
-    }
+    startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath());
     Thread.currentThread().join();
     return 0;
   }
 
-  private static void logTo(Path file) throws JoranException {
+  private void startLog() throws JoranException {
     LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();
     logging.reset();
-    logging.putProperty("file", file.toString());
+    logging.putProperty("file", String.valueOf(log));
     JoranConfigurator configurator = new JoranConfigurator();
     configurator.setContext(logging);
-    configurator.doConfigure(NodeCommand.class.getResource("/logback-file.xml"));
+    configurator.doConfigure(
+        NodeCommand.class.getResource(log == null ? "/logback-stderr.xml" : "/logback-file.xml"));
   }
 }

@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -50,6 +51,8 @@ final class StoreQueue {
     this.store = store;
     this.nanosPerOperation = Math.ceilDiv(Duration.ofSeconds(1).toNanos(), operationsPerSecond);
     this.operations = context.metrics().counter("flotilla.catalog.store.operations");
+    Gauge.builder("flotilla.catalog.store.budget", () -> operationsPerSecond)
+        .register(context.metrics());
     this.paidUntilNanos = loop.nanoTime();
   }
 

@@ -52,6 +52,7 @@ public final class Queries {
   private final GroupCache groups;
   private final Deliveries deliveries;
   private final Shedder shedder;
+  private final QueryMeter meter;
 
   Queries(
       NodeContext context, Tokens tokens, Locator locator, GroupCache groups, ShardClient shards) {
@@ -59,6 +60,7 @@ public final class Queries {
     this.locator = locator;
     this.groups = groups;
     this.shedder = new Shedder(context.loop());
+    this.meter = new QueryMeter(context);
     this.deliveries = new Deliveries(context, shards);
   }
 
@@ -110,8 +112,8 @@ public final class Queries {
       Access access, String baton, List<StreamRequest> requests, Caller caller) {
     // A stream that is open may hold a lock, so it is let through to finish.
     if (baton.isEmpty() && !shedder.admit(access.grant().getAccount())) {
-      return failedFuture(
-          Code.OVERLOADED.because("the account has its share of an overloaded edge"));
+      return meter.watch(
+          failedFuture(Code.OVERLOADED.because("the account has its share of an overloaded edge")));
     }
     Query.Builder query =
         Query.newBuilder()
@@ -119,7 +121,7 @@ public final class Queries {
             .setBaton(baton)
             .addAllRequests(requests)
             .setIdempotencyKey(fingerprint(caller.idempotencyKey(), requests));
-    return onObject(access, route -> send(query.setRoute(route), caller.waits()));
+    return meter.watch(onObject(access, route -> send(query.setRoute(route), caller.waits())));
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */

@@ -91,6 +91,7 @@ public final class Host {
       }
       if (shard instanceof DataShard data) {
         replica.setDatabases(data.state.summary().getDatabases());
+        replica.setBytes(data.state.summary().getBytes());
       }
     }
     for (int number : heartbeats.mismatched()) {

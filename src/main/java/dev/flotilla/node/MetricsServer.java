@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.flotilla.wire.status.NodeStatus;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -13,16 +14,22 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
- * Serves {@code /metrics} for Prometheus, and {@code /health}. It has threads of its own, so a
- * scrape never delays the loop.
+ * Serves {@code /metrics} for Prometheus, {@code /health} and {@code /ready}. It has threads of its
+ * own, so a scrape never delays the loop.
  */
 final class MetricsServer {
+  private static final int LOOP_PATIENCE_SECONDS = 5;
+
   private MetricsServer() {}
 
-  static void start(PrometheusMeterRegistry metrics, InetSocketAddress address) throws IOException {
+  static void start(PrometheusMeterRegistry metrics, Monitor monitor, InetSocketAddress address)
+      throws IOException {
     new JvmMemoryMetrics().bindTo(metrics);
     new JvmGcMetrics().bindTo(metrics);
     new JvmThreadMetrics().bindTo(metrics);
@@ -32,16 +39,35 @@ final class MetricsServer {
 
     HttpServer server = HttpServer.create(address, /* backlog= */ 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/metrics", exchange -> answer(exchange, metrics.scrape()));
-    server.createContext("/health", exchange -> answer(exchange, "ok\n"));
+    server.createContext("/metrics", exchange -> answer(exchange, 200, metrics.scrape()));
+    server.createContext("/health", exchange -> judge(exchange, monitor, _ -> List.of()));
+    server.createContext("/ready", exchange -> judge(exchange, monitor, Monitor::unreadiness));
     server.start();
   }
 
-  private static void answer(HttpExchange exchange, String text) throws IOException {
+  /** Answers "ok", or 503 with a line for each fault. */
+  private static void judge(
+      HttpExchange exchange, Monitor monitor, Function<NodeStatus, List<String>> findFaults)
+      throws IOException {
+    List<String> faults =
+        monitor
+            .ask()
+            .thenApply(findFaults)
+            .completeOnTimeout(
+                List.of("the node's loop stands still"), LOOP_PATIENCE_SECONDS, TimeUnit.SECONDS)
+            .join();
+    if (faults.isEmpty()) {
+      answer(exchange, 200, "ok\n");
+    } else {
+      answer(exchange, 503, String.join("\n", faults) + "\n");
+    }
+  }
+
+  private static void answer(HttpExchange exchange, int status, String text) throws IOException {
     try (exchange) {
       byte[] body = text.getBytes(UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-      exchange.sendResponseHeaders(200, body.length);
+      exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);
     }
   }

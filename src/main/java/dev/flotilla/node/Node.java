@@ -144,9 +144,12 @@ public final class Node {
       });
     }
     probeLag(metrics.timer("flotilla.loop.lag"));
+    Monitor monitor = new Monitor(context, roles::status, tempDir);
+    monitor.start();
+    loop.execute(() -> roles.describeWith(monitor::describe));
     InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
     try {
-      MetricsServer.start(metrics, metricsAddress);
+      MetricsServer.start(metrics, monitor, metricsAddress);
     } catch (IOException e) {
       throw cannotListen(metricsAddress, e);
     }

@@ -73,6 +73,11 @@ public final class Roles {
     return Optional.ofNullable(edge);
   }
 
+  /** Lets something other than a role add to the node's status. */
+  void describeWith(Consumer<NodeStatus.Builder> describer) {
+    describers.add(describer);
+  }
+
   public NodeStatus status() {
     NodeStatus.Builder status = NodeStatus.newBuilder();
     describers.forEach(describer -> describer.accept(status));

@@ -14,6 +14,9 @@ import dev.flotilla.wire.routing.Located;
 import dev.flotilla.wire.routing.Lookup;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
+import dev.flotilla.wire.search.AccountSearch;
+import dev.flotilla.wire.search.DatabaseSearch;
+import dev.flotilla.wire.search.Found;
 
 /** What a routing replica serves to edges and hosts. No call waits on the central region. */
 public final class RoutingCalls {
@@ -42,6 +45,14 @@ public final class RoutingCalls {
   public static final Method<Heartbeat, HeartbeatReply> HEARTBEAT =
       new Method<>(
           205, "routing.heartbeat", Lane.REQUEST, Heartbeat.parser(), HeartbeatReply.parser());
+
+  public static final Method<AccountSearch, Found> SEARCH_ACCOUNTS =
+      new Method<>(
+          280, "routing.search.accounts", Lane.REQUEST, AccountSearch.parser(), Found.parser());
+
+  public static final Method<DatabaseSearch, Found> SEARCH_DATABASES =
+      new Method<>(
+          281, "routing.search.databases", Lane.REQUEST, DatabaseSearch.parser(), Found.parser());
 
   private RoutingCalls() {}
 }

@@ -9,5 +9,7 @@ public enum Space {
   /** A routing replica's feed and map. */
   ROUTING,
   /** A sequencer's own copy of the catalog. */
-  CONTROL
+  CONTROL,
+  /** The management calls that an edge has answered. */
+  AUDIT
 }

@@ -53,6 +53,7 @@ final class Tuning implements AutoCloseable {
     return switch (space) {
       case LOG -> common(64 * MIB);
       case ROUTING, CONTROL -> withMemtableBloom(common(16 * MIB));
+      case AUDIT -> common(4 * MIB);
       case STATE ->
           withMemtableBloom(common(64 * MIB))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)

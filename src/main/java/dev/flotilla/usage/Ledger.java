@@ -19,6 +19,9 @@ public final class Ledger {
         LedgerCalls.USAGE,
         (_, query) -> shards.apply(query.getLedgerShard()).usage(query.getAccount()));
     network.serve(
+        LedgerCalls.FULLEST,
+        (_, query) -> shards.apply(query.getLedgerShard()).fullest(query.getLimit()));
+    network.serve(
         LedgerCalls.REPORT, (_, report) -> shards.apply(report.getLedgerShard()).report(report));
     network.serve(
         LedgerCalls.WATCH,

@@ -3,6 +3,8 @@ package dev.flotilla.usage;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.search.Fullest;
+import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
@@ -14,6 +16,9 @@ public final class LedgerCalls {
   /** An account that nothing has been reported for has all zeros. */
   public static final Method<UsageQuery, Usage> USAGE =
       new Method<>(600, "ledger.usage", Lane.REQUEST, UsageQuery.parser(), Usage.parser());
+
+  public static final Method<FullestQuery, Fullest> FULLEST =
+      new Method<>(680, "ledger.fullest", Lane.REQUEST, FullestQuery.parser(), Fullest.parser());
 
   /** Answered once these totals, or later ones, are committed. It can be repeated. */
   static final Method<Report, Empty> REPORT =

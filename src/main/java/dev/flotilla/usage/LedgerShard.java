@@ -15,6 +15,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Balance;
 import dev.flotilla.wire.usage.QuotaUpdate;
@@ -52,6 +53,13 @@ public final class LedgerShard extends Shard {
 
   CompletableFuture<Usage> usage(long account) {
     return readLatest(() -> balance(account).getUsage());
+  }
+
+  CompletableFuture<Fullest> fullest(int limit) {
+    byte[] balances = key(replica.shard(), BALANCE).bytes();
+    return readLatest(() -> balances)
+        .thenCompose(
+            _ -> context.offload(() -> FullestAccounts.scan(context.store(), balances, limit)));
   }
 
   CompletableFuture<Empty> report(Report report) {

@@ -1,12 +1,8 @@
 package dev.flotilla.edge.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.http.Budget;
-import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Request;
-import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
 
@@ -20,8 +16,10 @@ public final class Api implements Service {
     Urls urls = new Urls(edge.settings());
     this.budget = new Budget(context);
     this.hrana = new HranaEndpoints(context, edge.queries(), urls, budget);
-    this.routes = new Routes(budget);
-    routes.add("GET /health", _ -> _ -> completedFuture(Response.json(Json.object("ok", true))));
+    this.routes = new Routes(budget, new Auditor(context));
+    new ConsoleFiles(context).addTo(routes);
+    new WatchApi(context, edge.management()).addTo(routes);
+    new SearchApi(edge.management()).addTo(routes);
     new OperatorApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);

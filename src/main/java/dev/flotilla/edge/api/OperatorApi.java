@@ -2,8 +2,10 @@ package dev.flotilla.edge.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
+import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.Accounts;
+import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
@@ -34,7 +36,11 @@ final class OperatorApi {
     add(routes, "PATCH", "/organizations/{org}", this::update);
     add(routes, "POST", "/organizations/{org}/auth/tokens", (call, _) -> mint(call));
     add(routes, "GET", "/organizations/{org}/databases/{name}", (call, _) -> locate(call));
-    add(routes, "GET", "/status", (_, _) -> management.fleet().status());
+    add(
+        routes,
+        "POST",
+        "/organizations/{org}/databases/{name}/auth/tokens",
+        (call, _) -> mintForDatabase(call));
     add(routes, "POST", "/shards/{shard}/override", this::override);
   }
 
@@ -43,12 +49,7 @@ final class OperatorApi {
       String method,
       String path,
       BiFunction<Routes.Call, Body, CompletableFuture<?>> action) {
-    routes.add(
-        method + " /admin/v1" + path,
-        call -> {
-          management.authorizeOperator(call.token());
-          return body -> Routes.respond(action.apply(call, new Body(body)));
-        });
+    routes.addForOperator(management, method, path, action);
   }
 
   private CompletableFuture<?> create(Body body) {
@@ -104,16 +105,30 @@ final class OperatorApi {
     return accounts.get(call.get("org")).thenApply(this::withToken);
   }
 
+  private CompletableFuture<?> mintForDatabase(Routes.Call call) {
+    Terms terms = call.terms();
+    Databases databases = management.databases();
+    return accounts
+        .identify(call.get("org"))
+        .thenCompose(account ->
+            databases
+                .describe(account, call.get("name"))
+                .thenApply(object ->
+                    Json.object("jwt", databases.token(account, object.getDatabase(), terms))));
+  }
+
   private CompletableFuture<?> locate(Routes.Call call) {
     return accounts
         .identify(call.get("org"))
         .thenCompose(account -> management.databases().describe(account, call.get("name")))
         .thenApply(object ->
-            Json.object()
-                .put("id", object.getDatabase().getRoute().getId())
-                .put("shard", object.getDatabase().getRoute().getShard())
+            Views.forOperator(object.getDatabase())
+                .put("organization", call.get("org"))
                 .put("leader", object.getLeader())
-                .putPOJO("replicas", List.copyOf(object.getReplicasList())));
+                .putPOJO("replicas", List.copyOf(object.getReplicasList()))
+                .put("history_from", Views.time(object.getHistoryFromMillis()))
+                .putPOJO("configuration", Views.configuration(object.getDatabase()))
+                .putPOJO("usage", Views.usage(object.getUsage())));
   }
 
   private ObjectNode withToken(Account account) {

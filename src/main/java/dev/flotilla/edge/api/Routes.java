@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
@@ -12,6 +13,7 @@ import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.runtime.Failure.Code;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The table of management calls, by method and path. */
@@ -38,10 +41,22 @@ final class Routes {
       return request.bearerToken();
     }
 
+    String parameter(String name, String fallback) {
+      return request.parameter(name).orElse(fallback);
+    }
+
+    /** The size of a page of an operator's list. */
+    int limit() {
+      Integer limit = Ints.tryParse(parameter("limit", "50"));
+      if (limit == null || limit < 1 || limit > MAX_LIMIT) {
+        throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_LIMIT);
+      }
+      return limit;
+    }
+
     Terms terms() {
       return Terms.parse(
-          request.parameter("authorization").orElse("full-access"),
-          request.parameter("expiration").orElse("never"));
+          parameter("authorization", "full-access"), parameter("expiration", "never"));
     }
   }
 
@@ -68,17 +83,40 @@ final class Routes {
     }
   }
 
+  private static final int MAX_LIMIT = 200;
+
   private final Budget budget;
+  private final Auditor auditor;
   private final List<Row> rows = new ArrayList<>();
 
-  Routes(Budget budget) {
+  Routes(Budget budget, Auditor auditor) {
+    this.auditor = auditor;
     this.budget = budget;
   }
 
-  /** Adds a route such as {@code GET /v1/organizations/{org}}. */
+  /** Adds a route such as {@code GET /v1/organizations/{org}}. All but a GET are audited. */
   void add(String route, Endpoint endpoint) {
     List<String> parts = Splitter.on(CharMatcher.anyOf(" /")).omitEmptyStrings().splitToList(route);
-    rows.add(new Row(parts.getFirst(), parts.subList(1, parts.size()), endpoint));
+    String method = parts.getFirst();
+    rows.add(
+        new Row(
+            method,
+            parts.subList(1, parts.size()),
+            method.equals("GET") ? endpoint : auditor.watch(endpoint)));
+  }
+
+  /** Adds a route below {@code /admin/v1}, for the admin token. */
+  void addForOperator(
+      Management management,
+      String method,
+      String path,
+      BiFunction<Call, Body, CompletableFuture<?>> action) {
+    add(
+        method + " /admin/v1" + path,
+        call -> {
+          management.authorizeOperator(call.token());
+          return body -> respond(action.apply(call, new Body(body)));
+        });
   }
 
   /** Adds a route below {@code /v1/organizations/{org}}, for that account's API token. */
@@ -89,6 +127,10 @@ final class Routes {
           Claims.Api account = management.authorize(call.token(), call.get("org"));
           return body -> respond(action.run(account, call, new Body(body)));
         });
+  }
+
+  List<String> list() {
+    return rows.stream().map(row -> row.method() + " /" + String.join("/", row.pattern())).toList();
   }
 
   Service.Handler accept(Request request) {

@@ -48,6 +48,16 @@ final class Views {
         .setAll(configuration(database));
   }
 
+  static ObjectNode forOperator(Database database) {
+    return Json.object()
+        .put("id", database.getRoute().getId())
+        .put("name", database.getName())
+        .put("group", database.getGroup())
+        .put("shard", database.getRoute().getShard())
+        .put("created_at", time(database.getCreatedAtMillis()))
+        .putPOJO("parent", database.hasSeed() ? parent(database.getSeed()) : null);
+  }
+
   static ObjectNode configuration(Database database) {
     Configuration configuration = database.getConfiguration();
     return Json.object()

@@ -182,7 +182,10 @@ final class Exchange {
 
   private void send(Response response) {
     responding = true;
-    server.countResponse(response.head().status().code());
+    server.countResponse(response.status());
+    if (response.status() >= 400) {
+      server.log().onError(new Request(head, connection.channel()), response);
+    }
     Response.Upgrade upgrade = response.upgrade();
     if (upgrade != null) {
       connection.handOver(upgrade, head);

@@ -31,6 +31,7 @@ public final class HttpServer {
 
   private final NodeContext context;
   private final Service service;
+  private final RequestLog log;
 
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<Integer, Counter> responses = new HashMap<>();
@@ -39,6 +40,7 @@ public final class HttpServer {
   public HttpServer(NodeContext context, Service service) {
     this.context = context;
     this.service = service;
+    this.log = new RequestLog(context);
 
     context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
     context.metrics().gauge("flotilla.edge.held.bytes", service.budget(), Budget::heldBytes);
@@ -92,6 +94,10 @@ public final class HttpServer {
 
   Service service() {
     return service;
+  }
+
+  RequestLog log() {
+    return log;
   }
 
   void countResponse(int status) {

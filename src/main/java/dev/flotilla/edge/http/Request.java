@@ -8,14 +8,21 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The head of a request. Whatever is absent reads as empty. */
 public final class Request {
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
   private static final String BEARER = "Bearer ";
+
+  private static final Pattern PLAIN =
+      Pattern.compile("(?![0-9a-f]{64})[a-z0-9.-]{1,64}|\\d{1,20}[A-Za-z]{1,3}");
+  private static final int MAX_SHOWN_SEGMENTS = 10;
 
   private final HttpRequest head;
   private final Channel channel;
@@ -41,6 +48,28 @@ public final class Request {
   /** The segments of the path. No name needs an escape, so none is decoded. */
   public List<String> path() {
     return path;
+  }
+
+  /** Whether {@code text} looks like a name, a number or a size. No token or secret does. */
+  public static boolean isPlain(String text) {
+    return PLAIN.matcher(text).matches();
+  }
+
+  /** The path for a log, where a token that strayed into it must not show. */
+  public String safePath() {
+    return path().stream()
+        .limit(MAX_SHOWN_SEGMENTS)
+        .map(segment -> isPlain(segment) ? segment : "*")
+        .collect(Collectors.joining("/", "/", ""));
+  }
+
+  /** The IP address at the other end of the connection. */
+  public String address() {
+    return channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";
+  }
+
+  public boolean acceptsGzip() {
+    return head.headers().containsValue(HttpHeaderNames.ACCEPT_ENCODING, "gzip", true);
   }
 
   public String header(CharSequence name) {

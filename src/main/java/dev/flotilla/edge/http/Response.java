@@ -10,7 +10,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** An answer. It may be built on any thread, and then belongs to its connection. */
@@ -35,6 +39,7 @@ public final class Response {
   private final byte[] body;
   private final @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
+  private String errorMessage = "";
 
   private Response(int status, byte[] body, @Nullable Pieces rest) {
     this.head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
@@ -52,6 +57,17 @@ public final class Response {
 
   public static Response json(Object value) {
     return ok(Json.CONTENT_TYPE, Json.bytes(value));
+  }
+
+  public static Response gzippedJson(Object value) {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(Json.bytes(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ok(Json.CONTENT_TYPE, packed.toByteArray())
+        .with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
   }
 
   public static Response streamed(String contentType, byte[] start, Pieces rest) {
@@ -79,13 +95,22 @@ public final class Response {
   /** Turso's platform clients read {@code error}, and Hrana's read {@code message}. */
   public static Response error(int status, String code, String message) {
     ObjectNode body = Json.object().put("error", message).put("message", message).put("code", code);
-    return new Response(status, Json.bytes(body), null)
-        .with(HttpHeaderNames.CONTENT_TYPE, Json.CONTENT_TYPE);
+    Response response = new Response(status, Json.bytes(body), null);
+    response.errorMessage = message;
+    return response.with(HttpHeaderNames.CONTENT_TYPE, Json.CONTENT_TYPE);
   }
 
   public Response with(CharSequence header, String value) {
     head.headers().set(header, value);
     return this;
+  }
+
+  public int status() {
+    return head.status().code();
+  }
+
+  String errorMessage() {
+    return errorMessage;
   }
 
   HttpResponse head() {

@@ -2,6 +2,7 @@ package dev.flotilla.edge.manage;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -10,7 +11,9 @@ import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.transport.Method;
+import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.routing.Placements;
@@ -26,12 +29,28 @@ import java.util.concurrent.CompletableFuture;
 public final class Fleet {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** An edge may have to read its whole list to find one account's calls. */
+  private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** However many people watch, an edge asks no more than a thousand nodes a second. */
+  private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(1);
+
+  private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
+
   private final NodeContext context;
   private final Reads reads;
+  private final SharedRun<FleetStatus> surveys;
+  private final SharedRun<Placements> probes;
 
   Fleet(NodeContext context, Reads reads) {
     this.context = context;
     this.reads = reads;
+    Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
+    this.surveys = new SharedRun<>(context.loop(), pause, this::survey);
+    PlacementsQuery nothing = PlacementsQuery.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
+    this.probes =
+        new SharedRun<>(
+            context.loop(), PROBE_PAUSE, () -> reads.fromRouting(RoutingCalls.PLACEMENTS, nothing));
   }
 
   /** The sites that can hold databases, each with its region. */
@@ -43,10 +62,22 @@ public final class Fleet {
 
   /** Asks every node. It does not fail: a node that does not answer is part of the report. */
   public CompletableFuture<FleetStatus> status() {
-    List<String> nodes = context.topology().nodes().stream().map(Topology.Node::name).toList();
-    return askAll(nodes, NodeCalls.STATUS, Empty.getDefaultInstance())
-        .thenCombine(
-            placements(), (reports, shards) -> FleetStatus.of(context.topology(), shards, reports));
+    return surveys.join();
+  }
+
+  /** Fails unless a routing replica of some site has the catalog, and answers this edge. */
+  public CompletableFuture<?> reachRouting() {
+    return probes.join();
+  }
+
+  /** Asks every edge for its part of the audit list. */
+  public CompletableFuture<AuditList> audit(AuditQuery query) {
+    List<String> edges =
+        context.topology().with(Role.EDGE).stream().map(Topology.Node::name).toList();
+    AuditQuery share =
+        query.toBuilder().setLimit(AuditList.shareOf(query.getLimit(), edges.size())).build();
+    return askAll(edges, NodeCalls.AUDIT, share, AUDIT_TIMEOUT)
+        .thenApply(pages -> AuditList.merge(edges, pages, query.getLimit()));
   }
 
   /**
@@ -63,9 +94,19 @@ public final class Fleet {
                     .orElseThrow(() -> Code.NOT_FOUND.because("there is no shard " + shard))));
   }
 
+  private CompletableFuture<FleetStatus> survey() {
+    Topology topology = context.topology();
+    List<String> nodes = topology.nodes().stream().map(Topology.Node::name).toList();
+    CompletableFuture<List<Placement>> placements = placements();
+    return askAll(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
+        .thenCompose(reports ->
+            placements.thenCompose(
+                shards -> context.offload(() -> FleetStatus.of(topology, shards, reports))));
+  }
+
   private CompletableFuture<List<String>> override(Placement shard) {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
-    return askAll(shard.getMembersList(), ReplicaCalls.OVERRIDE, order)
+    return askAll(shard.getMembersList(), ReplicaCalls.OVERRIDE, order, TIMEOUT)
         .thenApply(answers -> {
           if (answers.isEmpty()) {
             throw Code.OUTCOME_UNKNOWN.because(
@@ -84,14 +125,14 @@ public final class Fleet {
 
   /** The answers of the nodes that gave one in time. */
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> askAll(
-      List<String> nodes, Method<Q, A> method, Q request) {
+      List<String> nodes, Method<Q, A> method, Q request, Duration timeout) {
     Map<String, A> answers = new TreeMap<>();
     CompletableFuture<?>[] calls =
         nodes.stream()
             .map(node ->
                 context
                     .network()
-                    .call(node, method, request, TIMEOUT)
+                    .call(node, method, request, timeout)
                     .thenAccept(answer -> answers.put(node, answer)))
             .toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.allOf(calls).handle((_, _) -> answers);

@@ -9,10 +9,12 @@ import dev.flotilla.wire.status.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +30,13 @@ public record FleetStatus(
     long feedSequence,
     long feedLag,
     List<String> stuck,
+    LoadSummary load,
+    List<SiteState> sites,
     List<NodeState> nodes,
     List<ShardState> shards) {
+
+  /** One site, with the load of those of its nodes that answered. */
+  public record SiteState(String name, String region, LoadSummary load) {}
 
   /** One node. Only routing replicas and the sequencer have a place in the feed. */
   public record NodeState(
@@ -39,7 +46,8 @@ public record FleetStatus(
       List<String> roles,
       boolean reachable,
       @Nullable Long feedSequence,
-      @Nullable Long feedLag) {}
+      @Nullable Long feedLag,
+      @Nullable LoadSummary load) {}
 
   /** One shard, and those of its replicas that answered. */
   public record ShardState(
@@ -49,6 +57,8 @@ public record FleetStatus(
       List<String> members,
       @Nullable String leader,
       long databases,
+      long bytes,
+      double requestsPerSecond,
       List<ReplicaState> replicas) {}
 
   /** One node's replica of a shard. */
@@ -66,7 +76,7 @@ public record FleetStatus(
     long head = reports.values().stream().mapToLong(NodeStatus::getFeedSequence).max().orElse(0);
     List<NodeState> nodes = new ArrayList<>();
     List<String> stuck = new ArrayList<>();
-    Map<Integer, List<ReplicaState>> replicas = new HashMap<>();
+    Map<Integer, Map<String, ReplicaStatus>> replicas = new HashMap<>();
     String sequencer = null;
     long epoch = -1;
     for (Topology.Node node : topology.nodes()) {
@@ -79,8 +89,8 @@ public record FleetStatus(
       report.getStuckList().forEach(reason -> stuck.add(node.name() + ": " + reason));
       for (ReplicaStatus replica : report.getReplicasList()) {
         replicas
-            .computeIfAbsent(replica.getShard(), _ -> new ArrayList<>())
-            .add(replicaState(node.name(), replica));
+            .computeIfAbsent(replica.getShard(), _ -> new LinkedHashMap<>())
+            .put(node.name(), replica);
       }
       if (report.hasSequencerEpoch() && report.getSequencerEpoch() > epoch) {
         sequencer = node.name();
@@ -89,7 +99,7 @@ public record FleetStatus(
     }
     List<ShardState> shards =
         placements.stream()
-            .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), List.of())))
+            .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), Map.of())))
             .toList();
     List<String> obstacles = obstacles(sequencer != null, shards);
     stuck.addAll(obstacles);
@@ -98,7 +108,34 @@ public record FleetStatus(
             .mapToLong(node -> Objects.requireNonNullElse(node.feedLag(), 0L))
             .max()
             .orElse(0);
-    return new FleetStatus(obstacles.isEmpty(), sequencer, head, lag, stuck, nodes, shards);
+    return new FleetStatus(
+        obstacles.isEmpty(),
+        sequencer,
+        head,
+        lag,
+        stuck,
+        LoadSummary.of(reports.values()),
+        sites(topology, reports),
+        nodes,
+        shards);
+  }
+
+  private static List<SiteState> sites(Topology topology, Map<String, NodeStatus> reports) {
+    return topology.nodes().stream()
+        .collect(
+            Collectors.groupingBy(Topology.Node::site, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(nodes ->
+            new SiteState(
+                nodes.getFirst().site(),
+                nodes.getFirst().region(),
+                LoadSummary.of(
+                    nodes.stream()
+                        .map(node -> reports.get(node.name()))
+                        .filter(Objects::nonNull)
+                        .toList())))
+        .toList();
   }
 
   /** What keeps the fleet from being ready. */
@@ -127,23 +164,27 @@ public record FleetStatus(
         node.roles().stream().sorted().map(role -> Ascii.toLowerCase(role.name())).toList(),
         report != null,
         sequence,
-        sequence == null ? null : head - sequence);
+        sequence == null ? null : head - sequence,
+        report == null ? null : LoadSummary.of(List.of(report)));
   }
 
   /** A deposed leader may not know it yet, so the one of the highest term counts. */
-  private static ShardState shardState(Placement placement, List<ReplicaState> replicas) {
-    Optional<ReplicaState> leader =
-        replicas.stream()
-            .filter(replica -> replica.role().equals("leader"))
-            .max(Comparator.comparingLong(ReplicaState::term));
+  private static ShardState shardState(Placement placement, Map<String, ReplicaStatus> replicas) {
+    Optional<Map.Entry<String, ReplicaStatus>> leader =
+        replicas.entrySet().stream()
+            .filter(replica -> replica.getValue().getRole().equals("leader"))
+            .max(Comparator.comparingLong(replica -> replica.getValue().getTerm()));
+    ReplicaStatus lead = leader.map(Map.Entry::getValue).orElse(ReplicaStatus.getDefaultInstance());
     return new ShardState(
         placement.getShard(),
         Shards.isLedger(placement.getShard()) ? "ledger" : "data",
         placement.getHomeSite(),
         placement.getMembersList(),
-        leader.map(ReplicaState::node).orElse(null),
-        leader.map(ReplicaState::databases).orElse(0L),
-        replicas);
+        leader.map(Map.Entry::getKey).orElse(null),
+        lead.getDatabases(),
+        lead.getBytes(),
+        Math.rint(lead.getRequestsPerSecond()),
+        replicas.entrySet().stream().map(it -> replicaState(it.getKey(), it.getValue())).toList());
   }
 
   private static ReplicaState replicaState(String node, ReplicaStatus replica) {

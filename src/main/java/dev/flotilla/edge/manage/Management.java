@@ -21,6 +21,7 @@ public final class Management {
   private final Groups groups;
   private final Databases databases;
   private final Fleet fleet;
+  private final Finder finder;
 
   public Management(
       NodeContext context,
@@ -34,6 +35,7 @@ public final class Management {
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.fleet = new Fleet(context, reads);
+    this.finder = new Finder(reads);
     this.accounts = new Accounts(sequencer, reads, tokens);
     this.groups = new Groups(sequencer, reads, tokens, fleet, groupCache);
     this.databases =
@@ -80,6 +82,10 @@ public final class Management {
 
   public Databases databases() {
     return databases;
+  }
+
+  public Finder finder() {
+    return finder;
   }
 
   public Fleet fleet() {

@@ -1,0 +1,83 @@
+package dev.flotilla.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "audit",
+    description = "List the latest management calls, newest first.",
+    footerHeading = Main.EXAMPLES,
+    footer = {"  flotilla audit --caller operator", "  flotilla audit acme --limit 1000 --json"})
+final class AuditCommand implements Callable<Integer> {
+  private static final int MAX_PAGE = 200;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SLUG",
+      description = "Only the calls about this organization.")
+  private String organization = "";
+
+  @Option(
+      names = "--caller",
+      paramLabel = "KIND",
+      description = "Only those of one kind: operator, account or denied.")
+  private @Nullable String caller;
+
+  @Option(names = "--limit", paramLabel = "N", description = "How many to list (default: 50).")
+  private int limit = 50;
+
+  @Mixin private Target target;
+
+  @Override
+  public Integer call() throws IOException {
+    Api audit = target.admin().at("audit");
+    Map<String, String> query = new LinkedHashMap<>(Map.of("organization", organization));
+    if (caller != null) {
+      query.put("caller", caller);
+    }
+    ObjectNode all = Api.object();
+    JsonNode page;
+    do {
+      query.put("limit", Integer.toString(Math.min(MAX_PAGE, limit - all.path("entries").size())));
+      page = audit.with(query).get();
+      page.path("entries").forEach(all.withArrayProperty("entries")::add);
+      query.put("cursor", page.path("next_cursor").asText());
+    } while (page.hasNonNull("next_cursor") && all.path("entries").size() < limit);
+    JsonNode unreachable = page.path("unreachable");
+    all.set("unreachable", unreachable);
+    String missing =
+        "\n\nThe calls of these edges are missing, as they do not answer: "
+            + Table.list(unreachable);
+    target.print(all, table(all.path("entries")) + (unreachable.isEmpty() ? "" : missing));
+    return 0;
+  }
+
+  private static Table table(JsonNode entries) {
+    Table table = new Table().row("TIME", "CALLER", "STATUS", "CALL", "DETAILS", "REQUEST ID");
+    for (JsonNode entry : entries) {
+      table.row(
+          entry.path("time").asText(),
+          entry.path("caller").asText(),
+          entry.path("status").asText(),
+          entry.path("method").asText() + " " + entry.path("path").asText(),
+          entry
+              .path("details")
+              .propertyStream()
+              .map(detail -> detail.getKey() + "=" + detail.getValue().asText())
+              .collect(joining(" ")),
+          entry.path("request_id").asText());
+    }
+    return table;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.flotilla.edge.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.audit.AuditLog;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.RequestLog;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.audit.AuditEntry;
+import dev.flotilla.wire.audit.Caller;
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts management calls on the audit list, whatever their outcome. */
+final class Auditor {
+  private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+
+  /** The only fields of a body that are kept, and only if they look like names or numbers. */
+  private static final List<String> DETAILS =
+      List.of(
+          "name",
+          "slug",
+          "group",
+          "location",
+          "shard",
+          "storage_limit_bytes",
+          "history_seconds",
+          "size_limit",
+          "block_reads",
+          "block_writes",
+          "delete_protection");
+
+  private static final List<String> PARAMETERS = List.of("authorization", "expiration");
+
+  private final NodeContext context;
+  private final AuditLog log;
+  private final Counter calls;
+
+  Auditor(NodeContext context) {
+    this.context = context;
+    this.log = new AuditLog(context);
+    this.calls = context.metrics().counter("flotilla.edge.management.calls");
+  }
+
+  /** The same endpoint, audited. */
+  Routes.Endpoint watch(Routes.Endpoint endpoint) {
+    return call -> {
+      Function<ByteString, CompletableFuture<Response>> respond;
+      try {
+        respond = endpoint.admit(call);
+      } catch (Failure refusal) {
+        return _ -> completedFuture(record(call, ByteString.EMPTY, Response.of(refusal)));
+      }
+      return body ->
+          completedFuture(body)
+              .thenCompose(respond)
+              .exceptionally(thrown -> Response.of(Failure.of(thrown)))
+              .thenApply(response -> record(call, body, response));
+    };
+  }
+
+  private Response record(Routes.Call call, ByteString body, Response response) {
+    Request request = call.request();
+    AuditEntry.Builder entry =
+        AuditEntry.newBuilder()
+            .setRequestId(RequestLog.identify(context, request, response))
+            .setCaller(caller(request, response))
+            .setAddress(request.address())
+            .setMethod(request.method())
+            .setPath(request.safePath())
+            .setStatus(response.status());
+    addDetails(entry, request, body);
+    String organization =
+        call.placeholders().getOrDefault("org", entry.getDetailsOrDefault("slug", ""));
+    log.add(entry.setOrganization(Request.isPlain(organization) ? organization : ""));
+    calls.increment();
+    if (entry.getCaller() == Caller.OPERATOR) {
+      LOG.atInfo()
+          .addKeyValue("request_id", entry.getRequestId())
+          .addKeyValue("method", entry.getMethod())
+          .addKeyValue("path", entry.getPath())
+          .addKeyValue("status", entry.getStatus())
+          .log("An operator's call");
+    }
+    return response;
+  }
+
+  private static Caller caller(Request request, Response response) {
+    if (response.status() == 401 || response.status() == 403) {
+      return Caller.DENIED;
+    }
+    return request.path().getFirst().equals("admin") ? Caller.OPERATOR : Caller.ACCOUNT;
+  }
+
+  private static void addDetails(AuditEntry.Builder entry, Request request, ByteString body) {
+    try {
+      for (String parameter : PARAMETERS) {
+        request.parameter(parameter).ifPresent(value -> addDetail(entry, parameter, value));
+      }
+      JsonNode fields = Json.parse(body);
+      for (String field : DETAILS) {
+        addDetail(entry, field, fields.path(field).asText());
+      }
+      addDetail(entry, "seed", fields.at("/seed/name").asText());
+    } catch (Failure malformed) {
+      entry.putDetails("malformed", "true");
+    }
+  }
+
+  private static void addDetail(AuditEntry.Builder entry, String name, String value) {
+    if (Request.isPlain(value)) {
+      entry.putDetails(name, value);
+    }
+  }
+}

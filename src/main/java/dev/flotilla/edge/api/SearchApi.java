@@ -1,0 +1,131 @@
+package dev.flotilla.edge.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.manage.Finder;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.search.AccountSearch;
+import dev.flotilla.wire.search.DatabaseSearch;
+import dev.flotilla.wire.search.Found;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The operator's calls that find accounts and databases, a page at a time. */
+final class SearchApi {
+  private static final BaseEncoding CURSORS = BaseEncoding.base64Url().omitPadding();
+
+  private final Management management;
+  private final Finder finder;
+
+  SearchApi(Management management) {
+    this.management = management;
+    this.finder = management.finder();
+  }
+
+  void addTo(Routes routes) {
+    routes.addForOperator(management, "GET", "/organizations", (call, _) -> accounts(call));
+    routes.addForOperator(management, "GET", "/databases", (call, _) -> databases(call));
+    routes.addForOperator(
+        management,
+        "GET",
+        "/organizations/{org}/databases/{name}/branches",
+        (call, _) -> branches(call));
+  }
+
+  private CompletableFuture<?> accounts(Routes.Call call) {
+    CompletableFuture<Found> found =
+        switch (call.parameter("order", "slug")) {
+          case "slug" ->
+              finder.accounts(
+                  AccountSearch.newBuilder()
+                      .setSlugPrefix(call.parameter("prefix", ""))
+                      .setCursor(cursor(call))
+                      .setLimit(call.limit())
+                      .build());
+          case "fullest" ->
+              finder
+                  .fullest(call.limit())
+                  .thenApply(accounts -> Found.newBuilder().addAllAccounts(accounts).build());
+          default -> throw Code.BAD_REQUEST.because("order must be slug or fullest");
+        };
+    return found.thenCompose(page ->
+        finder
+            .standings(page.getAccountsList())
+            .thenApply(
+                all -> page("organizations", all.stream().map(SearchApi::view).toList(), page)));
+  }
+
+  private CompletableFuture<?> databases(Routes.Call call) {
+    DatabaseSearch.Builder search = search(call).setNamePrefix(call.parameter("prefix", ""));
+    String slug = call.parameter("organization", "");
+    CompletableFuture<DatabaseSearch.Builder> scoped =
+        slug.isEmpty()
+            ? completedFuture(search)
+            : management
+                .accounts()
+                .identify(slug)
+                .thenApply(account -> search.setAccount(account.account()));
+    return scoped.thenCompose(this::find);
+  }
+
+  private CompletableFuture<?> branches(Routes.Call call) {
+    DatabaseSearch.Builder search = search(call);
+    return management
+        .accounts()
+        .identify(call.get("org"))
+        .thenCompose(account -> management.databases().describe(account, call.get("name")))
+        .thenApply(object -> object.getDatabase())
+        .thenCompose(parent -> find(search.setAccount(parent.getAccount()).setParent(parent)));
+  }
+
+  private CompletableFuture<ObjectNode> find(DatabaseSearch.Builder search) {
+    return finder
+        .databases(search.build())
+        .thenApply(found -> {
+          Map<Long, String> slugs =
+              found.getAccountsList().stream().collect(toMap(Account::getId, Account::getSlug));
+          return page(
+              "databases",
+              found.getDatabasesList().stream()
+                  .map(database -> view(database, slugs.getOrDefault(database.getAccount(), "")))
+                  .toList(),
+              found);
+        });
+  }
+
+  private static ObjectNode view(Database database, String slug) {
+    return Views.forOperator(database).put("organization", slug);
+  }
+
+  private static ObjectNode view(Finder.Standing standing) {
+    return Views.account(standing.account())
+        .putPOJO("usage", standing.usage().map(Views::usage).orElse(null));
+  }
+
+  private static ObjectNode page(String field, List<ObjectNode> views, Found found) {
+    ByteString cursor = found.getCursor();
+    return Json.object(field, views)
+        .put("next_cursor", cursor.isEmpty() ? null : CURSORS.encode(cursor.toByteArray()));
+  }
+
+  private static DatabaseSearch.Builder search(Routes.Call call) {
+    return DatabaseSearch.newBuilder().setCursor(cursor(call)).setLimit(call.limit());
+  }
+
+  private static ByteString cursor(Routes.Call call) {
+    String cursor = call.parameter("cursor", "");
+    if (!CURSORS.canDecode(cursor)) {
+      throw Code.BAD_REQUEST.because("cursor must be the next_cursor of an earlier page");
+    }
+    return ByteString.copyFrom(CURSORS.decode(cursor));
+  }
+}

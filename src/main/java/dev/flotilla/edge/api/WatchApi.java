@@ -1,0 +1,99 @@
+package dev.flotilla.edge.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
+import dev.flotilla.edge.audit.AuditList;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.audit.AuditEntry;
+import dev.flotilla.wire.audit.AuditQuery;
+import dev.flotilla.wire.audit.Caller;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls that show how the fleet is, and what has been done to it. */
+final class WatchApi {
+  private final NodeContext context;
+  private final Management management;
+
+  WatchApi(NodeContext context, Management management) {
+    this.context = context;
+    this.management = management;
+  }
+
+  void addTo(Routes routes) {
+    ObjectNode ok = Json.object("ok", true);
+    routes.add("GET /health", _ -> _ -> completedFuture(Response.json(ok)));
+    routes.add(
+        "GET /ready",
+        _ -> _ -> management.fleet().reachRouting().thenApply(_ -> Response.json(ok)));
+    routes.addForOperator(management, "GET", "/status", (call, _) -> status(call));
+    routes.addForOperator(management, "GET", "/audit", (call, _) -> audit(call));
+    routes.addForOperator(
+        management,
+        "GET",
+        "/routes",
+        (_, _) -> completedFuture(Json.object("routes", routes.list())));
+  }
+
+  /** A large fleet's status is megabytes of JSON, so the loop neither writes nor packs it. */
+  private CompletableFuture<Response> status(Routes.Call call) {
+    boolean gzip = call.request().acceptsGzip();
+    return management
+        .fleet()
+        .status()
+        .thenCompose(status ->
+            context.offload(() -> gzip ? Response.gzippedJson(status) : Response.json(status)));
+  }
+
+  private CompletableFuture<?> audit(Routes.Call call) {
+    Long before = Longs.tryParse(call.parameter("cursor", Long.toString(Long.MAX_VALUE)));
+    if (before == null) {
+      throw Code.BAD_REQUEST.because("cursor must be the next_cursor of an earlier page");
+    }
+    AuditQuery.Builder query =
+        AuditQuery.newBuilder()
+            .setOrganization(call.parameter("organization", ""))
+            .setBeforeMicros(before)
+            .setLimit(call.limit());
+    call.request().parameter("caller").map(WatchApi::caller).ifPresent(query::addCallers);
+    return management.fleet().audit(query.build()).thenApply(WatchApi::view);
+  }
+
+  private static Caller caller(String name) {
+    return switch (name) {
+      case "operator" -> Caller.OPERATOR;
+      case "account" -> Caller.ACCOUNT;
+      case "denied" -> Caller.DENIED;
+      default -> throw Code.BAD_REQUEST.because("caller must be operator, account or denied");
+    };
+  }
+
+  private static ObjectNode view(AuditList list) {
+    return Json.object("entries", list.entries().stream().map(WatchApi::view).toList())
+        .putPOJO("unreachable", list.unreachable())
+        .put(
+            "next_cursor",
+            list.more() ? Long.toString(list.entries().getLast().getTimeMicros()) : null);
+  }
+
+  private static ObjectNode view(AuditEntry entry) {
+    return Json.object()
+        .put("time", Views.time(entry.getTimeMicros() / 1_000))
+        .put("request_id", entry.getRequestId())
+        .put("edge", entry.getEdge())
+        .put("caller", Ascii.toLowerCase(entry.getCaller().name()))
+        .put("address", entry.getAddress())
+        .put("method", entry.getMethod())
+        .put("path", entry.getPath())
+        .put("organization", entry.getOrganization())
+        .putPOJO("details", new TreeMap<>(entry.getDetailsMap()))
+        .put("status", entry.getStatus());
+  }
+}
