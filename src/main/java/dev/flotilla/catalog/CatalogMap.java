@@ -38,17 +38,25 @@ public final class CatalogMap {
   private final Space space;
   private final Tail tail;
   private final TreeMap<Integer, Entry> placements = new TreeMap<>();
+  private final FleetMap fleet;
   private long delivered;
 
   CatalogMap(NodeContext context, Space space, Tail tail) {
     this.context = context;
     this.space = space;
     this.tail = tail;
+    this.fleet = new FleetMap(context, tail);
+    range(Keys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
+    range(Keys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
     range(Keys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE).forEach(this::remember);
     Entry checkpoint = stored(Keys.CHECKPOINT);
     if (checkpoint != null) {
       remember(checkpoint);
     }
+  }
+
+  public FleetMap fleet() {
+    return fleet;
   }
 
   public @Nullable Entry account(long id) {
@@ -204,10 +212,12 @@ public final class CatalogMap {
 
   void clear() {
     placements.clear();
+    fleet.clear();
     delivered = 0;
   }
 
   private void remember(Entry entry) {
+    fleet.remember(entry);
     if (entry.hasPlacement()) {
       placements.put(entry.getPlacement().getShard(), entry);
     } else if (entry.hasCheckpoint()) {

@@ -31,6 +31,8 @@ final class Keys {
   static final byte[] PLACEMENTS = tag('p');
   static final byte[] CHECKPOINT = tag('c');
   static final byte[] SHARD_NUMBERS = tag('r');
+  static final byte[] NODES = tag('f');
+  static final byte[] VOTERS = tag('v');
 
   private Keys() {}
 
@@ -71,6 +73,10 @@ final class Keys {
     return new Key().tag('p').int32(shard).bytes();
   }
 
+  static byte[] node(String name) {
+    return new Key().tag('f').text(name).bytes();
+  }
+
   static byte[] request(ByteString requestKey) {
     return Bytes.concat(tag('k'), requestKey.toByteArray());
   }
@@ -86,6 +92,8 @@ final class Keys {
       case GROUP_CREATED -> subjects(entry.getGroupCreated());
       case GROUP_DELETED -> subjects(entry.getGroupDeleted());
       case PLACEMENT -> List.of(placement(entry.getPlacement().getShard()));
+      case NODE -> List.of(node(entry.getNode().getName()));
+      case VOTERS -> List.of(VOTERS);
       case CHECKPOINT -> List.of(CHECKPOINT);
       case SHARD_NUMBERS -> List.of(SHARD_NUMBERS);
       case OPENING, OBJECT_RESTORED, OBJECT_REMOVED -> List.of();

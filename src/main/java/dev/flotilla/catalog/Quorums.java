@@ -6,20 +6,31 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.wire.catalog.NodeRecord.State;
+import dev.flotilla.wire.catalog.Quorum;
+import dev.flotilla.wire.catalog.Voters;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * How many routing replicas must take part in a step. The rule is about sites, but counting
- * replicas keeps it true when only one of a site's replicas has an entry.
+ * Which routing replicas must take part in a step, by one log. While its last {@link Voters} entry
+ * is not known to be published, a step needs the old voters and the new ones.
  *
- * @param write so many replicas span W sites, whichever they are
+ * <p>A node whose log is behind cannot be misled. The entry that replaces its voters was published
+ * among them, so any read quorum shows it that entry. It must therefore judge the answers only
+ * after it has taken the best of their logs.
  */
-public record Quorums(int replicas, int write) {
-  public static Quorums of(Topology topology) {
-    List<Node> replicas = topology.with(Role.ROUTING);
+public record Quorums(List<Quorum> all) {
+  /**
+   * The rule is about sites, but counting replicas keeps it true when only one of a site's replicas
+   * has an entry: so many replicas span W sites, whichever they are.
+   */
+  public static Quorum among(List<Node> replicas) {
     Map<String, Long> perSite = replicas.stream().collect(groupingBy(Node::site, counting()));
     long inFewerSites =
         perSite.values().stream()
@@ -27,7 +38,10 @@ public record Quorums(int replicas, int write) {
             .limit(sitesToPublish(replicas, perSite.size()) - 1)
             .mapToLong(Long::longValue)
             .sum();
-    return new Quorums(replicas.size(), Math.toIntExact(inFewerSites + 1));
+    return Quorum.newBuilder()
+        .addAllVoters(replicas.stream().map(Node::name).sorted().toList())
+        .setWrite(Math.toIntExact(inFewerSites + 1))
+        .build();
   }
 
   /** W: a majority of the sites, or enough to outlive the largest region if that is fewer. */
@@ -40,13 +54,62 @@ public record Quorums(int replicas, int write) {
     return Math.min(sites / 2 + 1, Collections.max(perRegion.values()) + 1);
   }
 
-  /** Among so many replicas, one holds every published entry. */
-  public int read() {
-    return replicas - write + 1;
+  static Quorums of(Voters voters, boolean published) {
+    boolean joint = !published && voters.hasPrevious();
+    return new Quorums(
+        joint ? List.of(voters.getPrevious(), voters.getCurrent()) : List.of(voters.getCurrent()));
+  }
+
+  /** Among so many voters, one holds every published entry. */
+  public static int read(Quorum quorum) {
+    return quorum.getVotersCount() - quorum.getWrite() + 1;
   }
 
   /** A read quorum that is also a majority, so that two sequencers never win the same epoch. */
-  public int fence() {
-    return Math.max(read(), write);
+  public static int fence(Quorum quorum) {
+    return Math.max(read(quorum), quorum.getWrite());
+  }
+
+  public static long count(Quorum quorum, Predicate<String> takesPart) {
+    return quorum.getVotersList().stream().filter(takesPart).count();
+  }
+
+  public boolean canWrite(Predicate<String> takesPart) {
+    return all.stream().allMatch(each -> count(each, takesPart) >= each.getWrite());
+  }
+
+  public boolean canRead(Predicate<String> takesPart) {
+    return all.stream().allMatch(each -> count(each, takesPart) >= read(each));
+  }
+
+  public boolean canFence(Predicate<String> takesPart) {
+    return all.stream().allMatch(each -> count(each, takesPart) >= fence(each));
+  }
+
+  /** The highest value that enough voters have reached to publish it. */
+  public long written(ToLongFunction<String> progress) {
+    long written = Long.MAX_VALUE;
+    for (Quorum each : all) {
+      long[] sorted = each.getVotersList().stream().mapToLong(progress).sorted().toArray();
+      written = Math.min(written, sorted[sorted.length - each.getWrite()]);
+    }
+    return written;
+  }
+
+  /** The voters that can be called. */
+  public List<Node> voters(Topology topology) {
+    return all.stream()
+        .flatMap(each -> each.getVotersList().stream())
+        .distinct()
+        .filter(name -> topology.state(name) != State.REMOVED)
+        .map(topology::node)
+        .toList();
+  }
+
+  /** Those, and the replicas that do not vote, from which a log that is far behind can learn. */
+  public List<Node> replicas(Topology topology) {
+    return Stream.concat(topology.with(Role.ROUTING).stream(), voters(topology).stream())
+        .distinct()
+        .toList();
   }
 }

@@ -6,14 +6,15 @@ import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Where some routing replicas stood, all of them after the survey began. */
-public record Survey(List<Standing> standings) {
+public record Survey(Map<String, Standing> standings) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /**
@@ -29,9 +30,9 @@ public record Survey(List<Standing> standings) {
       Predicate<Survey> enough,
       BiConsumer<Node, Standing> observer) {
     Inquiry inquiry = Inquiry.newBuilder().setFence(fence).build();
-    List<Standing> standings = new ArrayList<>();
+    Map<String, Standing> standings = new LinkedHashMap<>();
     CompletableFuture<Survey> result = new CompletableFuture<>();
-    Runnable finish = () -> result.complete(new Survey(List.copyOf(standings)));
+    Runnable finish = () -> result.complete(new Survey(new LinkedHashMap<>(standings)));
     CompletableFuture<?>[] calls = new CompletableFuture<?>[replicas.size()];
     for (int i = 0; i < calls.length; i++) {
       Node replica = replicas.get(i);
@@ -41,7 +42,7 @@ public record Survey(List<Standing> standings) {
               .call(replica.name(), FeedCalls.INQUIRE, inquiry, TIMEOUT)
               .thenAccept(standing -> {
                 observer.accept(replica, standing);
-                standings.add(standing);
+                standings.put(replica.name(), standing);
                 if (!result.isDone() && enough.test(new Survey(standings))) {
                   finish.run();
                 }
@@ -51,19 +52,20 @@ public record Survey(List<Standing> standings) {
     return result;
   }
 
-  public long count(Predicate<Standing> condition) {
-    return standings.stream().filter(condition).count();
+  /** Whether a replica answered, and holds all that it ever acknowledged. */
+  public boolean counts(String replica) {
+    return standings.getOrDefault(replica, Standing.getDefaultInstance()).getCounts();
   }
 
   /** The end of the best log that can be read. */
   public Position best() {
-    return standings.stream()
+    return standings.values().stream()
         .filter(Standing::getWhole)
         .map(Standing::getLast)
         .reduce(Positions.START, Positions::later);
   }
 
   public long highestPromise() {
-    return standings.stream().mapToLong(Standing::getPromised).max().orElse(0);
+    return standings.values().stream().mapToLong(Standing::getPromised).max().orElse(0);
   }
 }

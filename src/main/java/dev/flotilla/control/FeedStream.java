@@ -42,12 +42,12 @@ final class FeedStream {
   private boolean answering = true;
   private boolean copying;
 
-  FeedStream(Term term, String replica, Runnable onProgress) {
+  FeedStream(Term term, String replica, long stored, Runnable onProgress) {
     this.term = term;
     this.log = term.log;
     this.replica = replica;
     this.onProgress = onProgress;
-    this.stored = log.last().getSequence();
+    this.stored = stored;
     this.sent = stored;
   }
 

@@ -10,6 +10,7 @@ final class Office {
   final Accounts accounts;
   final Databases databases;
   final Repairs repairs;
+  final Nodes nodes;
   private final Term term;
   private final Sequencer sequencer;
   private final Placer placer;
@@ -25,6 +26,7 @@ final class Office {
     this.accounts = new Accounts(term, sequencer, chooser);
     this.databases = new Databases(term, sequencer, chooser);
     this.repairs = new Repairs(term, sequencer);
+    this.nodes = new Nodes(term, sequencer);
     this.placer = new Placer(term, sequencer);
     this.healer = new Healer(term, sequencer, lostAfter);
     this.scrubber = new Scrubber(term);
@@ -32,6 +34,8 @@ final class Office {
 
   void start(Horizon storeHorizon) {
     sequencer.courier().start(databases::deleteUnborn);
+    nodes.start();
+    new Electorate(term, sequencer).start();
     placer.start();
     healer.start();
     scrubber.start();

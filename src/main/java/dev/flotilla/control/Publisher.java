@@ -1,11 +1,14 @@
 package dev.flotilla.control;
 
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -18,8 +21,7 @@ final class Publisher {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Term term;
-  private final int writeQuorum;
-  private final List<FeedStream> streams;
+  private final Map<String, FeedStream> streams = new LinkedHashMap<>();
   private final Consumer<List<Entry>> onPublished;
 
   /** As in Raft, copies are counted only for entries of this epoch. */
@@ -35,21 +37,18 @@ final class Publisher {
 
   Publisher(Term term, Consumer<List<Entry>> onPublished) {
     this.term = term;
-    this.writeQuorum = Quorums.of(term.context.topology()).write();
+
     this.onPublished = onPublished;
     this.stored = term.log.last().getSequence();
     this.opening = stored + 1;
     this.quorumSeenNanos = term.nanoTime();
-    this.streams =
-        term.context.topology().with(Role.ROUTING).stream()
-            .map(node -> new FeedStream(term, node.name(), this::onProgress))
-            .toList();
+    followFleet();
     term.every(HEARTBEAT_PERIOD, this::heartbeat);
   }
 
   void onStored(long sequence) {
     stored = sequence;
-    streams.forEach(stream -> stream.advance(stored, round));
+    streams.values().forEach(stream -> stream.advance(stored, round));
   }
 
   /** Completes once it is certain that no later epoch had published anything before this call. */
@@ -62,17 +61,39 @@ final class Publisher {
   }
 
   boolean hasQuorum() {
-    return streams.stream().filter(FeedStream::isAnswering).count() >= writeQuorum;
+    return quorums().canWrite(this::isAnswering);
+  }
+
+  /** Whether a replica answers, and counts. */
+  boolean isAnswering(String replica) {
+    FeedStream stream = streams.get(replica);
+    return stream != null && stream.isAnswering();
+  }
+
+  /** The last entry that is on a replica's disk, as it said while it counted. */
+  long held(String replica) {
+    return progress(replica, FeedStream::held);
+  }
+
+  private void followFleet() {
+    List<String> replicas =
+        quorums().replicas(term.context.topology()).stream().map(Node::name).toList();
+    streams.keySet().retainAll(Set.copyOf(replicas));
+    for (String replica : replicas) {
+      streams.computeIfAbsent(
+          replica, _ -> new FeedStream(term, replica, stored, this::onProgress));
+    }
   }
 
   private void startRound() {
     roundScheduled = false;
     round++;
-    streams.forEach(stream -> stream.advance(stored, round));
+    streams.values().forEach(stream -> stream.advance(stored, round));
   }
 
   private void heartbeat() {
-    streams.forEach(FeedStream::heartbeat);
+    followFleet();
+    streams.values().forEach(FeedStream::heartbeat);
     if (hasQuorum()) {
       quorumSeenNanos = term.nanoTime();
     } else if (term.nanoTime() - quorumSeenNanos > PATIENCE.toNanos()) {
@@ -81,15 +102,19 @@ final class Publisher {
   }
 
   private void onProgress() {
-    long held = reachedByQuorum(FeedStream::held);
+    long held = quorums().written(this::held);
     if (held >= opening && held > term.log.published().getSequence()) {
       onPublished.accept(term.log.publishOwn(held));
     }
-    confirmed.raise(reachedByQuorum(FeedStream::confirmedRound));
+    confirmed.raise(quorums().written(replica -> progress(replica, FeedStream::confirmedRound)));
   }
 
-  private long reachedByQuorum(ToLongFunction<FeedStream> progress) {
-    long[] sorted = streams.stream().mapToLong(progress).sorted().toArray();
-    return sorted[sorted.length - writeQuorum];
+  private long progress(String replica, ToLongFunction<FeedStream> measure) {
+    FeedStream stream = streams.get(replica);
+    return stream == null ? 0 : measure.applyAsLong(stream);
+  }
+
+  private Quorums quorums() {
+    return term.log.map().fleet().quorums();
   }
 }

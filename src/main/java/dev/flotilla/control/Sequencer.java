@@ -68,6 +68,10 @@ final class Sequencer {
     return courier;
   }
 
+  Publisher publisher() {
+    return publisher;
+  }
+
   Writer writer() {
     return writer;
   }

@@ -1,5 +1,7 @@
 package dev.flotilla.control;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
@@ -10,8 +12,10 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -26,13 +30,12 @@ final class Standby {
   private static final int SURVEYS_PER_RANK = 2;
 
   private final NodeContext context;
-  private final List<Node> replicas;
-  private final Quorums quorums;
+
   private final CatalogLog log;
   private final FeedReader reader;
   private final StoreQueue store;
   private final LongConsumer onTurn;
-  private final int surveysToWait;
+
   private int vacantSurveys;
   private String sequencer = "";
   private String obstacle = "";
@@ -40,14 +43,11 @@ final class Standby {
   /** {@code onTurn} is given an epoch that is above all that are known, and ends the standby. */
   Standby(NodeContext context, CatalogLog log, StoreQueue store, LongConsumer onTurn) {
     this.context = context;
-    this.replicas = context.topology().with(Role.ROUTING);
-    this.quorums = Quorums.of(context.topology());
+
     this.log = log;
     this.reader = new FeedReader(context, log);
     this.store = store;
     this.onTurn = onTurn;
-    this.surveysToWait =
-        SURVEYS_PER_RANK * context.topology().with(Role.CONTROL).indexOf(context.self());
   }
 
   void start() {
@@ -66,6 +66,7 @@ final class Standby {
   }
 
   private void survey() {
+    List<Node> replicas = quorums().replicas(context.topology());
     Callbacks.on(
         context.loop(),
         Survey.take(context, replicas, /* fence= */ 0, this::isEnough, reader::offer),
@@ -74,24 +75,39 @@ final class Standby {
   }
 
   private boolean isEnough(Survey survey) {
-    return survey.count(Standing::getCounts) >= quorums.fence();
+    return quorums().canFence(survey::counts);
+  }
+
+  private Quorums quorums() {
+    return log.map().fleet().quorums();
+  }
+
+  /** A node that is draining comes after all the active ones. */
+  private int surveysToWait() {
+    List<Node> active = context.topology().active(Role.CONTROL);
+    int rank = active.indexOf(context.self());
+    return SURVEYS_PER_RANK * (rank >= 0 ? rank : active.size() + 1);
   }
 
   private void consider(Survey survey) {
     sequencer =
-        survey.standings().stream()
+        survey.standings().values().stream()
             .map(Standing::getSequencer)
             .filter(node -> !node.isEmpty() && !node.equals(context.name()))
             .findFirst()
             .orElse("");
-    if (!sequencer.isEmpty()) {
+    if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
       waitBecause("");
     } else if (!isEnough(survey)) {
+      Quorum lacking =
+          Collections.min(
+              quorums().all(),
+              comparingLong(it -> Quorums.count(it, survey::counts) - Quorums.fence(it)));
       waitBecause(
           "%d routing replicas are ready, and %d are needed"
-              .formatted(survey.count(Standing::getCounts), quorums.fence()));
-    } else if (vacantSurveys++ < surveysToWait) {
+              .formatted(Quorums.count(lacking, survey::counts), Quorums.fence(lacking)));
+    } else if (vacantSurveys++ < surveysToWait()) {
       waitBecause("");
     } else {
       Callbacks.on(

@@ -7,15 +7,20 @@ import dev.flotilla.catalog.Positions;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.Survey;
 import dev.flotilla.control.CatalogStore.Head;
-import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,9 @@ import org.slf4j.LoggerFactory;
  *   <tr><td>entries that a later epoch lost <td>it is cleared, and all is written
  *   <tr><td>less than has been trimmed      <td>the same
  * </table>
+ *
+ * <p>Either log can name voters that this node did not know of. It then fences those too, and reads
+ * again.
  */
 final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
@@ -38,18 +46,21 @@ final class Takeover {
 
   private final Term term;
   private final CatalogLog log;
-  private final List<Node> replicas;
-  private final int fenceQuorum;
-  private final FeedReader reader;
+  private final Set<Node> asked = new LinkedHashSet<>();
+  private final Map<String, Standing> answers = new LinkedHashMap<>();
   private final Consumer<Horizon> onReady;
+  private FeedReader reader;
+
+  /** The answers whose best log has been read. */
+  private Survey basis = new Survey(Map.of());
+
   private boolean ready;
 
   /** {@code onReady} is given the store's horizon. */
   Takeover(Term term, Consumer<Horizon> onReady) {
     this.term = term;
     this.log = term.log;
-    this.replicas = term.context.topology().with(Role.ROUTING);
-    this.fenceQuorum = Quorums.of(term.context.topology()).fence();
+
     this.reader = new FeedReader(term.context, log);
     this.onReady = onReady;
   }
@@ -61,20 +72,40 @@ final class Takeover {
   }
 
   private void fenceSites() {
+    Topology topology = term.context.topology();
+    reader = new FeedReader(term.context, log);
+    answers.forEach((name, standing) -> reader.offer(topology.node(name), standing));
+    List<Node> fresh = quorums().voters(topology).stream().filter(asked::add).toList();
     term.after(
-        Survey.take(term.context, replicas, term.epoch, this::isFenced, reader::offer),
-        survey -> {
-          if (isFenced(survey)) {
-            keepAlive();
-            term.after(reader.drained(), _ -> readHead(survey.best()));
-          } else {
+        Survey.take(term.context, fresh, term.epoch, _ -> isFenced(answers), this::onAnswer),
+        _ -> {
+          if (!isFenced(answers)) {
             term.end(Code.UNAVAILABLE.because("too few routing replicas promised this epoch"));
+            return;
           }
+          if (basis.standings().isEmpty()) {
+            keepAlive();
+          }
+          basis = new Survey(new LinkedHashMap<>(answers));
+          term.after(reader.drained(), _ -> readHead(basis.best()));
         });
   }
 
-  private boolean isFenced(Survey survey) {
-    return survey.count(standing -> standing.getFenced() && standing.getCounts()) >= fenceQuorum;
+  private void onAnswer(Node replica, Standing standing) {
+    answers.put(replica.name(), standing);
+    reader.offer(replica, standing);
+  }
+
+  private boolean isFenced(Map<String, Standing> standings) {
+    return quorums()
+        .canFence(replica -> {
+          Standing standing = standings.get(replica);
+          return standing != null && standing.getFenced() && standing.getCounts();
+        });
+  }
+
+  private Quorums quorums() {
+    return log.map().fleet().quorums();
   }
 
   /** Copying a large catalog takes minutes, and a standby must not take that for death. */
@@ -82,7 +113,7 @@ final class Takeover {
     if (!ready) {
       term.trimmer.hold();
       Append alive = Append.newBuilder().setEpoch(term.epoch).build();
-      for (Node replica : replicas) {
+      for (Node replica : asked) {
         term.context.network().call(replica.name(), FeedCalls.APPEND, alive, KEEP_ALIVE_PERIOD);
       }
       term.after(KEEP_ALIVE_PERIOD, this::keepAlive);
@@ -93,9 +124,11 @@ final class Takeover {
     reader.close();
     if (!log.isWhole() || Positions.isAfter(bestAtSites, log.last())) {
       term.end(Code.UNAVAILABLE.because("the best log at the sites could not be read"));
-      return;
+    } else if (isFenced(basis.standings())) {
+      term.after(term.store.call(1, CatalogStore::head), this::reconcile);
+    } else {
+      fenceSites();
     }
-    term.after(term.store.call(1, CatalogStore::head), this::reconcile);
   }
 
   private void reconcile(Head head) {
@@ -153,7 +186,7 @@ final class Takeover {
   private long knownPublished(List<Entry> entries) {
     long trimmed = log.horizon().getTrimmed();
     return entries.stream()
-        .mapToLong(entry -> entry.getCheckpoint().getPublished())
+        .mapToLong(it -> Math.max(it.getCheckpoint().getPublished(), it.getVoters().getPublished()))
         // Only a later checkpoint, itself published, lets an entry be trimmed.
         .reduce(trimmed == 0 ? 0 : trimmed + 1, Math::max);
   }
@@ -171,7 +204,11 @@ final class Takeover {
   }
 
   private void finish(Horizon storeHorizon) {
-    ready = true;
-    onReady.accept(storeHorizon);
+    if (isFenced(basis.standings())) {
+      ready = true;
+      onReady.accept(storeHorizon);
+    } else {
+      fenceSites();
+    }
   }
 }

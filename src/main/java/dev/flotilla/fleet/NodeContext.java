@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  */
 public record NodeContext(
     Topology.Node self,
-    Topology topology,
+    Roster roster,
     Limits limits,
     Loop loop,
     RandomGenerator random,
@@ -29,6 +29,10 @@ public record NodeContext(
 
   public String name() {
     return self.name();
+  }
+
+  public Topology topology() {
+    return roster.topology();
   }
 
   /** Runs {@code work} in the background. The future completes on the loop. */

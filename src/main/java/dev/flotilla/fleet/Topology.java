@@ -1,19 +1,44 @@
 package dev.flotilla.fleet;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.NodeRecord.State;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** The nodes of a fleet, and where they stand. Every node has the same topology. */
+/**
+ * The nodes of a fleet at one moment, and where they stand. The fleet changes while it runs, so ask
+ * the {@link NodeContext} each time, and keep no topology in a field.
+ */
 public final class Topology {
   /** One process. */
   public record Node(String name, String site, String region, Set<Role> roles) {
     public Node {
       roles = Set.copyOf(roles);
+    }
+
+    public static Node of(NodeRecord record) {
+      Set<Role> roles = record.getRolesList().stream().map(Role::valueOf).collect(toSet());
+      return new Node(record.getName(), record.getSite(), record.getRegion(), roles);
+    }
+
+    /** An active node's record, with no address. */
+    public NodeRecord.Builder toRecord() {
+      return NodeRecord.newBuilder()
+          .setName(name)
+          .setSite(site)
+          .setRegion(region)
+          .addAllRoles(roles.stream().sorted().map(Role::name).toList());
     }
 
     public boolean has(Role role) {
@@ -32,27 +57,71 @@ public final class Topology {
     }
   }
 
-  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final Map<String, NodeRecord> records = new LinkedHashMap<>();
+  private final Map<String, Node> byName = new LinkedHashMap<>();
+  private final List<Node> inService;
+  private final Map<Role, List<Node>> byRole = new EnumMap<>(Role.class);
 
+  /** A fleet whose nodes are all active. */
   public Topology(List<Node> nodes) {
-    for (Node node : nodes) {
-      checkArgument(
-          this.nodes.put(node.name(), node) == null, "two nodes are named %s", node.name());
+    this(nodes.stream().map(node -> node.toRecord().build()));
+  }
+
+  private Topology(Stream<NodeRecord> all) {
+    for (NodeRecord record : all.toList()) {
+      String name = record.getName();
+      checkArgument(records.put(name, record) == null, "two nodes are named %s", name);
+      byName.put(name, Node.of(record));
+    }
+    inService = byName.values().stream().filter(node -> isInService(node.name())).toList();
+    for (Role role : Role.values()) {
+      byRole.put(role, inService.stream().filter(node -> node.has(role)).toList());
     }
   }
 
-  public List<Node> nodes() {
-    return List.copyOf(nodes.values());
+  public static Topology of(Collection<NodeRecord> records) {
+    return new Topology(records.stream());
   }
 
+  /** The nodes that are in service: active, or still draining. */
+  public List<Node> nodes() {
+    return inService;
+  }
+
+  /** Every node that the fleet has ever had. */
+  public Collection<NodeRecord> records() {
+    return Collections.unmodifiableCollection(records.values());
+  }
+
+  /** A node in any state. */
   public Node node(String name) {
-    Node node = nodes.get(name);
+    Node node = byName.get(name);
     checkArgument(node != null, "the topology has no node named %s", name);
     return node;
   }
 
+  /** A node that was never heard of counts as removed. */
+  public State state(String name) {
+    NodeRecord record = records.get(name);
+    return record == null ? State.REMOVED : record.getState();
+  }
+
+  public boolean isActive(String name) {
+    return state(name) == State.ACTIVE;
+  }
+
+  public boolean isInService(String name) {
+    return isActive(name) || state(name) == State.DRAINING;
+  }
+
+  /** The nodes in service that have {@code role}. */
   public List<Node> with(Role role) {
-    return nodes.values().stream().filter(node -> node.has(role)).toList();
+    return requireNonNull(byRole.get(role));
+  }
+
+  /** Those of them that may be given new duties. */
+  public List<Node> active(Role role) {
+    return with(role).stream().filter(node -> isActive(node.name())).toList();
   }
 
   /** The nodes that have {@code role}, nearest to {@code from} first. */

@@ -217,7 +217,7 @@ public record FleetFile(
   }
 
   private static Topology topologyOf(List<NodeEntry> nodes) {
-    return new Topology(nodes.stream().map(NodeEntry::inTopology).toList());
+    return Topology.of(nodes.stream().map(node -> node.toRecord().build()).toList());
   }
 
   private static String randomHex(int bytes) {

@@ -16,6 +16,7 @@ import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.session.Sessions;
@@ -26,6 +27,7 @@ import dev.flotilla.storage.StoreFailure;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
+import dev.flotilla.wire.catalog.NodeRecord;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -38,9 +40,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -105,18 +105,14 @@ public final class Node {
     MoreFiles.deleteDirectoryContents(tempDir, RecursiveDeleteOption.ALLOW_INSECURE);
     System.setProperty("org.sqlite.tmpdir", tempDir.toString());
 
-    Map<String, InetSocketAddress> addresses = new LinkedHashMap<>();
-    for (NodeEntry node : fleet.nodes()) {
-      addresses.put(node.name(), InetSocketAddress.createUnresolved(node.host(), node.port()));
-    }
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
     Identity.Tls tls = fleet.nodesUseTls() ? certificates().betweenNodes(name) : null;
     Identity identity = new Identity(name, fleet.secrets().node(), tls);
-    this.network = new NettyNetwork(loop, identity, addresses, maxMessageBytes, metrics);
+    this.network = new NettyNetwork(loop, identity, maxMessageBytes, metrics);
     this.context =
         new NodeContext(
             topology.node(name),
-            topology,
+            new Roster(topology, store),
             limits,
             loop,
             new SecureRandom(),
@@ -128,6 +124,7 @@ public final class Node {
   }
 
   private void serve() throws IOException {
+    loop.execute(() -> context.roster().watch(this::connect));
     Roles roles = onLoop(() -> Roles.start(context, services()));
     listen(self.port(), network::bind);
     farewells.add(roles::handOver);
@@ -154,6 +151,15 @@ public final class Node {
       throw cannotListen(metricsAddress, e);
     }
     LOG.info("Node {} is listening", self.name());
+  }
+
+  private void connect(NodeRecord node) {
+    if (node.getState() == NodeRecord.State.REMOVED) {
+      network.dismiss(node.getName());
+    } else {
+      network.admit(
+          node.getName(), InetSocketAddress.createUnresolved(node.getHost(), node.getPort()));
+    }
   }
 
   private Service api(Edge edge) {

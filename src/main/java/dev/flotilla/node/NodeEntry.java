@@ -9,6 +9,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.wire.catalog.NodeRecord;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -89,8 +90,11 @@ public record NodeEntry(
     return URI.create("http://" + HostAndPort.fromParts(host, metricsPort) + "/metrics");
   }
 
-  Topology.Node inTopology() {
-    return new Topology.Node(name, site, region, Set.copyOf(roles));
+  NodeRecord.Builder toRecord() {
+    return new Topology.Node(name, site, region, Set.copyOf(roles))
+        .toRecord()
+        .setHost(host)
+        .setPort(port);
   }
 
   private static boolean isLoopback(String host) {

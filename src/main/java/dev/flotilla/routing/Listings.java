@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
@@ -141,6 +142,9 @@ final class Listings {
       if (entry.getSequence() > knownVersion) {
         placements.addShards(entry.getPlacement());
       }
+    }
+    for (NodeRecord node : map.fleet().nodesSince(knownVersion)) {
+      placements.addNodes(node).setVersion(Math.max(placements.getVersion(), node.getSequence()));
     }
     return placements.build();
   }

@@ -1,15 +1,14 @@
 package dev.flotilla.routing;
 
 import dev.flotilla.catalog.Callbacks;
+import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.Survey;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Lets a replica count again after its disk may have gone back in time.
@@ -26,20 +25,23 @@ import java.util.function.Consumer;
  *
  * <p>When too few peers count, as in a new fleet or after a power cut everywhere, it waits for all
  * of them. That is safe while fewer than W sites have really lost data.
+ *
+ * <p>A newcomer fences nobody. A replica is nominated in one published entry before another makes
+ * it a voter, so if the best log has not nominated it, nothing that it said before can ever count.
  */
 final class Recovery {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final NodeContext context;
-  private final List<Node> peers;
-  private final Quorums quorums;
+  private final CatalogLog log;
+  private final Rounds rounds;
   private final Voter voter;
   private final FeedReader reader;
 
-  Recovery(NodeContext context, List<Node> peers, Voter voter, FeedReader reader) {
+  Recovery(NodeContext context, CatalogLog log, Rounds rounds, Voter voter, FeedReader reader) {
     this.context = context;
-    this.peers = peers;
-    this.quorums = Quorums.of(context.topology());
+    this.log = log;
+    this.rounds = rounds;
     this.voter = voter;
     this.reader = reader;
   }
@@ -52,6 +54,10 @@ final class Recovery {
   }
 
   private void fence(Survey first) {
+    if (!log.map().fleet().mayVote(context.name())) {
+      voter.recover(first.highestPromise(), first.best());
+      return;
+    }
     long epoch = Math.max(first.highestPromise(), voter.standing().getPromised()) + 1;
     survey(epoch, second -> voter.recover(Math.max(epoch, second.highestPromise()), second.best()));
   }
@@ -59,9 +65,10 @@ final class Recovery {
   private void survey(long fence, Consumer<Survey> next) {
     Callbacks.on(
         context.loop(),
-        Survey.take(context, peers, fence, this::isEnough, reader::offer),
+        Survey.take(context, rounds.peers(), fence, this::isEnough, reader::offer)
+            .thenCompose(survey -> reader.drained().thenApply(_ -> survey)),
         survey -> {
-          if (isEnough(survey)) {
+          if (rounds.hasReached(survey.best()) && isEnough(survey)) {
             next.accept(survey);
           } else {
             retry();
@@ -71,8 +78,11 @@ final class Recovery {
   }
 
   private boolean isEnough(Survey survey) {
-    return survey.count(Standing::getCounts) >= quorums.read()
-        || survey.standings().size() == peers.size();
+    Predicate<String> heard = it -> it.equals(context.name()) || survey.standings().containsKey(it);
+    return log.map().fleet().quorums().all().stream()
+        .allMatch(quorum ->
+            Quorums.count(quorum, survey::counts) >= Quorums.read(quorum)
+                || quorum.getVotersList().stream().allMatch(heard));
   }
 
   private void retry() {

@@ -1,16 +1,18 @@
 package dev.flotilla.routing;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Positions;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.Survey;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Position;
-import dev.flotilla.wire.feed.Standing;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -25,23 +27,20 @@ final class Rounds {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final NodeContext context;
-  private final List<Node> peers;
-  private final Quorums quorums;
+
   private final CatalogLog log;
   private final Voter voter;
   private final FeedReader reader;
   private final SharedRun<Boolean> runs;
   private final Counter started;
 
-  Rounds(NodeContext context, List<Node> peers, CatalogLog log, Voter voter, FeedReader reader) {
+  Rounds(NodeContext context, CatalogLog log, Voter voter, FeedReader reader) {
     this.context = context;
-    this.peers = peers;
-    this.quorums = Quorums.of(context.topology());
+
     this.log = log;
     this.voter = voter;
     this.reader = reader;
-    this.runs =
-        new SharedRun<>(context.loop(), PAUSE_PER_PEER.multipliedBy(peers.size()), this::run);
+    this.runs = new SharedRun<>(context.loop(), this::pause, this::run);
     this.started = context.metrics().counter("flotilla.routing.rounds");
   }
 
@@ -53,22 +52,49 @@ final class Rounds {
     return runs.join();
   }
 
+  /** The other replicas, by this one's log. */
+  List<Node> peers() {
+    return quorums().replicas(context.topology()).stream()
+        .filter(node -> !node.name().equals(context.name()))
+        .toList();
+  }
+
+  private Duration pause() {
+    return PAUSE_PER_PEER.multipliedBy(context.topology().with(Role.ROUTING).size() - 1);
+  }
+
   private CompletableFuture<Boolean> run() {
     started.increment();
-    int needed = quorums.read() - (voter.counts() ? 1 : 0);
+    Quorums before = quorums();
     Position own = log.last();
+    String counted = voter.counts() ? context.name() : "";
+    boolean alone = before.canRead(counted::equals) && voter.isFed();
     return Survey.take(
             context,
-            needed == 0 && voter.isFed() ? List.of() : peers,
+            alone ? List.of() : peers(),
             /* fence= */ 0,
-            survey -> survey.count(Standing::getCounts) >= needed,
+            survey -> isEnough(before, survey, counted),
             reader::offer)
         .thenCompose(survey -> {
           Position best = Positions.later(own, survey.best());
-          // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
-          boolean enough = survey.count(Standing::getCounts) >= needed && best.getEpoch() > 0;
-          return reach(best).thenApply(_ -> enough && hasReached(best));
+          return reach(best)
+              .thenCompose(_ -> {
+                // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
+                boolean reached = best.getEpoch() > 0 && hasReached(best);
+                boolean enough = isEnough(quorums(), survey, counted);
+                return reached && !enough && !quorums().equals(before)
+                    ? run()
+                    : completedFuture(reached && enough);
+              });
         });
+  }
+
+  private static boolean isEnough(Quorums quorums, Survey survey, String counted) {
+    return quorums.canRead(replica -> survey.counts(replica) || replica.equals(counted));
+  }
+
+  private Quorums quorums() {
+    return log.map().fleet().quorums();
   }
 
   private CompletableFuture<Void> reach(Position best) {
@@ -82,7 +108,7 @@ final class Rounds {
     return reached;
   }
 
-  private boolean hasReached(Position best) {
+  boolean hasReached(Position best) {
     return log.isWhole() && !Positions.isAfter(best, log.last());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the nearest routing replica that can answer. Routing calls change nothing, so they are
@@ -24,14 +26,11 @@ public final class RoutingClient {
   private static final int MAX_ATTEMPTS = 3;
 
   private final NodeContext context;
-  private final List<Node> replicas;
+  private List<Node> replicas = List.of();
+  private @Nullable Topology sortedFor;
 
   public RoutingClient(NodeContext context) {
     this.context = context;
-    this.replicas = new ArrayList<>(context.topology().with(Role.ROUTING));
-    // The sort is stable, so the rotation spreads a site's nodes over its replicas.
-    Collections.rotate(replicas, context.name().hashCode());
-    replicas.sort(comparingInt(context.self()::distanceTo));
   }
 
   /**
@@ -44,8 +43,21 @@ public final class RoutingClient {
     return call.result;
   }
 
+  private List<Node> nearestFirst() {
+    Topology topology = context.topology();
+    if (!topology.equals(sortedFor)) {
+      sortedFor = topology;
+      replicas = new ArrayList<>(topology.with(Role.ROUTING));
+      // The sort is stable, so the rotation spreads a site's nodes over its replicas.
+      Collections.rotate(replicas, context.name().hashCode());
+      replicas.sort(comparingInt(context.self()::distanceTo));
+    }
+    return replicas;
+  }
+
   private final class Call<Q extends MessageLite, A extends MessageLite> {
     private final CompletableFuture<A> result = new CompletableFuture<>();
+    private final List<Node> replicas = nearestFirst();
     private final Method<Q, A> method;
     private final Q request;
     private final long deadlineNanos;

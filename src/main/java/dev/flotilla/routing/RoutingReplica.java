@@ -20,7 +20,6 @@ import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
@@ -44,14 +43,11 @@ public final class RoutingReplica {
     this.context = context;
     this.log = new CatalogLog(context, Space.ROUTING);
     this.trimmer = new Trimmer(context.loop(), log);
-    List<Node> peers =
-        context.topology().with(Role.ROUTING).stream()
-            .filter(node -> !node.equals(context.self()))
-            .toList();
+
     this.reader = new FeedReader(context, log);
     this.voter = new Voter(context, log, reader);
-    this.recovery = new Recovery(context, peers, voter, reader);
-    this.rounds = new Rounds(context, peers, log, voter, reader);
+    this.rounds = new Rounds(context, log, voter, reader);
+    this.recovery = new Recovery(context, log, rounds, voter, reader);
     this.inspector = new Inspector(context, log);
   }
 

@@ -17,8 +17,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A node's copy of where the shards are. It is refreshed in the background, and the last answer
- * stands for as long as no routing replica gives a newer one. Use it on the loop only.
+ * A node's copy of where the shards are, which also brings news of the fleet's nodes. It is
+ * refreshed in the background, and the last answer stands for as long as no routing replica gives a
+ * newer one. Use it on the loop only.
  */
 public final class ShardDirectory implements ShardClient.Directory {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -75,6 +76,7 @@ public final class ShardDirectory implements ShardClient.Directory {
   private void adopt(Placements answer) {
     if (answer.getVersion() > version) {
       version = answer.getVersion();
+      answer.getNodesList().forEach(context.roster()::adopt);
       answer.getShardsList().forEach(placement -> byShard.put(placement.getShard(), placement));
       inOrder = List.copyOf(byShard.values());
     }

@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedRun<T> {
   private final Loop loop;
-  private final Duration pause;
+  private final Supplier<Duration> pause;
   private final Supplier<CompletableFuture<T>> task;
   private @Nullable CompletableFuture<T> next;
   private boolean busy;
 
   public SharedRun(Loop loop, Duration pause, Supplier<CompletableFuture<T>> task) {
+    this(loop, () -> pause, task);
+  }
+
+  public SharedRun(Loop loop, Supplier<Duration> pause, Supplier<CompletableFuture<T>> task) {
     this.loop = loop;
     this.pause = pause;
     this.task = task;
@@ -42,7 +46,7 @@ public final class SharedRun<T> {
       busy = false;
       return;
     }
-    long earliestNanos = loop.nanoTime() + pause.toNanos();
+    long earliestNanos = loop.nanoTime() + pause.get().toNanos();
     task.get()
         .whenComplete((result, thrown) -> {
           long leftNanos = Math.max(0, earliestNanos - loop.nanoTime());

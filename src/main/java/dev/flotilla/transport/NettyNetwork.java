@@ -6,6 +6,8 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.transport.Network.Handler;
+import dev.flotilla.transport.Network.Listener;
 import dev.flotilla.wire.transport.Hello;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.ChannelFuture;
@@ -27,30 +29,37 @@ public final class NettyNetwork implements Network {
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final OpenCalls ownCalls;
 
-  /**
-   * Makes no connection until one is needed.
-   *
-   * @param addresses of every node, by name; they may be unresolved
-   */
+  /** Makes no connection until one is needed. */
   public NettyNetwork(
-      NettyLoop loop,
-      Identity identity,
-      Map<String, InetSocketAddress> addresses,
-      int maxMessageBytes,
-      MeterRegistry metrics) {
+      NettyLoop loop, Identity identity, int maxMessageBytes, MeterRegistry metrics) {
+
     this.self = identity.name();
     this.loop = loop;
     this.handlers = new Handlers(self, metrics);
     this.ownCalls = new OpenCalls(self);
     Handshake handshake = new Handshake(self, peers.keySet(), identity.secret());
     this.endpoint = new Endpoint(loop, identity.tls(), handshake, handlers, maxMessageBytes);
-    addresses.forEach((name, address) -> peers.put(name, new Peer(endpoint, name, address)));
-    peers.remove(self);
+
     metrics.gauge(
         "flotilla.transport.peers.down",
         peers,
         all -> all.values().stream().filter(Peer::isDown).count());
     loop.execute(() -> loop.repeat(TICK, TICK, this::tick));
+  }
+
+  /** Lets a node connect and be called. Its address may be unresolved. */
+  public void admit(String node, InetSocketAddress address) {
+    if (!node.equals(self)) {
+      peers.computeIfAbsent(node, _ -> new Peer(endpoint, node, address)).moveTo(address);
+    }
+  }
+
+  /** Closes a node's connections, and refuses new ones. */
+  public void dismiss(String node) {
+    Peer peer = peers.remove(node);
+    if (peer != null) {
+      peer.close();
+    }
   }
 
   /** Starts to accept connections. Call it once every handler is in place. */

@@ -22,9 +22,11 @@ final class Peer {
 
   private final Endpoint endpoint;
   private final String name;
-  private final InetSocketAddress address;
+
   private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
   private final Map<String, Connection> acceptedByLane = new HashMap<>();
+
+  private InetSocketAddress address;
 
   /** Why the peer is taken to be down, or null if it is not. */
   private @Nullable String trouble;
@@ -43,6 +45,17 @@ final class Peer {
 
   InetSocketAddress address() {
     return address;
+  }
+
+  /** Open connections stay, and the next dial goes to {@code address}. */
+  void moveTo(InetSocketAddress address) {
+    this.address = address;
+  }
+
+  void close() {
+    trouble = "it has left the fleet";
+    links.values().forEach(link -> link.close("it has left the fleet"));
+    acceptedByLane.values().forEach(Connection::abort);
   }
 
   boolean isDown() {

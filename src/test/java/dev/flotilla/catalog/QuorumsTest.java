@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.wire.catalog.Quorum;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,11 +28,11 @@ class QuorumsTest {
                 .mapToObj(i -> replica(i, i % sites, i % sites % regions))
                 .toList());
 
-    Quorums quorums = Quorums.of(topology);
+    Quorum quorum = Quorums.among(topology.nodes());
 
-    assertThat(quorums.write()).isEqualTo(write);
-    assertThat(quorums.read()).isEqualTo(read);
-    assertThat(quorums.fence()).isEqualTo(fence);
+    assertThat(quorum.getWrite()).isEqualTo(write);
+    assertThat(Quorums.read(quorum)).isEqualTo(read);
+    assertThat(Quorums.fence(quorum)).isEqualTo(fence);
   }
 
   private static Topology.Node replica(int number, int site, int region) {

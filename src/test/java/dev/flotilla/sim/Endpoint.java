@@ -11,6 +11,9 @@ import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.transport.Network;
+import dev.flotilla.transport.Network.Handler;
+import dev.flotilla.transport.Network.Listener;
+import dev.flotilla.wire.catalog.NodeRecord.State;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,7 +42,7 @@ final class Endpoint implements Network {
       String node, Method<Q, A> method, Q request, Duration timeout) {
     Link link = network.link(machine, node);
     Call<A> call = new Call<>(link, method, timeout);
-    if (loop.isStopped() || !link.isBelievedToWork()) {
+    if (loop.isStopped() || !link.isBelievedToWork() || !mayConnect(node, link)) {
       call.failSoon(Code.UNREACHABLE.because(node + " is out of reach"));
     } else if (network.loses(new Message(machine.name(), node, method, request, false))) {
       link.breakConnection(method.lane());
@@ -53,7 +56,7 @@ final class Endpoint implements Network {
   @Override
   public <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message) {
     Link link = network.link(machine, node);
-    if (loop.isStopped() || !link.takesOneWayMessages()) {
+    if (loop.isStopped() || !link.takesOneWayMessages() || !mayConnect(node, link)) {
       return;
     }
     if (network.loses(new Message(machine.name(), node, method, message, false))) {
@@ -73,6 +76,13 @@ final class Endpoint implements Network {
   @Override
   public <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener) {
     checkState(listeners.put(method.number(), listener) == null, "%s is served", method.name());
+  }
+
+  /** As in the real handshake, each of two nodes must know the other as one of the fleet. */
+  private boolean mayConnect(String node, Link link) {
+    return node.equals(machine.name())
+        || (machine.context().topology().state(node) != State.REMOVED
+            && link.peer().context().topology().state(machine.name()) != State.REMOVED);
   }
 
   @SuppressWarnings("unchecked") // The method's number fixes its types.

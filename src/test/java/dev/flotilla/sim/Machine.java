@@ -3,6 +3,7 @@ package dev.flotilla.sim;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -15,6 +16,7 @@ public final class Machine {
   private final Clocks clocks;
   private final Disk disk;
   private Consumer<NodeContext> program = _ -> {};
+  private Topology fleetFile;
   private SimLoop loop;
   private Endpoint endpoint;
   private NodeContext context;
@@ -24,6 +26,7 @@ public final class Machine {
   Machine(World world, Topology.Node node) {
     this.world = world;
     this.node = node;
+    this.fleetFile = world.topology();
     this.clocks = new Clocks(world);
     this.disk = new Disk(world.splitRandom());
     newProcess();
@@ -59,6 +62,11 @@ public final class Machine {
   public void boot(Consumer<NodeContext> program) {
     this.program = program;
     program.accept(context);
+  }
+
+  /** The nodes that its fleet file lists, from the next restart on. At first it lists all. */
+  public void setFleetFile(Topology file) {
+    fleetFile = file;
   }
 
   /** Kills the process, if there is one. Peers soon see its connections close. */
@@ -130,15 +138,16 @@ public final class Machine {
   private void newProcess() {
     loop = new SimLoop(world, this, clocks);
     endpoint = new Endpoint(world.network(), this, loop);
+    MemoryStore store = new MemoryStore(disk, loop, this::crash);
     context =
         new NodeContext(
             node,
-            world.topology(),
+            new Roster(fleetFile, store),
             world.limits(),
             loop,
             world.splitRandom(),
             endpoint,
-            new MemoryStore(disk, loop, this::crash),
+            store,
             loop::runInBackground,
             new SimpleMeterRegistry());
   }

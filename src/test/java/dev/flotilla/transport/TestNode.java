@@ -34,7 +34,8 @@ final class TestNode implements AutoCloseable {
   private final CountDownLatch resumed = new CountDownLatch(1);
 
   TestNode(Identity identity, int port, Map<String, InetSocketAddress> peers) {
-    network = new NettyNetwork(loop, identity, peers, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
+    network = new NettyNetwork(loop, identity, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
+    loop.execute(() -> peers.forEach(network::admit));
     network.serve(ECHO, (_, request) -> completedFuture(request));
     network.serve(
         HOLD,

@@ -28,14 +28,12 @@ final class SequencerClient {
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final NodeContext context;
-  private final List<Topology.Node> nodes;
 
-  /** The position in {@link #nodes} of the last one that acted as the sequencer. */
+  /** The position among the control nodes of the last one that acted as the sequencer. */
   private int active;
 
   SequencerClient(NodeContext context) {
     this.context = context;
-    this.nodes = context.topology().with(Role.CONTROL);
   }
 
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
@@ -46,7 +44,7 @@ final class SequencerClient {
   /** For a caller whose own time began to run at {@code startNanos}. */
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       Method<Q, A> method, Q request, long startNanos) {
-    if (nodes.isEmpty()) {
+    if (context.topology().with(Role.CONTROL).isEmpty()) {
       return failedFuture(Code.UNAVAILABLE.because("the cluster has no control node"));
     }
     Call<Q, A> call = new Call<>(method, request, startNanos);
@@ -57,6 +55,7 @@ final class SequencerClient {
   private final class Call<Q extends MessageLite, A extends MessageLite> {
     private final CompletableFuture<A> result = new CompletableFuture<>();
     private final long startNanos;
+    private final List<Topology.Node> nodes = context.topology().with(Role.CONTROL);
     private final int first = active;
     private final Method<Q, A> method;
     private final Q request;

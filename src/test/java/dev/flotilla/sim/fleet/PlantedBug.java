@@ -58,12 +58,15 @@ enum PlantedBug {
       "return entry.getShard() == 0",
       "return entry.getShard() == 0 || entry.hasDatabaseCreated()"),
   REPEATED_DELETE_HITS_NEW_DATABASE("control/Databases", "if (first != null) {", "if (false) {"),
-  PUBLISHED_AT_ONE_SITE("control/Publisher", "sorted.length - writeQuorum", "sorted.length - 1"),
+  PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
   ROUTING_SKIPS_FSYNC(
       "routing/Voter", "context.store().sync().thenApply(_ -> answer)", "completedFuture(answer)"),
   OLD_ROUTING_DISK_COUNTS(
       "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
-  NOT_FOUND_FROM_ONE_SITE("routing/Rounds", "quorums.read() - (voter.counts() ? 1 : 0)", "0"),
+  NOT_FOUND_FROM_ONE_SITE(
+      "routing/Rounds",
+      "quorums.canRead(replica -> survey.counts(replica) || replica.equals(counted))",
+      "true"),
   DOUBLED_REPORT(
       "usage/LedgerShard",
       "total.getVersion() > counted(total).getVersion()",

@@ -1,0 +1,76 @@
+package dev.flotilla.catalog;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.NodeRecord;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's entries about nodes and voters. It passes the published nodes to the roster. */
+public final class FleetMap {
+  private final NodeContext context;
+  private final Tail tail;
+  private final Map<String, Entry> nodes = new HashMap<>();
+  private final TreeMap<Long, NodeRecord> bySequence = new TreeMap<>();
+  private @Nullable Entry publishedVoters;
+
+  FleetMap(NodeContext context, Tail tail) {
+    this.context = context;
+    this.tail = tail;
+  }
+
+  /** The last entry about a node, published or not. */
+  public @Nullable Entry node(String name) {
+    return tail.subjects().getOrDefault(Keys.node(name), nodes.get(name));
+  }
+
+  /** The published records that are newer than {@code sequence}, oldest first. */
+  public Collection<NodeRecord> nodesSince(long sequence) {
+    return bySequence.tailMap(sequence, false).values();
+  }
+
+  /** The last entry about voters, published or not. A new fleet has none. */
+  public @Nullable Entry voters() {
+    return tail.subjects().getOrDefault(Keys.VOTERS, publishedVoters);
+  }
+
+  /** Until the first sequencer has recorded them, the voters are those of the fleet file. */
+  public Quorums quorums() {
+    Entry latest = voters();
+    return latest == null
+        ? new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))))
+        : Quorums.of(latest.getVoters(), /* published= */ latest.equals(publishedVoters));
+  }
+
+  /** Whether a replica votes, or may be made a voter by the next entry about voters. */
+  public boolean mayVote(String replica) {
+    Entry latest = voters();
+    return latest == null
+        || latest.getVoters().getNomineesList().contains(replica)
+        || quorums().all().stream().anyMatch(each -> each.getVotersList().contains(replica));
+  }
+
+  void remember(Entry published) {
+    if (published.hasVoters()) {
+      publishedVoters = published;
+    } else if (published.hasNode()) {
+      Entry earlier = nodes.put(published.getNode().getName(), published);
+      if (earlier != null) {
+        bySequence.remove(earlier.getSequence());
+      }
+      bySequence.put(published.getSequence(), published.getNode());
+      context.roster().adopt(published.getNode());
+    }
+  }
+
+  void clear() {
+    nodes.clear();
+    bySequence.clear();
+    publishedVoters = null;
+  }
+}

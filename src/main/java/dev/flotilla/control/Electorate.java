@@ -1,0 +1,98 @@
+package dev.flotilla.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.catalog.Quorums;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Quorum;
+import dev.flotilla.wire.catalog.Voters;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the voters equal to the active routing replicas. A newcomer is nominated once it has caught
+ * up, and votes from the next entry on. See {@link Quorums} for why a change is safe.
+ */
+final class Electorate {
+  private static final Logger LOG = LoggerFactory.getLogger(Electorate.class);
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** With fewer voters, the loss of one stops all changes. */
+  private static final int ENOUGH = 3;
+
+  private final Term term;
+  private final Sequencer sequencer;
+  private final Publisher publisher;
+
+  Electorate(Term term, Sequencer sequencer) {
+    this.term = term;
+    this.sequencer = sequencer;
+    this.publisher = sequencer.publisher();
+  }
+
+  void start() {
+    if (term.log.map().fleet().voters() == null) {
+      Quorum founders = Quorums.among(term.context.topology().with(Role.ROUTING));
+      publish(null, Voters.newBuilder().setCurrent(founders));
+    } else {
+      long published = term.log.published().getSequence();
+      term.after(PERIOD, () -> review(published));
+    }
+  }
+
+  /** A replica has caught up if it holds the entry {@code recent}. */
+  private void review(long recent) {
+    Entry latest = requireNonNull(term.log.map().fleet().voters());
+    Voters now = latest.getVoters();
+    Predicate<String> ready = it -> publisher.isAnswering(it) && publisher.held(it) >= recent;
+    Quorum next = next(now, ready);
+    List<String> nominees =
+        term.context.topology().active(Role.ROUTING).stream()
+            .map(Node::name)
+            .filter(ready.and(it -> !next.getVotersList().contains(it)))
+            .sorted()
+            .toList();
+    if (next.equals(now.getCurrent()) && nominees.equals(now.getNomineesList())) {
+      start();
+    } else {
+      LOG.info("The catalog's voters are to be {}, with {} next", next.getVotersList(), nominees);
+      publish(
+          latest,
+          Voters.newBuilder()
+              .setPrevious(now.getCurrent())
+              .setCurrent(next)
+              .addAllNominees(nominees));
+    }
+  }
+
+  private Quorum next(Voters now, Predicate<String> ready) {
+    Topology topology = term.context.topology();
+    List<String> voters = now.getCurrent().getVotersList();
+    List<Node> active = topology.active(Role.ROUTING);
+    List<Node> wanted =
+        active.stream()
+            .filter(node ->
+                voters.contains(node.name())
+                    || (now.getNomineesList().contains(node.name()) && ready.test(node.name())))
+            .toList();
+    if (wanted.size() < Math.min(ENOUGH, active.size())) {
+      return now.getCurrent();
+    }
+    // An unpublished change binds every later sequencer, so the new voters must be able to act.
+    Quorum next = Quorums.among(wanted);
+    return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
+  }
+
+  private void publish(@Nullable Entry earlier, Voters.Builder voters) {
+    voters.setPublished(term.log.published().getSequence());
+    Entry entry = sequencer.append(Sequencer.replacing(earlier).setVoters(voters));
+    term.after(sequencer.settling(entry), _ -> start());
+  }
+}
