@@ -171,7 +171,7 @@ final class Follower implements Role {
             .setSentNanos(heartbeat.getSentNanos())
             .setLastIndex(log.lastIndex())
             .setWantsSnapshot(!isSound)
-            .setFit(isSound && !raft.isLeaving() && log.applied() >= earlierCommit);
+            .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);
     earlierCommit = log.commit();
     raft.send(leader, raft.message().setHeartbeatReply(reply));
   }

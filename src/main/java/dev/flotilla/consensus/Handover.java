@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes leadership on: to the preferred leader once that is stable, or to any fit voter if this
- * one is stopping, damaged or being removed.
+ * one is stopping, damaged, outdated or being removed.
  *
  * <p>The leader first lets its log drain, so that no proposal is left with an unknown outcome. It
  * then steps down before it tells the successor, whose votes are exempt from the lease. So the
@@ -63,7 +63,7 @@ final class Handover {
     Membership membership = raft.log.membership();
     String self = raft.node.name();
     List<String> staying = membership.getTargetList();
-    if (raft.isLeaving() || raft.condition() != Condition.SOUND) {
+    if (!raft.wantsToLead() || raft.condition() != Condition.SOUND) {
       return best(_ -> true, 1);
     }
     if (!staying.contains(self) && !Memberships.hasLearners(membership)) {

@@ -149,6 +149,11 @@ final class Member implements Replica {
     return new StateReader(context, factory, shard());
   }
 
+  @Override
+  public void avoidLeading() {
+    raft.avoidLeading();
+  }
+
   boolean isOnlyVoter() {
     return members().equals(List.of(context.name()));
   }

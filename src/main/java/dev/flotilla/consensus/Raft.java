@@ -43,6 +43,7 @@ final class Raft {
   private boolean conditionChanged;
   private boolean stateDiscarded;
   private boolean leaving;
+  private int reluctantTicks;
 
   /** Nanoseconds since the node started, at the input that is being handled. */
   private long now;
@@ -75,6 +76,7 @@ final class Raft {
   void tick(long now) {
     this.now = now;
     leaderlessTicks = role instanceof Leader ? 0 : leaderlessTicks + 1;
+    reluctantTicks = Math.max(0, reluctantTicks - 1);
     role.tick();
   }
 
@@ -128,6 +130,11 @@ final class Raft {
   /** The node is about to stop, so this replica should not lead. */
   void leave() {
     leaving = true;
+  }
+
+  /** See {@link Replica#avoidLeading}. Unlike one that leaves, it still stands for election. */
+  void avoidLeading() {
+    reluctantTicks = Timing.RELUCTANT_TICKS;
   }
 
   // Outputs.
@@ -185,8 +192,8 @@ final class Raft {
     return promises.term();
   }
 
-  boolean isLeaving() {
-    return leaving;
+  boolean wantsToLead() {
+    return !leaving && reluctantTicks == 0;
   }
 
   boolean isLongLeaderless() {

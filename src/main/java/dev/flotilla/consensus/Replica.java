@@ -36,4 +36,10 @@ public interface Replica {
    * is to vouch for. It fails with {@code NOT_LEADER}.
    */
   CompletableFuture<Void> confirmLeadership();
+
+  /**
+   * For the next minutes, leaves leading to any other member that is fit for it and has not asked
+   * the same.
+   */
+  void avoidLeading();
 }

@@ -28,6 +28,9 @@ final class Timing {
   /** The preferred leader takes over once it has been fit for this long. */
   static final int STABLE_TICKS = 100;
 
+  /** A member that would rather not lead is asked again after this long. */
+  static final int RELUCTANT_TICKS = 3_000;
+
   /** A hand-over holds back new proposals for at most this long. */
   static final int HANDOVER_TICKS = 5;
 

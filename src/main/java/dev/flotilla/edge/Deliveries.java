@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a pipeline to its shard so that it is applied at most once, and usually answered even if
@@ -28,7 +29,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>An attempt whose outcome is unknown is never just repeated. The shard's leader is asked to
  * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
- * first answer comes back. If it did not, it never will, and a new attempt is safe.
+ * first answer comes back. If it did not, it never will, and a new attempt is safe. Even so, none
+ * follows an attempt that was heavy: it may be what killed the leader, and would kill the next.
  */
 final class Deliveries {
   /** Added to a request's running time, for finding a leader and for replication. */
@@ -60,6 +62,9 @@ final class Deliveries {
     this.edge = context.random().nextLong();
     this.node = context.name();
     context.network().serve(EdgeCalls.AWAITED, (_, asked) -> completedFuture(awaited(asked)));
+    context
+        .network()
+        .listen(EdgeCalls.HEAVY, (_, told) -> told.getAttemptsList().forEach(this::onHeavy));
   }
 
   /** {@code clientWaits} says whether anyone would still get the answer. */
@@ -72,12 +77,23 @@ final class Deliveries {
   private Attempts awaited(Attempts asked) {
     Attempts.Builder awaited = Attempts.newBuilder();
     for (Attempt attempt : asked.getAttemptsList()) {
-      Delivery delivery = attempt.getEdge() == edge ? underWay.get(attempt.getNumber()) : null;
+      Delivery delivery = deliveryOf(attempt);
       if (delivery != null && delivery.clientWaits.getAsBoolean()) {
         awaited.addAttempts(attempt);
       }
     }
     return awaited.build();
+  }
+
+  private void onHeavy(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    if (delivery != null) {
+      delivery.heavy = true;
+    }
+  }
+
+  private @Nullable Delivery deliveryOf(Attempt attempt) {
+    return attempt.getEdge() == edge ? underWay.get(attempt.getNumber()) : null;
   }
 
   private final class Delivery {
@@ -87,6 +103,7 @@ final class Deliveries {
     private final long deadlineNanos;
     private long sentNanos;
     private int calls;
+    private boolean heavy;
 
     Delivery(Query.Builder query, BooleanSupplier clientWaits) {
       this.clientWaits = clientWaits;
@@ -146,6 +163,11 @@ final class Deliveries {
         result.complete(settlement.getApplied().getAnswer());
       } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
         result.completeExceptionally(unknown);
+      } else if (heavy) {
+        result.completeExceptionally(
+            Code.UNAVAILABLE.because(
+                "the database's leader was lost while it ran this long request, which changed"
+                    + " nothing and was not sent again"));
       } else if (mayCall()) {
         // With a baton, this runs only if the stream is still there and the baton was not used.
         attempt();

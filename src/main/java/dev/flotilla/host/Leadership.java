@@ -13,6 +13,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
@@ -55,6 +56,7 @@ final class Leadership implements Home {
   /** By the sequence number of the create. */
   private final Map<Long, DatabaseObject> awake = new HashMap<>();
 
+  private String outdated = "";
   private boolean ended;
 
   Leadership(Services services, DataShard shard) {
@@ -188,6 +190,23 @@ final class Leadership implements Home {
     // The rebuild hands the shard to another member, if there is one, and the caller finds it.
     Code code = shard.replica().members().size() > 1 ? Code.NOT_LEADER : Code.UNAVAILABLE;
     return code.because("this replica is damaged: " + damage.getMessage());
+  }
+
+  @Override
+  public Failure reportOutdated(OlderSqliteException cause) {
+    String reason =
+        "a database cannot run on %s: %s".formatted(services.context().name(), cause.getMessage());
+    if (outdated.isEmpty()) {
+      LOG.warn("In shard {}, {}", shard.replica().shard(), reason);
+    }
+    outdated = reason;
+    shard.replica().avoidLeading();
+    return Code.UNAVAILABLE.because(reason);
+  }
+
+  /** Why some database has been refused for this node's SQLite in this term, or empty. */
+  String outdated() {
+    return outdated;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
@@ -150,6 +151,20 @@ public final class DatabaseObject {
     stop(Code.UNAVAILABLE.because("the database is going to sleep"));
   }
 
+  /** Leaves a worker that cannot be interrupted to itself. The next request wakes a new object. */
+  void abandon(Request overdue) {
+    if (stopped != null) {
+      return;
+    }
+    fail(
+        overdue,
+        Code.BAD_REQUEST.because(
+            ("out of time; the limit on a request's running time is %d ms, and since its statement"
+                    + " could not be interrupted, the request and its stream were dropped")
+                .formatted(node.context.limits().requestMillis())));
+    stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
+  }
+
   void onTurn(Turn turn) {
     if (turn.damage() != null && stopped == null) {
       stop(home.reportDamage(turn.damage()));
@@ -175,8 +190,14 @@ public final class DatabaseObject {
   }
 
   void onBroken(Throwable bug, @Nullable DamagedPageException damage) {
-    if (stopped == null) {
-      stop(damage == null ? Failure.of(bug) : home.reportDamage(damage));
+    if (stopped != null) {
+      return;
+    }
+    if (damage != null) {
+      stop(home.reportDamage(damage));
+    } else {
+      stop(
+          bug instanceof OlderSqliteException older ? home.reportOutdated(older) : Failure.of(bug));
     }
   }
 

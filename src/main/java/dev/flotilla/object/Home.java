@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,9 @@ public interface Home {
 
   /** Gives the failure for the requests that the damage keeps from being answered here. */
   Failure reportDamage(DamagedPageException damage);
+
+  /** Gives the failure for the requests to a database that needs a newer SQLite than is here. */
+  Failure reportOutdated(OlderSqliteException cause);
 
   /** The object has stopped and has nothing left in the log, so another may take its place. */
   void forget(DatabaseObject object);

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>A fifth of the memory caches pages. Objects and idle streams share the rest: past it, the
  * object that has been quiet for longest sleeps. Streams that clients abandon would crowd out every
- * object, so past half of it the oldest idle stream is closed early.
+ * object, so past half of it the account that has most loses its oldest idle stream early.
  */
 public final class Residents {
   /** A large request counts as several, so this bounds their bytes too. */
@@ -45,10 +45,12 @@ public final class Residents {
   private final Counter woken;
   private final FairShares requests = new FairShares();
 
-  /** Both longest idle first. A quiet object has no request and no stream. */
+  private final Watchdog watchdog;
+
+  /** Longest idle first. A quiet object has no request and no stream. */
   private final SequencedSet<DatabaseObject> quiet = new LinkedHashSet<>();
 
-  private final SequencedSet<Stream> idleStreams = new LinkedHashSet<>();
+  private final StreamShares idleStreams = new StreamShares();
 
   private int awake;
   private long objectBytes;
@@ -65,6 +67,7 @@ public final class Residents {
     this.sessions = sessions;
     this.workers = workers;
     this.quotas = quotas;
+    this.watchdog = new Watchdog(context);
     this.cache = new PageCache(memoryBytes / 5);
     this.budgetBytes = memoryBytes - memoryBytes / 5;
 
@@ -104,6 +107,7 @@ public final class Residents {
   void onAdmitted(DatabaseObject object, Request request) {
     requests.add(object.database().getAccount(), request.weight);
     quiet.remove(object);
+    watchdog.watch(request);
   }
 
   void onAnswered(DatabaseObject object, Request request) {
@@ -126,7 +130,7 @@ public final class Residents {
   }
 
   void onSuspended(Stream stream) {
-    idleStreams.addLast(stream);
+    idleStreams.add(stream);
     streamBytes += stream.idleBytes;
     evictIfFull();
   }
@@ -146,7 +150,7 @@ public final class Residents {
 
   private void evict() {
     while (hasTooManyStreams()) {
-      Stream oldest = idleStreams.getFirst();
+      Stream oldest = idleStreams.firstToClose();
       oldest.object.expire(oldest);
     }
     while (hasTooManyObjects()) {

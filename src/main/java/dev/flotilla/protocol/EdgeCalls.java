@@ -1,5 +1,6 @@
 package dev.flotilla.protocol;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.shard.Attempts;
@@ -9,6 +10,10 @@ public final class EdgeCalls {
   /** Those of the attempts whose clients are still waiting for an answer. */
   public static final Method<Attempts, Attempts> AWAITED =
       new Method<>(450, "edge.awaited", Lane.REQUEST, Attempts.parser(), Attempts.parser());
+
+  /** One-way: these attempts have kept a worker for long. */
+  public static final Method<Attempts, Empty> HEAVY =
+      new Method<>(451, "edge.heavy", Lane.REQUEST, Attempts.parser(), Empty.parser());
 
   private EdgeCalls() {}
 }

@@ -232,6 +232,11 @@ final class Engine {
     return !sandbox.guard().settingsChanged() && !connection.hasTemporaryDatabase();
   }
 
+  /** For any thread. */
+  void abandon() {
+    connection.refusePatterns();
+  }
+
   void dropCachedPages() {
     connection.releaseMemory();
   }

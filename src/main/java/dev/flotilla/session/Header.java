@@ -14,6 +14,7 @@ final class Header {
   private static final int SCHEMA_COOKIE = 40;
   private static final int TEXT_ENCODING = 56;
   private static final int LAST_WRITER = 92;
+  private static final int WRITER_VERSION = 96;
   static final int END = 100;
 
   private Header() {}
@@ -24,6 +25,10 @@ final class Header {
 
   static int schemaCookie(byte[] page) {
     return ByteBuffer.wrap(page).getInt(SCHEMA_COOKIE);
+  }
+
+  static int writerVersion(byte[] page) {
+    return ByteBuffer.wrap(page).getInt(WRITER_VERSION);
   }
 
   static int textEncoding(byte[] page) {

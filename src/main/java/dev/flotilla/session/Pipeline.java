@@ -31,6 +31,7 @@ final class Pipeline implements Session.Run {
   private final Terms terms;
   private final List<StreamResult> results;
   private boolean closedStream;
+  private volatile @Nullable Thread worker;
 
   // The place within the current request.
   private @Nullable BatchProgress batch;
@@ -46,6 +47,15 @@ final class Pipeline implements Session.Run {
 
   @Override
   public boolean advance() {
+    worker = Thread.currentThread();
+    try {
+      return runRemaining();
+    } finally {
+      worker = null;
+    }
+  }
+
+  private boolean runRemaining() {
     session.wake(this);
     while (results.size() < requests.size()) {
       StreamResult.Builder result = StreamResult.newBuilder();
@@ -189,6 +199,17 @@ final class Pipeline implements Session.Run {
   @Override
   public void interrupt() {
     terms.interrupt();
+  }
+
+  @Override
+  public @Nullable Thread worker() {
+    return worker;
+  }
+
+  @Override
+  public void abandon() {
+    interrupt();
+    session.abandon();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Hrana stream: a SQLite connection that runs untrusted SQL within the limits. One thread uses
@@ -34,6 +35,15 @@ public interface Session extends AutoCloseable {
 
     /** Makes the running statement, and every later one, fail soon. For any thread. */
     void interrupt();
+
+    /** The thread that is inside {@link #advance}, if any is. For any thread. */
+    @Nullable Thread worker();
+
+    /**
+     * Interrupts even a statement that looks at no clock, as far as that can be done. The session
+     * is then good only for closing. For any thread.
+     */
+    void abandon();
 
     /**
      * The results have been sent on and the commits stored, or both dropped, so others may have

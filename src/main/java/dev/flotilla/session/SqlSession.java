@@ -56,6 +56,9 @@ final class SqlSession implements Session {
   }
 
   Engine engine(Terms terms) {
+    if (engine == null) {
+      OlderSqliteException.check(backing, shared.library().versionNumber());
+    }
     if (engine == null && !shared.spares().isEmpty()) {
       Kind.of(backing).map(shared.spares()::take).ifPresent(this::adopt);
     }
@@ -74,6 +77,14 @@ final class SqlSession implements Session {
     sandbox = spare.sandbox();
     engine = spare.engine();
     sandbox.moveTo(backing);
+  }
+
+  /** For any thread, while a run is under way. */
+  void abandon() {
+    Engine open = engine;
+    if (open != null) {
+      open.abandon();
+    }
   }
 
   StoredSql storedSql() {

@@ -146,6 +146,17 @@ public final class Connection implements AutoCloseable {
     api.limit.call(handle, limit.code, value);
   }
 
+  /**
+   * Makes each later LIKE or GLOB fail, for good. They are the only slow functions that neither
+   * allocate nor pass through {@link CostlyFunctions}, so nothing else ends a long run of them. For
+   * any thread.
+   */
+  public synchronized void refusePatterns() {
+    if (handle != NULL) {
+      setLimit(Limit.PATTERN_BYTES, 0);
+    }
+  }
+
   /** Compiles the script's next statement. Null if only space and comments were left. */
   public @Nullable Statement prepareNext(Script script) {
     long result = enter().scratch.address();
@@ -213,7 +224,7 @@ public final class Connection implements AutoCloseable {
 
   /** Rolls back any transaction. Every statement must have been closed. */
   @Override
-  public void close() {
+  public synchronized void close() {
     CallingThread thread = enter();
     check(api.close.call(handle));
     costlyFunctions.close();

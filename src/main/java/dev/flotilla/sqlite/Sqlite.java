@@ -31,10 +31,12 @@ public final class Sqlite {
   private static final Map<NativeFunction, Sqlite> LOADED = new HashMap<>();
 
   private final Api api;
+  private final int versionNumber;
 
   private Sqlite(Api api) {
     this.api = api;
-    if ((int) api.libversionNumber.call(0) < OLDEST_VERSION) {
+    this.versionNumber = (int) api.libversionNumber.call(0);
+    if (versionNumber < OLDEST_VERSION) {
       throw new IllegalArgumentException("SQLite " + version() + " is too old: 3.40 is needed");
     }
     CallingThread.current().connection = null;
@@ -69,6 +71,11 @@ public final class Sqlite {
 
   public String version() {
     return Memory.getString(api.libversion.call(0));
+  }
+
+  /** As SQLite stores it in a database: 3,040,001 for 3.40.1. */
+  public int versionNumber() {
+    return versionNumber;
   }
 
   /** Opens the supervisor's database, and reads its schema. */

@@ -40,6 +40,7 @@ final class DatabaseCheck {
     if (file.size() > scratch.limits().databaseBytes()) {
       throw tooLarge(scratch.limits());
     }
+    FileHeader.setWriter(file, scratch.library().versionNumber());
     return file;
   }
 

@@ -2,6 +2,7 @@ package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Ints;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.Backing;
 import dev.flotilla.sqlite.DiskFile;
@@ -19,6 +20,7 @@ final class FileHeader {
   private static final int CHANGE_COUNTER = 24;
   private static final int PAGE_COUNT = 28;
   private static final int PAGE_COUNT_VALID_FOR = 92;
+  private static final int WRITER_VERSION = 96;
   private static final byte ROLLBACK_FORMAT = 1;
   private static final byte WAL_FORMAT = 2;
 
@@ -51,6 +53,14 @@ final class FileHeader {
       byte[] versions = {ROLLBACK_FORMAT, ROLLBACK_FORMAT};
       file.write(MemorySegment.ofArray(versions), FORMAT_VERSIONS);
     }
+  }
+
+  /**
+   * No host runs a database on an older SQLite than this field names. What counts is the one that
+   * has checked the file here, and not whichever wrote it elsewhere.
+   */
+  static void setWriter(DiskFile file, int version) throws IOException {
+    file.write(MemorySegment.ofArray(Ints.toByteArray(version)), WRITER_VERSION);
   }
 
   /** A database with nothing in it: the header, then the schema's empty leaf. */

@@ -155,6 +155,23 @@ final class ElectionTest {
   }
 
   @Test
+  void membersThatAvoidLeadingPassItOnUntilNobodyElseIsLeft() {
+    rig.runSeconds(1);
+    List<String> leaders = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      String leader = rig.awaitLeader();
+      leaders.add(leader);
+      rig.tally(leader).member.avoidLeading();
+      rig.runSeconds(20);
+    }
+    assertThat(leaders.subList(0, 3)).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(rig.leader()).contains(leaders.get(2));
+
+    rig.machine(leaders.get(2)).crash();
+    rig.write(1);
+  }
+
+  @Test
   void aNodeThatStopsCleanlyLeavesALeaderBehind() {
     rig.runSeconds(1);
     rig.world.await(rig.driver("a").handOver());

@@ -94,6 +94,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
+  public void avoidLeading() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean isLeading() {
     return true;
   }

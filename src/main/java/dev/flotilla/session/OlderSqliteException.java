@@ -1,0 +1,33 @@
+package dev.flotilla.session;
+
+/**
+ * A newer SQLite has written the database. This one might misread its schema, or write what breaks
+ * its indexes, so it runs nothing there.
+ */
+public final class OlderSqliteException extends RuntimeException {
+  private OlderSqliteException(int writer, int own) {
+    super(
+        "SQLite %s has written it, and the host has only %s; upgrade the host's SQLite"
+            .formatted(spell(writer), spell(own)));
+  }
+
+  /**
+   * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
+   * replicas, branches and other shards. The database must have no snapshot open.
+   */
+  static void check(Backing backing, int ownVersion) {
+    backing.beginRead();
+    try {
+      int writer = backing.pageCount() == 0 ? 0 : Header.writerVersion(backing.read(1));
+      if (writer > ownVersion) {
+        throw new OlderSqliteException(writer, ownVersion);
+      }
+    } finally {
+      backing.endRead();
+    }
+  }
+
+  private static String spell(int version) {
+    return "%d.%d.%d".formatted(version / 1_000_000, version / 1_000 % 1_000, version % 1_000);
+  }
+}
