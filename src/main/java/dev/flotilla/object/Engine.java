@@ -9,9 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.pages.Commit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +35,7 @@ final class Engine {
   private final Executor mailbox;
 
   private final Set<Connection> connections = new LinkedHashSet<>(2);
-  private final Deque<Request> parked = new ArrayDeque<>(1);
+  private final LockQueue parked = new LockQueue();
 
   /** A connection that no stream has left a trace on, with its statements still prepared. */
   private @Nullable Connection spare;
@@ -84,8 +82,7 @@ final class Engine {
   void poke() {
     post(() -> {
       long now = node.context.loop().nanoTime();
-      List<Request> late = parked.stream().filter(it -> now - it.deadlineNanos >= 0).toList();
-      parked.removeAll(late);
+      List<Request> late = parked.removeAll(request -> now - request.deadlineNanos >= 0);
       late.forEach(request -> takeTurn(request, /* wasParked= */ true));
     });
   }
@@ -175,7 +172,7 @@ final class Engine {
   private void resumeParked() {
     // Each gets at most one turn, because the log's backlog can park it again.
     for (int left = parked.size(); left > 0 && mayWrite(); left--) {
-      takeTurn(parked.removeFirst(), /* wasParked= */ true);
+      takeTurn(parked.removeNext(), /* wasParked= */ true);
     }
   }
 
@@ -206,7 +203,7 @@ final class Engine {
       if (wasParked && commits.isEmpty()) {
         parked.addFirst(request);
       } else {
-        parked.addLast(request);
+        parked.add(request);
       }
     }
     report(request, outcome);

@@ -35,6 +35,11 @@ final class Request {
     this.deadlineNanos = deadlineNanos;
   }
 
+  /** If so, it cannot keep the write lock past its turn. */
+  boolean closesStream() {
+    return query.getRequestsCount() > 0 && query.getRequestsList().getLast().hasClose();
+  }
+
   void succeed(Answer answer) {
     release();
     reply.complete(answer);

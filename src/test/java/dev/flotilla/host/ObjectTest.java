@@ -48,6 +48,23 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void aWriteWaitsForOneTransactionHoweverManyAreQueued() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> next = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    CompletableFuture<Answer> last = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(100));
+
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(write).isCompleted();
+    assertThat(next).isCompleted();
+    assertThat(last).isNotDone();
+  }
+
+  @Test
   void queuedTransactionsWhoseClientsHaveGoneDoNotTakeTurnsWithTheLock() {
     rig.run(rig.open(database, "BEGIN IMMEDIATE"));
     var ghosts =

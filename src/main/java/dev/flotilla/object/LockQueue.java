@@ -1,0 +1,57 @@
+package dev.flotilla.object;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which requests get an object's write lock. It belongs to the engine.
+ *
+ * <p>A request that closes its stream holds the lock for microseconds. Any other may keep it for
+ * several round trips to its client. In order of arrival, every write would wait for all of those
+ * ahead of it, and a slow spell would fill the queue. So before a request that may keep the lock
+ * has its turn, the brief ones that are waiting pass it, once.
+ */
+final class LockQueue {
+  private final Deque<Request> requests = new ArrayDeque<>(1);
+
+  /** Has let others pass, and so is not passed again. */
+  private @Nullable Request passed;
+
+  int size() {
+    return requests.size();
+  }
+
+  void add(Request request) {
+    requests.addLast(request);
+  }
+
+  /** Puts back a request whose turn came to nothing. */
+  void addFirst(Request request) {
+    requests.addFirst(request);
+  }
+
+  boolean remove(Request request) {
+    return requests.remove(request);
+  }
+
+  List<Request> removeAll(Predicate<Request> which) {
+    List<Request> removed = requests.stream().filter(which).toList();
+    requests.removeIf(which);
+    return removed;
+  }
+
+  Request removeNext() {
+    Request first = requests.getFirst();
+    if (!first.closesStream() && !first.equals(passed)) {
+      passed = first;
+      requests.addAll(removeAll(request -> !request.closesStream()));
+    }
+    if (requests.getFirst().equals(passed)) {
+      passed = null;
+    }
+    return requests.removeFirst();
+  }
+}
