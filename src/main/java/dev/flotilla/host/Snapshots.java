@@ -113,6 +113,12 @@ final class Snapshots {
 
   private Revision revisionAt(ObjectRecord record, long atMillis) {
     Volume volume = record.getVolume();
+    long now = context.loop().wallMillis();
+    if (shard.state.volumes.isInDoubt(sequenceOf(record), volume, atMillis, now)) {
+      throw Code.BAD_REQUEST.because(
+          "a clock jumped, so it is not known which writes to %s came before %s"
+              .formatted(record.getDatabase().getName(), Instant.ofEpochMilli(atMillis)));
+    }
     return shard
         .state
         .volumes

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.pages.Volumes;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Revision;
@@ -105,16 +106,16 @@ final class WorkingCopy {
     int freePages = pageCount == 0 ? 0 : freePages(pages);
 
     // Nothing has changed up to here, so a damaged page has left the copy as it was.
-    head =
-        Revision.newBuilder()
-            .setVersion(version)
-            .setPageCount(pageCount)
-            .setPagesInUse(pageCount - freePages)
-            .setTimeMillis(Math.max(nowMillis, head.getTimeMillis()))
-            .build();
+    Commit.Builder commit = Commit.newBuilder().setLayer(reader.layer()).setFamily(reader.family());
+    commit
+        .getRevisionBuilder()
+        .setVersion(version)
+        .setPageCount(pageCount)
+        .setPagesInUse(pageCount - freePages);
+    head = Volumes.stamp(commit, head, nowMillis).getRevision();
     unstored.addLast(new Unstored(version, pages));
     pages.forEach((number, page) -> cache.put(owner, number, page));
-    return split(changes, rows);
+    return split(commit, changes, rows);
   }
 
   /** The store now holds every commit up to {@code version}. */
@@ -164,10 +165,8 @@ final class WorkingCopy {
     return Page.freePages((first != null ? first : stored(1, head.getVersion())).bytes());
   }
 
-  private List<Commit> split(List<PageChange> changes, long rows) {
+  private static List<Commit> split(Commit.Builder part, List<PageChange> changes, long rows) {
     List<Commit> parts = new ArrayList<>(1);
-    Commit.Builder part =
-        Commit.newBuilder().setLayer(reader.layer()).setFamily(reader.family()).setRevision(head);
     int bytes = 0;
     for (PageChange change : changes) {
       if (bytes >= PART_BYTES) {

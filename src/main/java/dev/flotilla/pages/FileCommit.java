@@ -7,12 +7,14 @@ import dev.flotilla.wire.pages.Revision;
 /** Turns a whole file, a piece at a time, into the parts of one commit to an empty volume. */
 public final class FileCommit {
   private final Commit.Builder part;
+  private final Revision head;
   private final Revision.Builder revision;
   private int nextPage = 1;
   private int nextPart;
 
   public FileCommit(PageReader target, Revision head, int pageCount) {
     this.part = Commit.newBuilder().setLayer(target.layer()).setFamily(target.family());
+    this.head = head;
     this.revision = head.toBuilder().setVersion(head.getVersion() + 1).setPageCount(pageCount);
   }
 
@@ -34,7 +36,8 @@ public final class FileCommit {
       }
       part.addPages(Page.rewrite(nextPage++, null, revision.getVersion(), bytes).change());
     }
-    revision.setTimeMillis(Math.max(nowMillis, revision.getTimeMillis()));
-    return part.setRevision(revision).setMore(pagesLeft() > 0).build();
+    return Volumes.stamp(part.setRevision(revision), head, nowMillis)
+        .setMore(pagesLeft() > 0)
+        .build();
   }
 }

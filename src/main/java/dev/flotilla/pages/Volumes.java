@@ -7,6 +7,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.Ancestry;
+import dev.flotilla.wire.pages.ClockJump;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.PageChange;
@@ -21,6 +22,9 @@ import java.util.Optional;
  * Volume} that comes back, in the same batch.
  */
 public final class Volumes {
+  /** Leaders' clocks may differ by this much before it counts as a jump. */
+  private static final long SKEW_MILLIS = 1_000;
+
   private static final byte[] NOTHING = {};
 
   private final View store;
@@ -54,6 +58,25 @@ public final class Volumes {
     try (View.Scan scan = store.scan(STATE, from, keys.history(layer, floor))) {
       return Optional.of(scan.next() ? Records.parse(Revision.parser(), scan.value()) : floor);
     }
+  }
+
+  /**
+   * Whether a jump of the clock leaves it open which commits came before a time. If the clock has
+   * gone back to some moment, no commit from the last before that moment has a time to rely on.
+   */
+  public boolean isInDoubt(long layer, Volume volume, long timeMillis, long nowMillis) {
+    ClockJump jump = withJump(volume, nowMillis, volume.getHead()).getClockJump();
+    return timeMillis < jump.getUntilMillis()
+        && timeMillis
+            >= revisionAt(layer, volume, jump.getFromMillis())
+                .orElse(volume.getFloor())
+                .getTimeMillis();
+  }
+
+  /** Gives a commit its time, which is never before the head's. */
+  public static Commit.Builder stamp(Commit.Builder commit, Revision head, long nowMillis) {
+    commit.getRevisionBuilder().setTimeMillis(Math.max(nowMillis, head.getTimeMillis()));
+    return commit.setClockMillis(isBehind(nowMillis, head) ? nowMillis : 0);
   }
 
   public boolean hasPages(long layer) {
@@ -113,7 +136,9 @@ public final class Volumes {
     }
     forgetStaged(layer, commit.getPart(), batch);
     batch.put(STATE, keys.history(layer, revision), revision.toByteArray());
-    return volume.toBuilder().setHead(revision).clearStagedParts().build();
+    Volume after =
+        commit.getClockMillis() == 0 ? volume : withJump(volume, commit.getClockMillis(), revision);
+    return after.toBuilder().setHead(revision).clearStagedParts().build();
   }
 
   /** Gives up the history before {@code floor}. */
@@ -175,6 +200,25 @@ public final class Volumes {
     return volume.getIsBranch()
         ? requireNonNull(Records.get(store, STATE, keys.ancestry(layer), Ancestry.parser()))
         : Ancestry.getDefaultInstance();
+  }
+
+  /** Jumps that are both within the history count as one. */
+  private static Volume withJump(Volume volume, long clockMillis, Revision revision) {
+    if (!isBehind(clockMillis, revision)) {
+      return volume;
+    }
+    ClockJump earlier = volume.getClockJump();
+    boolean joins = earlier.getUntilMillis() > volume.getFloor().getTimeMillis();
+    return volume.toBuilder()
+        .setClockJump(
+            ClockJump.newBuilder()
+                .setFromMillis(joins ? Math.min(earlier.getFromMillis(), clockMillis) : clockMillis)
+                .setUntilMillis(revision.getTimeMillis()))
+        .build();
+  }
+
+  private static boolean isBehind(long clockMillis, Revision revision) {
+    return clockMillis < revision.getTimeMillis() - SKEW_MILLIS;
   }
 
   private static Volume.Builder startingAt(Revision revision) {

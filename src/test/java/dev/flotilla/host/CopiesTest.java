@@ -63,6 +63,35 @@ class CopiesTest extends OneDatabase {
   }
 
   @Test
+  void aMomentThatAClockJumpLeavesInDoubtIsRefused() {
+    long before = writeAndWait();
+    writeAndWait();
+    HostRig.HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofSeconds(30)));
+    long jumped = writeAndWait();
+    HostRig.HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofSeconds(-30)));
+    var doubtful = TakeSnapshot.newBuilder().setAtMillis(jumped - 29_000);
+    assertThat(world.awaitFailure(rig.snapshot(database, doubtful))).hasMessageContaining("jumped");
+
+    writeAndWait();
+    world.runFor(Duration.ofSeconds(40));
+    long after = writeAndWait();
+    assertThat(world.awaitFailure(rig.snapshot(database, doubtful))).hasMessageContaining("jumped");
+    assertThat(countAt(before)).isEqualTo(1);
+    assertThat(countAt(after)).isEqualTo(5);
+  }
+
+  private long writeAndWait() {
+    rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(2));
+    return rig.snapshot(database).getRevision().getTimeMillis();
+  }
+
+  private long countAt(long millis) {
+    var take = TakeSnapshot.newBuilder().setAtMillis(millis);
+    return rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT);
+  }
+
+  @Test
   void anOpenTransactionKeepsItsHistory() {
     rig.run(database, fill(100));
     String baton = rig.run(rig.open(database, "BEGIN", "SELECT * FROM sqlite_schema")).getBaton();
