@@ -7,17 +7,18 @@ import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.workload.Tenant.Creation;
+import dev.flotilla.client.EdgeClient;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chains of branches, each from the one before, which is written to and then deleted. A chain
- * starts at a busy database, and its last branch stays for the audit, to show that it kept all the
- * pages that it shared. Some are restores, which start from a moment of the last few seconds.
- */
+/** Branches, of which a few stay for the audit, to show that they kept the pages they shared. */
 final class Branching {
   private static final int CHAIN = 40;
+
+  /** Half as many again as make a snapshot a template. */
+  private static final int LITTER = 24;
+
   private static final int TRANSACTIONS = 6;
   private static final int PAUSE_MILLIS = 400;
   private static final int RESTORE_ODDS = 3;
@@ -26,30 +27,57 @@ final class Branching {
   private final Edges edges;
   private final Tenant tenant;
   private final Transactions transactions;
-  private final Supplier<Database> roots;
 
-  Branching(Edges edges, Tenant tenant, Transactions transactions, Supplier<Database> roots) {
+  Branching(Edges edges, Tenant tenant, Transactions transactions) {
     this.edges = edges;
     this.tenant = tenant;
     this.transactions = transactions;
-    this.roots = roots;
   }
 
-  void run(Deadline end) {
+  /**
+   * Each branch comes from the one before, which is written to and then deleted. A chain starts at
+   * a busy database. Some links are restores, from a moment of the last few seconds.
+   */
+  void chains(Supplier<Database> roots, Deadline end) {
     Database tip = null;
     for (int i = 0; !end.passed(); i++) {
       Database source = tip == null || i % CHAIN == 0 ? roots.get() : tip;
       boolean disposable = source.equals(tip);
-      tip = branch(tenant.name("branch-" + i), source);
+      tip = branch(edges::any, "branch-" + i, source, momentOf(source));
       for (int j = 0; j < TRANSACTIONS; j++) {
         transactions.any(tip != null && j % 2 == 0 ? tip : source);
         Deadline.dawdle(PAUSE_MILLIS);
       }
       if (disposable) {
-        String key = Tenant.newKey();
-        end.retry(() -> tenant.delete(source.name(), 0, key), done -> !done.inconclusive());
+        delete(source, end);
       }
     }
+  }
+
+  /** One edge branches a commit until it has been copied to other shards, and then the next. */
+  void litters(Database template, Deadline end) {
+    for (int litter = 0; !end.passed(); litter++) {
+      EdgeClient edge = edges.any();
+      for (int i = 1; i <= LITTER && !end.passed(); i++) {
+        if (i == LITTER) {
+          transactions.migrate(template);
+        }
+        Database branch =
+            branch(() -> edge, "copy-%d-%d".formatted(litter, i), template, Micros.NEVER);
+        if (branch != null) {
+          transactions.any(branch);
+          if (i != LITTER - 1) {
+            delete(branch, end);
+          }
+        }
+        Deadline.dawdle(2 * PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private void delete(Database database, Deadline end) {
+    String key = Tenant.newKey();
+    end.retry(() -> tenant.delete(database.name(), 0, key), done -> !done.inconclusive());
   }
 
   /** A recent time within the source's history, or {@code NEVER} for the present. */
@@ -64,14 +92,16 @@ final class Branching {
   }
 
   /** It outlasts the run if it must, because an audit cannot judge a branch of unknown origin. */
-  private @Nullable Database branch(Name name, Database source) {
+  private @Nullable Database branch(
+      Supplier<EdgeClient> via, String database, Database source, long time) {
+    Name name = tenant.name(database);
     Deadline patience = Deadline.after(Workload.PATIENCE);
     String key = Tenant.newKey();
-    long time = momentOf(source);
     long requested = Micros.now();
     Creation creation =
         patience.retry(
-            () -> tenant.branch(name, key, source, time), done -> !done.exchange().inconclusive());
+            () -> tenant.branch(via.get(), name, key, source, time),
+            done -> !done.exchange().inconclusive());
     Database branch = creation.database();
     if (branch == null) {
       return null;

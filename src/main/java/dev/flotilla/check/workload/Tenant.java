@@ -93,11 +93,15 @@ final class Tenant {
 
   Creation create(Name name, int generation, String key) {
     return create(
-        name, generation, key, edge -> at(edge).createDatabase(name.database(), GROUP, key));
+        edges.any(),
+        name,
+        generation,
+        key,
+        edge -> at(edge).createDatabase(name.database(), GROUP, key));
   }
 
   /** Branches the source as it was at {@code time}, or as it is now if that is {@code NEVER}. */
-  Creation branch(Name name, String key, Database source, long time) {
+  Creation branch(EdgeClient via, Name name, String key, Database source, long time) {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     body.put("name", name.database()).put("group", GROUP).put("token", true);
     ObjectNode seed =
@@ -107,6 +111,7 @@ final class Tenant {
     }
     Map<String, String> headers = Map.of("Idempotency-Key", key);
     return create(
+        via,
         name,
         0,
         key,
@@ -131,11 +136,12 @@ final class Tenant {
   }
 
   private Creation create(
+      EdgeClient via,
       Name name,
       int generation,
       String key,
       Function<EdgeClient, CompletableFuture<Reply<Created>>> call) {
-    Timed<Created> reply = Edges.send(edges.any(), call);
+    Timed<Created> reply = Edges.send(via, call);
     String id = reply.map(created -> created.database().id(), "");
     edges.record(new Create(reply.exchange(), name, generation, key, id));
     Created created = reply.body();

@@ -58,6 +58,7 @@ public final class Workload implements AutoCloseable {
   private final LimitCycle limitCycle;
   private final Rotation rotation;
   private final GroupRotation groupRotation;
+  private final Database template;
 
   /** Makes the accounts and the lasting databases, for which the cluster must be well. */
   public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
@@ -73,14 +74,19 @@ public final class Workload implements AutoCloseable {
     limitCycle = new LimitCycle(edges, limited, setUp);
     rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
     groupRotation = new GroupRotation(edges, rotating, rotating.mustCreate("db", setUp));
+    template = withLog("template", setUp);
     for (int i = 0; i < load.databases(); i++) {
-      Database database = lasting.mustCreate("db-" + i, setUp);
-      checkState(
-          setUp.retry(() -> transactions.migrate(database), done -> done),
-          "cannot make the tables of %s",
-          database.name());
-      databases.add(database);
+      databases.add(withLog("db-" + i, setUp));
     }
+  }
+
+  private Database withLog(String name, Deadline setUp) {
+    Database database = lasting.mustCreate(name, setUp);
+    checkState(
+        setUp.retry(() -> transactions.migrate(database), done -> done),
+        "cannot make the tables of %s",
+        database.name());
+    return database;
   }
 
   public void run(Duration duration) {
@@ -90,13 +96,15 @@ public final class Workload implements AutoCloseable {
   /** Returns when {@code over} says so and every request has ended. */
   public void run(BooleanSupplier over) {
     Deadline end = new Deadline(over);
+    Branching branching = new Branching(edges, lasting, transactions);
     try (Clients onlookers = new Clients();
         Clients clients = new Clients()) {
       clients.start(() -> atRate(load.rate(), end, () -> transactions.any(anyDatabase())));
       clients.start(() -> atRate(USAGE_READINGS_PER_SECOND, end, this::readUsage));
       clients.start(() -> limitCycle.run(end));
       clients.start(() -> idleInTransactions(end));
-      clients.start(() -> new Branching(edges, lasting, transactions, this::anyDatabase).run(end));
+      clients.start(() -> branching.chains(this::anyDatabase, end));
+      clients.start(() -> branching.litters(template, end));
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));
       for (int i = 0; i < load.names(); i++) {
