@@ -17,7 +17,6 @@ final class Link {
   private final World world;
   private final Machine from;
   private final Machine to;
-  private final int distance;
   private final long[] lastArrivalNanos = new long[Lane.values().length];
   private final Set<Endpoint.Call<?>> calls = new LinkedHashSet<>();
 
@@ -32,7 +31,6 @@ final class Link {
     this.world = world;
     this.from = from;
     this.to = to;
-    this.distance = from.node().distanceTo(to.node());
     this.works = allowsRoundTrip();
     this.believedToWork = works;
   }
@@ -60,7 +58,7 @@ final class Link {
 
   /** Runs {@code arrival} on {@code target}, after the lane's earlier messages. */
   void carry(Lane lane, Endpoint target, Runnable arrival) {
-    long nanos = world.nanos() + world.network().drawLatencyNanos(distance);
+    long nanos = world.nanos() + world.network().drawLatencyNanos(from.node(), to.node());
     nanos = Math.max(nanos, lastArrivalNanos[lane.ordinal()]);
     lastArrivalNanos[lane.ordinal()] = nanos;
     world.afterNanos(
@@ -122,7 +120,7 @@ final class Link {
       return world.random().nextLong(MAX_RECONNECT_NANOS);
     }
     boolean closed = !to.isUp() && to.isPowered() && !isCut(to, from);
-    return closed ? world.network().drawLatencyNanos(distance) : SimNetwork.SILENCE.toNanos();
+    return closed ? world.network().drawLatencyNanos(from.node(), to.node()) : SimNetwork.SILENCE.toNanos();
   }
 
   private void breakConnections() {

@@ -22,6 +22,7 @@ public final class Machine {
   private NodeContext context;
   private boolean powered = true;
   private long resumedAtNanos;
+  private long tasks;
 
   Machine(World world, Topology.Node node) {
     this.world = world;
@@ -125,6 +126,15 @@ public final class Machine {
   /** Each background task takes up to this long. The default is 200 microseconds. */
   public void setBackgroundTime(Duration most) {
     loop.setBackgroundTime(most);
+  }
+
+  /** The tasks, timers and messages that its processes have run. */
+  public long tasks() {
+    return tasks;
+  }
+
+  void countTask() {
+    tasks++;
   }
 
   boolean isPowered() {

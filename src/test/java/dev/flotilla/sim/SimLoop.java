@@ -112,6 +112,7 @@ final class SimLoop implements Loop {
 
   private void run(Runnable task) {
     world.enter(machine);
+    machine.countTask();
     task.run();
   }
 

@@ -1,5 +1,7 @@
 package dev.flotilla.sim;
 
+import dev.flotilla.fleet.Topology.Node;
+import java.util.function.ToLongBiFunction;
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -39,6 +41,7 @@ public final class SimNetwork {
   private final Multiset<Direction> cuts = HashMultiset.create();
   private final List<Consumer<Message>> observers = new ArrayList<>();
   private Predicate<Message> doomed = _ -> false;
+  private ToLongBiFunction<Node, Node> latencyNanos = (from, to) -> LATENCY_NANOS[from.distanceTo(to)];
   private double lossRate;
   private double delayRate;
   private long delayNanos;
@@ -55,6 +58,11 @@ public final class SimNetwork {
   /** Loses the messages that match, in place of any earlier rule. Each breaks its connection. */
   public void dropIf(Predicate<Message> rule) {
     doomed = rule;
+  }
+
+  /** Gives each pair of nodes its least one-way delay. */
+  public void setLatency(ToLongBiFunction<Node, Node> nanos) {
+    latencyNanos = nanos;
   }
 
   /** Loses this share of the messages between nodes. Each breaks its connection. */
@@ -140,9 +148,10 @@ public final class SimNetwork {
     return doomed.test(message) || (!message.from().equals(message.to()) && happens(lossRate));
   }
 
-  long drawLatencyNanos(int distance) {
-    long usual = world.random().nextLong(LATENCY_NANOS[distance], LATENCY_NANOS[distance] * 3 / 2);
-    return distance > 0 && happens(delayRate)
+  long drawLatencyNanos(Node from, Node to) {
+    long least = latencyNanos.applyAsLong(from, to);
+    long usual = world.random().nextLong(least, least * 3 / 2);
+    return from != to && happens(delayRate)
         ? usual + world.random().nextLong(delayNanos + 1)
         : usual;
   }

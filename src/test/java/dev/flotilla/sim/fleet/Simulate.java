@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code bin/simulate}. */
 @Command(
     name = "simulate",
-    subcommands = Planter.class,
+    subcommands = {Planter.class, Census.class},
     mixinStandardHelpOptions = true,
     description = "Runs whole fleets under faults, one for each seed. Exits with 1 if any fails.")
 public final class Simulate implements Callable<Integer> {

@@ -1,0 +1,125 @@
+package dev.flotilla.sim.fleet;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.HdrHistogram.Histogram;
+
+/** Creates, deletes and writes at steady rates, at every edge of a fleet. */
+final class Demand {
+  private static final List<StreamRequest> WRITE =
+      List.of(
+          Sql.chain(
+              List.of(
+                  Stmt.newBuilder().setSql("CREATE TABLE IF NOT EXISTS t (x)").build(),
+                  Stmt.newBuilder().setSql("INSERT INTO t VALUES (1)").build())),
+          Sql.CLOSE);
+
+  private record Home(Machine edge, Database database) {}
+
+  final Histogram createMillis = new Histogram(2);
+  final Multiset<String> failures = TreeMultiset.create();
+
+  private final Fleet fleet;
+  private final World world;
+  private final List<Claims.Api> accounts = new ArrayList<>();
+  private final List<Home> written = new ArrayList<>();
+  private long names;
+  private boolean running;
+
+  /** Makes the accounts, and the databases that will be written. */
+  Demand(Fleet fleet, int accountCount, int databases) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    for (int i = 0; i < accountCount; i++) {
+      String slug = "account" + i;
+      at(fleet.anyEdge(), edge -> edge.management().accounts().create(slug, OptionalLong.empty()))
+          .thenAccept(it -> accounts.add(new Claims.Api(it.getId(), slug, it.getLedgerShard())));
+    }
+    world.runUntil(() -> accounts.size() == accountCount);
+    for (int i = 0; i < databases; i++) {
+      Machine edge = fleet.anyEdge();
+      world.after(
+          Duration.ofNanos(i * 500_000L),
+          () -> create(edge, any(accounts)).thenAccept(it -> written.add(new Home(edge, it))));
+    }
+    world.runUntil(() -> written.size() + failures.size() >= databases);
+  }
+
+  /** Each database is deleted as soon as it has been made. */
+  void start(int createsPerSecond, int writesPerSecond) {
+    running = true;
+    createMillis.reset();
+    repeat(createsPerSecond, this::createAndDelete);
+    repeat(writesPerSecond, this::write);
+  }
+
+  void stop() {
+    running = false;
+  }
+
+  private void repeat(int perSecond, Runnable task) {
+    if (running && perSecond > 0) {
+      task.run();
+      long gapNanos = (long) (world.random().nextExponential() * 1e9 / perSecond);
+      world.after(Duration.ofNanos(gapNanos), () -> repeat(perSecond, task));
+    }
+  }
+
+  private void createAndDelete() {
+    Machine machine = fleet.anyEdge();
+    Claims.Api account = any(accounts);
+    create(machine, account)
+        .thenAccept(
+            it -> at(machine, edge -> edge.management().databases().delete(account, it.getName(), "")));
+  }
+
+  private CompletableFuture<Database> create(Machine machine, Claims.Api account) {
+    String name = "app-" + names++;
+    long start = world.nanos();
+    return at(machine, edge -> edge.management().databases().create(account, name, "default", ""))
+        .whenComplete((_, _) -> createMillis.recordValue((world.nanos() - start) / 1_000_000));
+  }
+
+  private void write() {
+    Home home = any(written);
+    Database database = home.database();
+    Queries.Access access =
+        new Queries.Access(
+            new DatabaseName(database.getAccount(), database.getName()),
+            Grant.newBuilder().setAccount(database.getAccount()).build(),
+            database.getRoute(),
+            0);
+    at(home.edge(), edge -> edge.queries().run(access, "", WRITE, new Queries.Caller("", () -> true)));
+  }
+
+  private <T> CompletableFuture<T> at(Machine machine, Function<Edge, CompletableFuture<T>> call) {
+    return CompletableFuture.completedFuture(fleet.edge(machine))
+        .thenComposeAsync(call, machine.context().loop())
+        .whenComplete((_, thrown) -> {
+          if (thrown != null) {
+            failures.add(Failure.of(thrown).code().name());
+          }
+        });
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(world.random().nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.fleet.Role.CONTROL;
+import static dev.flotilla.fleet.Role.EDGE;
+import static dev.flotilla.fleet.Role.HOST;
+import static dev.flotilla.fleet.Role.ROUTING;
+
+import dev.flotilla.consensus.Tuning;
+import dev.flotilla.control.Control;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.sim.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A large fleet with production's settings. Its regions stand in a ring, with the centre beside the
+ * first. Every node of a site is an edge and a host, and the first two are routing replicas too.
+ */
+record Globe(int regions, int sitesPerRegion, int nodesPerSite) {
+  private static final long MILLISECOND = 1_000_000;
+  private static final String CENTRE = "region-0";
+
+  /** Boots the fleet, and waits until all of its shards have been founded. */
+  Fleet boot(long seed) {
+    Scenario scenario =
+        new Scenario(
+            topology(),
+            EnumSet.noneOf(Fault.class),
+            Tuning.DEFAULT,
+            /* objectMemoryBytes= */ 1 << 30,
+            /* catalogOperationsPerSecond= */ 3_000,
+            Control.DEFAULT_LOST_AFTER,
+            /* clockDrift= */ 0.0005,
+            /* isLong= */ false);
+    World world = new World(seed, scenario.topology());
+    world.network().setLatency(this::latencyNanos);
+    Fleet fleet = new Fleet(world, scenario);
+    fleet.boot();
+    Duration step = Duration.ofSeconds(2);
+    for (int i = 0; new Health(world, fleet.reports()).ailment().isPresent(); i++) {
+      Check.PROGRESS.require(i < 150, "%s", new Health(world, fleet.reports()).ailment());
+      world.runFor(step);
+    }
+    return fleet;
+  }
+
+  private Topology topology() {
+    List<Node> nodes = new ArrayList<>();
+    for (int site = 0; site < regions * sitesPerRegion; site++) {
+      String name = "site-" + (site + 1);
+      String region = "region-" + (site / sitesPerRegion + 1);
+      for (int i = 0; i < nodesPerSite; i++) {
+        var roles = i < 2 ? Set.of(EDGE, ROUTING, HOST) : Set.of(EDGE, HOST);
+        nodes.add(new Node(name + "-" + (char) ('a' + i), name, region, roles));
+      }
+    }
+    nodes.add(new Node("control-1", "central", CENTRE, Set.of(CONTROL)));
+    nodes.add(new Node("control-2", "central", CENTRE, Set.of(CONTROL)));
+    return new Topology(nodes);
+  }
+
+  /** With the network's jitter, round trips between eight regions take 50 to 240 ms. */
+  private long latencyNanos(Node from, Node to) {
+    return switch (from.distanceTo(to)) {
+      case 0 -> 5_000;
+      case 1 -> 100_000;
+      case 2 -> 2 * MILLISECOND;
+      default -> {
+        int steps = Math.abs(placeOf(from) - placeOf(to));
+        yield (7 + 18L * Math.min(steps, regions - steps)) * MILLISECOND;
+      }
+    };
+  }
+
+  private static int placeOf(Node node) {
+    return Math.max(1, Integer.parseInt(node.region().substring("region-".length())));
+  }
+}
