@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.flotilla.routing.Gateways;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.routing.MapDirectory;
 import dev.flotilla.shard.ShardClient;
@@ -39,7 +40,7 @@ final class Courier {
   Courier(Term term) {
     this.term = term;
     this.map = term.log.map();
-    this.client = new ShardClient(term.context, new MapDirectory(map));
+    this.client = new ShardClient(term.context, Gateways.fromCentre(term.context), new MapDirectory(map));
   }
 
   /**

@@ -9,12 +9,14 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
 import dev.flotilla.protocol.NodeCalls;
+import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.session.Session;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.QuotaWatcher;
+import dev.flotilla.usage.Relay;
 import dev.flotilla.usage.Reporter;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roles of one node, put together. It knows the world only through its arguments. */
@@ -60,7 +63,7 @@ public final class Roles {
     if (context.self().has(Role.CONTROL)) {
       roles.startControl();
     }
-    if (context.self().has(Role.HOST) || context.self().has(Role.EDGE)) {
+    if (Stream.of(Role.ROUTING, Role.HOST, Role.EDGE).anyMatch(context.self()::has)) {
       roles.startDataPlane();
     }
     context
@@ -92,6 +95,7 @@ public final class Roles {
   private void startRouting() {
     RoutingReplica replica = new RoutingReplica(context);
     replica.start();
+    Gateway.serve(context.network());
     describers.add(replica::describe);
   }
 
@@ -106,16 +110,19 @@ public final class Roles {
     describers.add(control::describe);
   }
 
-  /** A host and an edge on one node share their clients, and what those have learned. */
+  /** The roles of one node share their clients, and what those have learned. */
   private void startDataPlane() {
     RoutingClient routing = new RoutingClient(context);
     ShardDirectory directory = new ShardDirectory(context, routing);
     ShardClient shards = new ShardClient(context, directory);
-    QuotaWatcher quotas = new QuotaWatcher(context, shards);
+    QuotaWatcher quotas = new QuotaWatcher(context);
     directory.start();
     quotas.start();
+    if (context.self().has(Role.ROUTING)) {
+      new Relay(context, shards).start();
+    }
     if (context.self().has(Role.HOST)) {
-      Reporter reporter = new Reporter(context, shards);
+      Reporter reporter = new Reporter(context);
       host =
           new Host(
               context,

@@ -1,5 +1,6 @@
 package dev.flotilla.shard;
 
+import dev.flotilla.transport.Caller;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
@@ -33,11 +34,17 @@ public final class ShardClient {
   }
 
   private final NodeContext context;
+  private final Caller caller;
   private final Directory directory;
   private final Map<Integer, String> leaders = new HashMap<>();
 
   public ShardClient(NodeContext context, Directory directory) {
+    this(context, context.network(), directory);
+  }
+
+  public ShardClient(NodeContext context, Caller caller, Directory directory) {
     this.context = context;
+    this.caller = caller;
     this.directory = directory;
   }
 
@@ -82,9 +89,7 @@ public final class ShardClient {
 
     void send(String node) {
       Duration left = Duration.ofNanos(deadlineNanos - context.loop().nanoTime());
-      context
-          .network()
-          .call(node, method, request, left)
+      caller.call(node, method, request, left)
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
               leaders.put(shard, node);

@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -47,6 +48,9 @@ final class Connection extends ByteToMessageDecoder {
     /** Bytes have arrived, though perhaps not yet a whole frame. */
     void onBytes();
 
+    /** The bytes so far end in the middle of a frame. */
+    default void onPartOfFrame() {}
+
     /** Throws if the peer has broken the protocol, which closes the connection. */
     void onFrame(byte kind, long tag, int method, byte[] body) throws IOException;
 
@@ -60,6 +64,8 @@ final class Connection extends ByteToMessageDecoder {
   private int maxBodyBytes = MAX_HANDSHAKE_BYTES;
   private @Nullable ByteBuf unflushed;
   private boolean flushScheduled;
+  private long paceNanos;
+  private long flushedNanos;
   private boolean closed;
 
   Connection(NettyLoop loop, Channel channel, Owner owner) {
@@ -82,6 +88,12 @@ final class Connection extends ByteToMessageDecoder {
     this.maxBodyBytes = maxBodyBytes;
   }
 
+  /** Keeps its writes to the socket as far apart as the lane asks. */
+  void pace(Method.Lane lane) {
+    paceNanos = lane.paceNanos();
+    flushedNanos = loop.nanoTime() - paceNanos;
+  }
+
   void signal(byte kind) {
     write(kind, 0, 0, Empty.getDefaultInstance());
   }
@@ -102,7 +114,12 @@ final class Connection extends ByteToMessageDecoder {
     }
     if (!flushScheduled) {
       flushScheduled = true;
-      loop.atEndOfTurn(this::flush);
+      long waitNanos = paceNanos == 0 ? 0 : flushedNanos + paceNanos - loop.nanoTime();
+      if (waitNanos > 0) {
+        loop.schedule(Duration.ofNanos(waitNanos), this::flush);
+      } else {
+        loop.atEndOfTurn(this::flush);
+      }
     }
   }
 
@@ -131,6 +148,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private void flush() {
     flushScheduled = false;
+    flushedNanos = paceNanos == 0 ? 0 : loop.nanoTime();
     handOver();
     channel.flush();
   }
@@ -161,6 +179,7 @@ final class Connection extends ByteToMessageDecoder {
       int missing = HEADER_BYTES + length - in.readableBytes();
       if (missing > 0) {
         in.ensureWritable(missing); // Grow once, not once for each piece of a large frame.
+        owner.onPartOfFrame();
         return;
       }
       byte kind = in.skipBytes(Integer.BYTES).readByte();

@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import com.google.common.base.Enums;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -22,8 +23,8 @@ final class Inbound implements Connection.Owner {
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
 
   /**
-   * While bytes arrive, a sign of life goes back at least this often. A ping cannot do that job
-   * alone, because it may be queued behind a large message.
+   * While bytes arrive that will have no answer soon, a sign of life goes back this often. A ping
+   * cannot do that job alone, because it may be queued behind a large message.
    */
   private static final long ALIVE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -55,7 +56,14 @@ final class Inbound implements Connection.Owner {
   }
 
   @Override
-  public void onBytes() {
+  public void onBytes() {}
+
+  @Override
+  public void onPartOfFrame() {
+    showLife();
+  }
+
+  private void showLife() {
     long now = endpoint.loop().nanoTime();
     if (state instanceof Trusted && now - lastAliveNanos >= ALIVE_NANOS) {
       lastAliveNanos = now;
@@ -72,6 +80,7 @@ final class Inbound implements Connection.Owner {
         endpoint.handshake().verify(hello, welcome, Proof.parseFrom(body));
         handshakeTimer.cancel();
         connection.trust(endpoint.maxMessageBytes());
+        Enums.getIfPresent(Method.Lane.class, hello.getLane()).toJavaUtil().ifPresent(connection::pace);
         state = new Trusted(hello.getFrom());
         onTrusted.accept(hello, connection);
       }
@@ -93,7 +102,10 @@ final class Inbound implements Connection.Owner {
       throws IOException {
     switch (kind) {
       case Connection.PING -> connection.signal(Connection.ALIVE);
-      case Connection.MESSAGE -> endpoint.handlers().receive(peer, method, body);
+      case Connection.MESSAGE -> {
+        showLife();
+        endpoint.handlers().receive(peer, method, body);
+      }
       case Connection.CALL ->
           endpoint
               .handlers()

@@ -23,9 +23,6 @@ final class Link {
   static final int SILENT_TICKS = 14;
   private static final int HANDSHAKE_TICKS = 60;
 
-  /** An unused link pings too, so that a dead one is seldom found by a call. */
-  private static final int IDLE_PING_TICKS = 40;
-
   private static final int MAX_MESSAGES = 1 << 16;
 
   private record Held(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {}
@@ -94,12 +91,13 @@ final class Link {
     }
   }
 
-  void tick(long nowNanos) {
+  /** An unused link pings after {@code idleTicks}, so that a dead one is seldom found by a call. */
+  void tick(long nowNanos, int idleTicks) {
     calls.failOverdue(nowNanos);
     refuseOverdue(nowNanos);
     quietTicks++;
     if (connection != null) {
-      watch(connection);
+      watch(connection, idleTicks);
     } else if (dial != null && ++silentTicks >= HANDSHAKE_TICKS) {
       onLost("it does not answer");
     } else if (!held.isEmpty() && silentTicks >= SILENT_TICKS + roundTripTicks) {
@@ -108,8 +106,8 @@ final class Link {
     }
   }
 
-  private void watch(Connection open) {
-    if (unacknowledged || calls.size() > 0 || quietTicks >= IDLE_PING_TICKS) {
+  private void watch(Connection open, int idleTicks) {
+    if (unacknowledged || calls.size() > 0 || quietTicks >= idleTicks) {
       silentTicks++;
     }
     if (silentTicks >= SILENT_TICKS + roundTripTicks) {
@@ -127,6 +125,7 @@ final class Link {
 
   void onOpen(Connection opened) {
     connection = opened;
+    opened.pace(lane);
     peer.onReached();
     onHeard();
   }

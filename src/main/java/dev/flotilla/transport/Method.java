@@ -21,6 +21,18 @@ public record Method<Q extends MessageLite, A extends MessageLite>(
     /** Queries, look-ups and management calls. */
     REQUEST,
     /** Snapshots and scrubs. */
-    BULK
+    BULK,
+    /** Many nodes' calls, between a gateway and the sequencer. They wait a little for company. */
+    TRUNK;
+
+    /** The least time between two writes to the socket. */
+    public long paceNanos() {
+      return this == TRUNK ? 5_000_000 : 0;
+    }
+  }
+
+  /** The same method, for a caller that sends it on another lane. */
+  public Method<Q, A> on(Lane other) {
+    return new Method<>(number, name, other, request, answer);
   }
 }

@@ -22,12 +22,18 @@ public final class NettyNetwork implements Network {
   /** How often time-outs and silence are looked for. */
   static final Duration TICK = Duration.ofMillis(50);
 
+  /** Unused links ping every 2 s, or as much more seldom as keeps a node to 40 pings a second. */
+  private static final int MIN_IDLE_TICKS = 40;
+
+  private static final int IDLE_PINGS_PER_TICK = 2;
+
   private final String self;
   private final NettyLoop loop;
   private final Endpoint endpoint;
   private final Handlers handlers;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final OpenCalls ownCalls;
+  private int linkCount;
 
   /** Makes no connection until one is needed. */
   public NettyNetwork(
@@ -143,8 +149,11 @@ public final class NettyNetwork implements Network {
   private void tick() {
     long now = loop.nanoTime();
     ownCalls.failOverdue(now);
+    int idleTicks = Math.max(MIN_IDLE_TICKS, linkCount / IDLE_PINGS_PER_TICK);
+    linkCount = 0;
     for (Peer peer : peers.values()) {
-      peer.tick(now);
+      peer.tick(now, idleTicks);
+      linkCount += peer.linkCount();
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.flotilla.transport;
 
 import com.google.protobuf.MessageLite;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * usually keep their order, but need not across a reconnection. A node can send to itself. No
  * handler runs, and no future completes, inside the call that sent the message.
  */
-public interface Network {
+public interface Network extends Caller {
   /** Serves one method. It may throw a failure, or complete its future with one. */
   interface Handler<Q, A> {
     CompletableFuture<A> handle(String from, Q request);
@@ -21,15 +20,6 @@ public interface Network {
   interface Listener<Q> {
     void receive(String from, Q message);
   }
-
-  /**
-   * Fails with the handler's own failure; with {@code UNREACHABLE} if the request was never sent;
-   * or with {@code OUTCOME_UNKNOWN} if it was sent and then the time ran out, the connection broke
-   * or the peer fell silent. A peer that is known to be down or silent gives {@code UNREACHABLE} at
-   * once, so a long timeout does not slow a failover.
-   */
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
-      String node, Method<Q, A> method, Q request, Duration timeout);
 
   /** Sends without an answer. The message is dropped if the peer is down or far behind. */
   <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message);

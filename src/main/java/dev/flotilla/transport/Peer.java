@@ -78,12 +78,16 @@ final class Peer {
     endpoint.loop().execute(() -> call.result().completeExceptionally(failure));
   }
 
-  void tick(long nowNanos) {
+  int linkCount() {
+    return links.size();
+  }
+
+  void tick(long nowNanos, int idleTicks) {
     if (++ticks % REDIAL_TICKS == 0 && isDown()) {
       link(Lane.URGENT).dial();
     }
     for (Link link : links.values()) {
-      link.tick(nowNanos);
+      link.tick(nowNanos, idleTicks);
     }
   }
 

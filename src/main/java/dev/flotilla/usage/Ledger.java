@@ -24,7 +24,7 @@ public final class Ledger {
     network.serve(
         LedgerCalls.REPORT, (_, report) -> shards.apply(report.getLedgerShard()).report(report));
     network.serve(
-        LedgerCalls.WATCH,
-        (_, watch) -> shards.apply(watch.getLedgerShard()).watch(watch.getVersion()));
+        LedgerCalls.QUOTAS,
+        (_, query) -> shards.apply(query.getLedgerShard()).quotas(query.getVersion()));
   }
 }

@@ -6,10 +6,10 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.UsageQuery;
-import dev.flotilla.wire.usage.WatchQuotas;
 
 /** What a ledger shard's leader serves. Another member fails with {@code NOT_LEADER}. */
 public final class LedgerCalls {
@@ -24,8 +24,9 @@ public final class LedgerCalls {
   static final Method<Report, Empty> REPORT =
       new Method<>(601, "ledger.report", Lane.REQUEST, Report.parser(), Empty.parser());
 
-  static final Method<WatchQuotas, QuotaUpdate> WATCH =
-      new Method<>(602, "ledger.watch", Lane.REQUEST, WatchQuotas.parser(), QuotaUpdate.parser());
+  /** A deposed leader may answer too, with an older version. */
+  static final Method<QuotaQuery, QuotaUpdate> QUOTAS =
+      new Method<>(602, "ledger.quotas", Lane.REQUEST, QuotaQuery.parser(), QuotaUpdate.parser());
 
   private LedgerCalls() {}
 }

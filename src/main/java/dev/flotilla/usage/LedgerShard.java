@@ -40,7 +40,7 @@ public final class LedgerShard extends Shard {
   /** Then the account and the data shard. The value is a {@link Total}. */
   private static final char TOTAL = 't';
 
-  /** A host has one report in flight, so this is reached only when commits stall. */
+  /** A relay sends a few reports a second, so this is reached only when commits stall. */
   private static final int MAX_REPORTS_IN_FLIGHT = 1_024;
 
   private final OverLimitSet overLimit;
@@ -48,7 +48,7 @@ public final class LedgerShard extends Shard {
 
   public LedgerShard(NodeContext context, Replica replica) {
     super(context, replica);
-    this.overLimit = new OverLimitSet(context, replica.shard());
+    this.overLimit = new OverLimitSet(context.store(), replica.shard());
   }
 
   CompletableFuture<Usage> usage(long account) {
@@ -83,8 +83,10 @@ public final class LedgerShard extends Shard {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  CompletableFuture<QuotaUpdate> watch(long version) {
-    return replica.isLeading() ? overLimit.watch(version) : failedFuture(replica.notLeader());
+  CompletableFuture<QuotaUpdate> quotas(long version) {
+    return replica.isLeading()
+        ? completedFuture(overLimit.since(version))
+        : failedFuture(replica.notLeader());
   }
 
   @Override
@@ -118,9 +120,7 @@ public final class LedgerShard extends Shard {
   }
 
   @Override
-  public void onDeposed() {
-    overLimit.failWatchers(replica.notLeader());
-  }
+  public void onDeposed() {}
 
   @Override
   public void close() {}

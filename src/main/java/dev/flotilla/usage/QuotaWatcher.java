@@ -1,48 +1,38 @@
 package dev.flotilla.usage;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.fleet.Shards;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.shard.ShardClient;
-import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.usage.QuotaNews;
 import dev.flotilla.wire.usage.QuotaUpdate;
-import dev.flotilla.wire.usage.WatchQuotas;
+import dev.flotilla.wire.usage.QuotaVersions;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * This node's copy of the accounts that are over their limits. It keeps one call waiting at each
- * ledger shard's leader. While it is cut off it keeps what it last heard, and it never goes back to
- * an older set, as a deposed leader might offer.
+ * This node's copy of the accounts that are over their limits, which it takes from a {@link Relay}.
+ * While it is cut off it keeps what it last heard, and it never goes back to an older set.
  */
 public final class QuotaWatcher implements Quotas {
-  private static final Logger LOG = LoggerFactory.getLogger(QuotaWatcher.class);
-
-  /** The gap between calls to one shard, and between looks for new shards. */
-  private static final Duration PAUSE = Duration.ofMillis(200);
-
-  private static final Duration TIMEOUT = OverLimitSet.HOLD.plusSeconds(1);
+  /** How often a node asks its relay, and a relay asks the ledger. */
+  static final Duration PERIOD = Duration.ofMillis(400);
 
   private final NodeContext context;
-  private final ShardClient shards;
-  private final Set<Integer> watched = new HashSet<>();
+  private final RelayClient relays;
+  private final QuotaVersions.Builder known = QuotaVersions.newBuilder();
 
   /** Each account that is over its limit, with its ledger shard. Only the loop writes it. */
   private final Map<Long, Integer> overLimit = new ConcurrentHashMap<>();
 
-  public QuotaWatcher(NodeContext context, ShardClient shards) {
+  public QuotaWatcher(NodeContext context) {
     this.context = context;
-    this.shards = shards;
+    this.relays = new RelayClient(context);
     context.metrics().gauge("flotilla.usage.accounts.blocked", overLimit, Map::size);
   }
 
   public void start() {
-    context.loop().repeat(Duration.ZERO, PAUSE, this::watchNewShards);
+    context.loop().execute(this::ask);
   }
 
   @Override
@@ -50,37 +40,24 @@ public final class QuotaWatcher implements Quotas {
     return overLimit.containsKey(account);
   }
 
-  private void watchNewShards() {
-    for (Placement placement : shards.directory().known()) {
-      if (!Shards.isLedger(placement.getShard())) {
-        break;
-      }
-      if (watched.add(placement.getShard())) {
-        watch(placement.getShard(), 0);
-      }
+  private void ask() {
+    relays
+        .call(RelayCalls.QUOTAS, known.build())
+        .thenAccept(this::hear)
+        .whenComplete((_, _) -> context.loop().schedule(PERIOD, this::ask));
+  }
+
+  private void hear(QuotaNews news) {
+    news.getUpdatesList().forEach(this::apply);
+    if (news.getStale()) {
+      relays.passOver();
     }
   }
 
-  private void watch(int shard, long version) {
-    WatchQuotas request =
-        WatchQuotas.newBuilder().setLedgerShard(shard).setVersion(version).build();
-    shards
-        .call(shard, LedgerCalls.WATCH, request, TIMEOUT)
-        .exceptionally(thrown -> {
-          LOG.debug("No word from ledger shard {}: {}", shard, Failure.of(thrown).getMessage());
-          return QuotaUpdate.getDefaultInstance();
-        })
-        .thenAccept(update -> {
-          if (update.getVersion() > version) {
-            apply(shard, update);
-          }
-          long latest = Math.max(version, update.getVersion());
-          context.loop().schedule(PAUSE, () -> watch(shard, latest));
-        });
-  }
-
   /** Other threads never see a gap in an account that stays over its limit. */
-  private void apply(int shard, QuotaUpdate update) {
+  private void apply(QuotaUpdate update) {
+    int shard = update.getLedgerShard();
+    known.putVersions(shard, update.getVersion());
     update.getOverList().forEach(account -> overLimit.put(account, shard));
     update.getNoLongerOverList().forEach(overLimit::remove);
     if (update.getWhole()) {

@@ -1,5 +1,6 @@
 package dev.flotilla.usage;
 
+import java.util.stream.Stream;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a host's committed totals to the ledger. It holds only the latest from each source, so
+ * Carries a host's committed totals to the ledger, by way of a {@link Relay}. It holds only the latest from each source, so
  * neither its memory nor its calls grow with the number of writes. It needs no disk: the totals are
  * in the data shards' state, and each new leader records them all again.
  */
@@ -30,8 +31,6 @@ public final class Reporter implements Meter {
   /** Under 100 KB, and a few milliseconds of the ledger's loop. */
   static final int MAX_TOTALS_IN_REPORT = 1_000;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   /** A total, and when the oldest change in it that the ledger may lack was recorded. */
   private record Unsent(Total total, long sinceNanos) {
     Unsent merge(Unsent later) {
@@ -41,14 +40,14 @@ public final class Reporter implements Meter {
     }
   }
 
+  private final NodeContext context;
   private final Loop loop;
-  private final ShardClient shards;
   private final Timer lag;
   private final Map<Integer, Outbox> outboxes = new TreeMap<>();
 
-  public Reporter(NodeContext context, ShardClient shards) {
+  public Reporter(NodeContext context) {
+    this.context = context;
     this.loop = context.loop();
-    this.shards = shards;
     this.lag =
         Timer.builder("flotilla.usage.lag")
             .description("From a commit on a data shard until the ledger has confirmed it")
@@ -64,6 +63,7 @@ public final class Reporter implements Meter {
 
   public void describe(NodeStatus.Builder status) {
     for (Outbox outbox : outboxes.values()) {
+      status.setUsageLagMillis(Math.max(status.getUsageLagMillis(), outbox.lagMillis()));
       if (outbox.lastFailure != null) {
         status.addStuck(
             "usage is waiting for ledger shard %d: %s"
@@ -76,7 +76,13 @@ public final class Reporter implements Meter {
   private final class Outbox {
     private final int ledgerShard;
     private final SequencedMap<Source, Unsent> unsent = new LinkedHashMap<>();
+    private final RelayClient relays = new RelayClient(context);
     private @Nullable Failure lastFailure;
+
+    /** The report in flight, or none. */
+    private List<Unsent> batch = List.of();
+
+    private long sentNanos;
 
     /** A report is in flight, or a call to {@link #send} is scheduled. */
     private boolean busy;
@@ -93,36 +99,46 @@ public final class Reporter implements Meter {
       }
     }
 
+    long lagMillis() {
+      long now = loop.nanoTime();
+      return Stream.concat(batch.stream(), unsent.values().stream().limit(1))
+          .mapToLong(each -> TimeUnit.NANOSECONDS.toMillis(now - each.sinceNanos()))
+          .max()
+          .orElse(0);
+    }
+
     private void send() {
       if (unsent.isEmpty()) {
         busy = false;
         return;
       }
-      List<Unsent> batch = new ArrayList<>();
+      batch = new ArrayList<>();
+      sentNanos = loop.nanoTime();
       while (!unsent.isEmpty() && batch.size() < MAX_TOTALS_IN_REPORT) {
         batch.add(unsent.pollFirstEntry().getValue());
       }
       Report.Builder report = Report.newBuilder().setLedgerShard(ledgerShard);
       batch.forEach(each -> report.addTotals(each.total()));
-      shards
-          .call(ledgerShard, LedgerCalls.REPORT, report.build(), TIMEOUT)
+      relays.call(RelayCalls.REPORT, report.build())
           .whenComplete((_, thrown) -> {
             if (thrown == null) {
-              onCommitted(batch);
+              onCommitted();
             } else {
-              onFailed(batch, Failure.of(thrown));
+              onFailed(Failure.of(thrown));
             }
+            batch = List.of();
           });
     }
 
-    private void onCommitted(List<Unsent> batch) {
+    private void onCommitted() {
       lastFailure = null;
       long now = loop.nanoTime();
       batch.forEach(each -> lag.record(now - each.sinceNanos(), TimeUnit.NANOSECONDS));
-      loop.schedule(batch.size() == MAX_TOTALS_IN_REPORT ? Duration.ZERO : PAUSE, this::send);
+      long leftNanos = batch.size() == MAX_TOTALS_IN_REPORT ? 0 : sentNanos + PAUSE.toNanos() - now;
+      loop.schedule(Duration.ofNanos(Math.max(0, leftNanos)), this::send);
     }
 
-    private void onFailed(List<Unsent> batch, Failure failure) {
+    private void onFailed(Failure failure) {
       lastFailure = failure;
       for (Unsent each : batch.reversed()) {
         Source source = Source.of(each.total());

@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -82,6 +83,7 @@ final class CatalogRig {
     if (context.self().has(Role.ROUTING)) {
       RoutingReplica replica = new RoutingReplica(context);
       replica.start();
+      Gateway.serve(context.network());
       describers.put(context.name(), replica::describe);
     }
     if (context.self().has(Role.HOST)) {

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.ShardClient;
-import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.catalog.Account;
@@ -17,19 +19,31 @@ import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** A ledger shard of one member on the node "ledger", and a client for it on the node "host". */
+/** A ledger shard of one member on the node "ledger", a node "host", and two relays in its site. */
 final class LedgerRig implements Replica, ShardClient.Directory {
   static final int SHARD = 1;
 
-  final World world = new World(1, Topologies.of("host", "ledger"));
+  final World world =
+      new World(
+          1,
+          new Topology(
+              List.of(
+                  new Node("host", "site-1", "region", Set.of(Role.HOST)),
+                  new Node("other-host", "site-1", "region", Set.of(Role.HOST)),
+                  new Node("relay-1", "site-1", "region", Set.of(Role.ROUTING)),
+                  new Node("relay-2", "site-1", "region", Set.of(Role.ROUTING)),
+                  new Node("ledger", "site-2", "region", Set.of(Role.HOST)))));
   final NodeContext host = world.context("host");
-  final ShardClient client = new ShardClient(host, this);
   LedgerShard ledger;
   long index;
 
   LedgerRig() {
+    for (String relay : List.of("relay-1", "relay-2")) {
+      world.machine(relay).boot(it -> new Relay(it, new ShardClient(it, this)).start());
+    }
     world
         .machine("ledger")
         .boot(context -> {

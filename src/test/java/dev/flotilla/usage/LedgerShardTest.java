@@ -75,12 +75,12 @@ class LedgerShardTest {
   void aWatcherThatMissedTooMuchIsSentTheWholeSet() {
     block(1);
     long version = since(0).getVersion();
-    for (int i = 0; i <= OverLimitSet.RECENT_CHANGES; i++) {
+    for (int i = 0; i <= QuotaSet.RECENT_CHANGES; i++) {
       block(2 + i);
     }
 
     assertThat(since(version).getWhole()).isTrue();
-    assertThat(since(version).getOverCount()).isEqualTo(OverLimitSet.RECENT_CHANGES + 2);
+    assertThat(since(version).getOverCount()).isEqualTo(QuotaSet.RECENT_CHANGES + 2);
   }
 
   @Test
@@ -100,6 +100,6 @@ class LedgerShardTest {
   }
 
   private QuotaUpdate since(long version) {
-    return rig.world.await(rig.ledger.watch(version));
+    return rig.world.await(rig.ledger.quotas(version));
   }
 }

@@ -17,14 +17,14 @@ import org.junit.jupiter.api.Test;
 class QuotaWatcherTest {
   private final LedgerRig rig = new LedgerRig();
   private final World world = rig.world;
-  private final QuotaWatcher watcher = new QuotaWatcher(rig.host, rig.client);
+  private final QuotaWatcher watcher = new QuotaWatcher(rig.host);
 
   @BeforeEach
   void blockAnAccount() {
     watcher.start();
     rig.setLimit(7, 100L);
     rig.report(total(1000, 7, 1, 1, 101));
-    world.runFor(ofMillis(20));
+    world.runFor(ofMillis(820));
   }
 
   @Test
@@ -33,7 +33,7 @@ class QuotaWatcherTest {
     assertThat(watcher.isOverLimit(8)).isFalse();
 
     rig.report(total(1000, 7, 2, 2, 100));
-    world.runFor(ofMillis(220));
+    world.runFor(ofMillis(820));
     assertThat(watcher.isOverLimit(7)).isFalse();
   }
 
@@ -43,9 +43,11 @@ class QuotaWatcherTest {
     world.network().observe(messages::add);
     world.runFor(ofSeconds(20));
 
+    assertThat(messages).allMatch(message -> message.body().getSerializedSize() <= 8);
     assertThat(messages)
-        .hasSizeBetween(10, 20)
-        .allMatch(message -> message.body().getSerializedSize() <= 4);
+        .filteredOn(message -> message.from().equals("host"))
+        .hasSizeBetween(49, 50);
+    assertThat(messages).filteredOn(message -> message.to().equals("ledger")).hasSize(2 * 50);
   }
 
   @Test
@@ -59,6 +61,26 @@ class QuotaWatcherTest {
     world.network().heal();
     world.runFor(ofSeconds(1));
     assertThat(watcher.isOverLimit(7)).isFalse();
+  }
+
+  @Test
+  void leavesARelayThatCannotReachTheLedger() {
+    world.network().cut("relay-1", "ledger");
+    rig.setLimit(7, null);
+
+    assertThat(world.runUntil(() -> !watcher.isOverLimit(7), ofSeconds(3))).isTrue();
+  }
+
+  @Test
+  void aRelayThatMissedAChangeAndItsUndoingStillTellsOfIt() {
+    world.network().cut("relay-2", "ledger");
+    rig.setLimit(7, null);
+    world.runUntil(() -> !watcher.isOverLimit(7));
+    world.machine("relay-1").crash();
+    rig.setLimit(7, 100L);
+    world.network().heal();
+
+    assertThat(world.runUntil(() -> watcher.isOverLimit(7), ofSeconds(3))).isTrue();
   }
 
   @Test

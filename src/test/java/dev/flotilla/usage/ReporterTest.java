@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ReporterTest {
   private final LedgerRig rig = new LedgerRig();
   private final World world = rig.world;
-  private final Reporter reporter = new Reporter(rig.host, rig.client);
+  private final Reporter reporter = new Reporter(rig.host);
   private final List<Report> sent = new ArrayList<>();
 
   @BeforeEach
@@ -25,7 +25,7 @@ class ReporterTest {
     world
         .network()
         .observe(message -> {
-          if (message.body() instanceof Report report) {
+          if (message.body() instanceof Report report && message.to().equals("ledger")) {
             sent.add(report);
           }
         });
@@ -37,9 +37,9 @@ class ReporterTest {
     world.runFor(ofSeconds(10));
 
     assertThat(rig.usage(7).getWrites()).isEqualTo(2_000);
-    assertThat(sent).hasSizeBetween(9, 11).allMatch(report -> report.getTotalsCount() == 1);
+    assertThat(sent).hasSizeBetween(9, 12).allMatch(report -> report.getTotalsCount() == 1);
     assertThat(rig.host.metrics().timer("flotilla.usage.lag").max(TimeUnit.MILLISECONDS))
-        .isBetween(200.0, 220.0);
+        .isBetween(200.0, 420.0);
   }
 
   @Test
@@ -73,6 +73,29 @@ class ReporterTest {
     world.runFor(ofSeconds(1));
     assertThat(rig.usage(7).getWrites()).isEqualTo(5_000);
     assertThat(stuck()).isEmpty();
+  }
+
+  @Test
+  void theHostsOfASiteShareTheirReports() {
+    Reporter other = new Reporter(world.context("other-host"));
+    for (int i = 1; i <= 2_000; i++) {
+      other.record(total(1001, 7, i, i, 0));
+      reporter.record(total(1000, 7, i, i, 0));
+      world.runFor(ofMillis(1));
+    }
+    world.runFor(ofSeconds(1));
+
+    assertThat(rig.usage(7).getWrites()).isEqualTo(4_000);
+    assertThat(sent).hasSizeBetween(9, 12);
+  }
+
+  @Test
+  void anotherRelayStandsIn() {
+    world.network().cut("relay-1", "ledger");
+    write(1_000);
+    world.runFor(ofSeconds(2));
+
+    assertThat(rig.usage(7).getWrites()).isEqualTo(1_000);
   }
 
   /** One write a millisecond. */

@@ -2,6 +2,7 @@ package dev.flotilla.edge.manage;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.flotilla.routing.Gateways;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -28,12 +29,14 @@ final class SequencerClient {
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final NodeContext context;
+  private final Gateways gateways;
 
   /** The position among the control nodes of the last one that acted as the sequencer. */
   private int active;
 
   SequencerClient(NodeContext context) {
     this.context = context;
+    this.gateways = Gateways.toCentre(context);
   }
 
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
@@ -76,9 +79,7 @@ final class SequencerClient {
         return;
       }
       int position = (first + attempts++) % nodes.size();
-      context
-          .network()
-          .call(nodes.get(position).name(), method, request, DEADLINE.minus(elapsed))
+      gateways.call(nodes.get(position).name(), method, request, DEADLINE.minus(elapsed))
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
               active = position;

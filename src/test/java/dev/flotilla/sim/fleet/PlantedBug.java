@@ -85,8 +85,7 @@ enum PlantedBug {
       "host/DataShard", "state.totals.forEach(services.meter()::record);", ""),
   LIMIT_IS_HEARD_LATE(
       "usage/QuotaWatcher",
-      "schedule(PAUSE, () -> watch(",
-      "schedule(PAUSE.multipliedBy(40), () -> watch(");
+      "schedule(PERIOD, this::ask)", "schedule(PERIOD.multipliedBy(20), this::ask)");
 
   /** The class to change, under dev/flotilla. */
   final String file;

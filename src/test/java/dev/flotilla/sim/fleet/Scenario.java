@@ -82,6 +82,8 @@ record Scenario(
       case 3 -> addSites(nodes, 3, 1, List.of(EnumSet.of(EDGE, ROUTING), EnumSet.of(HOST)));
       case 4, 5 -> addSites(nodes, random.nextInt(4, 6), 1, List.of(all));
       case 6 -> addSites(nodes, 6, 2, List.of(all));
+      // Large enough for gateways, and for the feed to be passed on.
+      case 7 -> addSites(nodes, 5, 1, List.of(all, EnumSet.of(ROUTING, HOST)));
       default -> addSites(nodes, 3, 1, List.of(all));
     }
     for (int i = random.nextInt(4) == 0 ? 1 : 2; i > 0; i--) {

@@ -15,7 +15,7 @@ import java.util.function.ToDoubleFunction;
 
 /** What each node sent, received and ran in a stretch of time. Rates are for one second. */
 final class Traffic {
-  /** One node's share. A packet is what a connection carries one way at one instant. */
+  /** One node's share. A packet is what a connection carries one way at one instant, or in one step of its pace. */
   static final class Load {
     final Map<String, Double> messagesByMethod = new HashMap<>();
     double messages;
@@ -77,7 +77,7 @@ final class Traffic {
     int way = message.isAnswer() ? 1 : 0;
     boolean isNewPacket = world.nanos() > last[way];
     if (isNewPacket) {
-      last[way] = world.nanos();
+      last[way] = Math.max(world.nanos(), last[way] + lane.paceNanos());
     }
     for (Load load : ends) {
       load.messages += weight;

@@ -1,0 +1,97 @@
+package dev.flotilla.usage;
+
+import dev.flotilla.wire.usage.QuotaUpdate;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * One ledger shard's accounts that are over their limits, with its latest changes. The version is
+ * an index in that shard's log, so every copy gives the same set for the same version.
+ */
+final class QuotaSet {
+  /** A node that has missed more changes than this is sent the whole set. */
+  static final int RECENT_CHANGES = 4_096;
+
+  private record Change(long version, long account) {}
+
+  private final int ledgerShard;
+  private final Set<Long> accounts = new LinkedHashSet<>();
+  private long version;
+
+  /** Every change after the version {@link #recentSince}, oldest first. */
+  private final Deque<Change> recent = new ArrayDeque<>();
+
+  private long recentSince;
+
+  QuotaSet(int ledgerShard) {
+    this.ledgerShard = ledgerShard;
+  }
+
+  long version() {
+    return version;
+  }
+
+  boolean contains(long account) {
+    return accounts.contains(account);
+  }
+
+  void reset(long newVersion, Collection<Long> over) {
+    version = newVersion;
+    recentSince = newVersion;
+    recent.clear();
+    accounts.clear();
+    accounts.addAll(over);
+  }
+
+  void change(long newVersion, long account, boolean over) {
+    version = newVersion;
+    if (over) {
+      accounts.add(account);
+    } else {
+      accounts.remove(account);
+    }
+    recent.add(new Change(newVersion, account));
+    if (recent.size() > RECENT_CHANGES) {
+      recentSince = recent.remove().version();
+    }
+  }
+
+  /**
+   * Takes another copy's answer to this one's version, unless it is older, as a deposed leader's may
+   * be. An account that has changed and changed back is recorded too, for the sake of a node that
+   * heard of the first change elsewhere.
+   */
+  void follow(QuotaUpdate update) {
+    if (update.getVersion() <= version) {
+      return;
+    }
+    if (update.getWhole()) {
+      reset(update.getVersion(), update.getOverList());
+    } else {
+      update.getOverList().forEach(account -> change(update.getVersion(), account, true));
+      update.getNoLongerOverList().forEach(account -> change(update.getVersion(), account, false));
+    }
+  }
+
+  QuotaUpdate since(long known) {
+    QuotaUpdate.Builder update =
+        QuotaUpdate.newBuilder().setLedgerShard(ledgerShard).setVersion(version);
+    if (known == 0 || known < recentSince) {
+      return update.setWhole(true).addAllOver(accounts).build();
+    }
+    for (Change change : recent.reversed()) {
+      if (change.version() <= known) {
+        break;
+      }
+      if (accounts.contains(change.account())) {
+        update.addOver(change.account());
+      } else {
+        update.addNoLongerOver(change.account());
+      }
+    }
+    return update.build();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.flotilla.usage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.usage.QuotaNews;
+import dev.flotilla.wire.usage.QuotaQuery;
+import dev.flotilla.wire.usage.QuotaVersions;
+import dev.flotilla.wire.usage.Report;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stands between a site's nodes and the ledger, so that the ledger's calls follow the number of
+ * sites. It joins the hosts' reports, and keeps a copy of the accounts that are over their limits.
+ * It holds nothing that a node would not send or ask again, so any relay can stand in for another.
+ */
+public final class Relay {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A copy that has had no word for this long sends its readers to another relay. */
+  private static final Duration STALE = Duration.ofMillis(1_500);
+
+  private record Waiting(Report report, CompletableFuture<Empty> answer) {}
+
+  private final NodeContext context;
+  private final Loop loop;
+  private final ShardClient shards;
+  private final Map<Integer, Line> lines = new TreeMap<>();
+
+  public Relay(NodeContext context, ShardClient shards) {
+    this.context = context;
+    this.loop = context.loop();
+    this.shards = shards;
+  }
+
+  public void start() {
+    context
+        .network()
+        .serve(RelayCalls.REPORT, (_, report) -> line(report.getLedgerShard()).add(report));
+    context.network().serve(RelayCalls.QUOTAS, (_, known) -> completedFuture(news(known)));
+    loop.repeat(Duration.ZERO, QuotaWatcher.PERIOD, this::askLedger);
+  }
+
+  private Line line(int ledgerShard) {
+    return lines.computeIfAbsent(ledgerShard, Line::new);
+  }
+
+  private void askLedger() {
+    for (Placement placement : shards.directory().known()) {
+      if (!Shards.isLedger(placement.getShard())) {
+        break;
+      }
+      line(placement.getShard()).ask();
+    }
+  }
+
+  private QuotaNews news(QuotaVersions known) {
+    QuotaNews.Builder news = QuotaNews.newBuilder().setStale(lines.isEmpty());
+    lines.forEach((shard, line) -> {
+      long version = known.getVersionsOrDefault(shard, 0);
+      if (line.overLimit.version() > version) {
+        news.addUpdates(line.overLimit.since(version));
+      }
+      if (loop.nanoTime() - line.heardNanos > STALE.toNanos()) {
+        news.setStale(true);
+      }
+    });
+    return news.build();
+  }
+
+  /** The traffic with one ledger shard. */
+  private final class Line {
+    private final int shard;
+    private final QuotaSet overLimit;
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private long heardNanos = loop.nanoTime();
+    private boolean asking;
+
+    /** A call to {@link #send} is scheduled. */
+    private boolean busy;
+
+    Line(int shard) {
+      this.shard = shard;
+      this.overLimit = new QuotaSet(shard);
+    }
+
+    void ask() {
+      if (asking) {
+        return;
+      }
+      asking = true;
+      QuotaQuery query =
+          QuotaQuery.newBuilder().setLedgerShard(shard).setVersion(overLimit.version()).build();
+      shards
+          .call(shard, LedgerCalls.QUOTAS, query, TIMEOUT)
+          .whenComplete((update, thrown) -> {
+            asking = false;
+            if (thrown == null) {
+              heardNanos = loop.nanoTime();
+              overLimit.follow(update);
+            }
+          });
+    }
+
+    /** A host has one report in flight to each ledger shard, which bounds the queue. */
+    CompletableFuture<Empty> add(Report report) {
+      Waiting next = new Waiting(report, new CompletableFuture<>());
+      waiting.add(next);
+      if (!busy) {
+        busy = true;
+        loop.execute(this::send);
+      }
+      return next.answer();
+    }
+
+    private void send() {
+      busy = !waiting.isEmpty();
+      if (!busy) {
+        return;
+      }
+      Report.Builder joined = Report.newBuilder().setLedgerShard(shard);
+      Queue<Waiting> senders = new ArrayDeque<>();
+      while (!waiting.isEmpty() && joined.getTotalsCount() < Reporter.MAX_TOTALS_IN_REPORT) {
+        joined.addAllTotals(waiting.element().report().getTotalsList());
+        senders.add(waiting.remove());
+      }
+      shards
+          .call(shard, LedgerCalls.REPORT, joined.build(), TIMEOUT)
+          .whenComplete((done, thrown) -> {
+            for (Waiting sender : senders) {
+              if (thrown == null) {
+                sender.answer().complete(done);
+              } else {
+                sender.answer().completeExceptionally(thrown);
+              }
+            }
+          });
+      boolean full = joined.getTotalsCount() >= Reporter.MAX_TOTALS_IN_REPORT;
+      loop.schedule(full ? Duration.ZERO : Reporter.PAUSE, this::send);
+    }
+  }
+}
