@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.sim.Topologies;
@@ -66,9 +67,18 @@ public final class ReplicaBenchmark {
     Topology topology = Topologies.of("a");
     new ReplicaBenchmark(
             new NodeContext(
-                topology.node("a"), topology, Limits.DEFAULT, loop, null, null, store, null, metrics))
+                topology.node("a"),
+                new Roster(topology, store),
+                Limits.DEFAULT,
+                loop,
+                null,
+                null,
+                store,
+                null,
+                metrics))
         .run(Long.parseLong(args[1]), Long.parseLong(args[2]));
-    System.out.printf("%,.0f MB of tables%n", metrics.get("flotilla.store.table.bytes").gauge().value() / 1e6);
+    System.out.printf(
+        "%,.0f MB of tables%n", metrics.get("flotilla.store.table.bytes").gauge().value() / 1e6);
     loop.close();
     store.close();
     MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
