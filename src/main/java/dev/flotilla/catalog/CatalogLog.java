@@ -242,7 +242,7 @@ public final class CatalogLog {
       for (long sequence : sweep.obsolete(entry)) {
         batch.delete(space, Keys.entry(sequence));
         if (entry.getShard() != 0) {
-          batch.delete(space, Keys.inShard(entry.getShard(), sequence));
+          batch.delete(space, Keys.inShard(Changes.shardOfObsolete(entry), sequence));
         }
       }
       map.forget(sweep, entry, batch);

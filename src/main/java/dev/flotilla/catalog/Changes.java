@@ -2,6 +2,8 @@ package dev.flotilla.catalog;
 
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
+import org.jspecify.annotations.Nullable;
 
 /** What the kinds of entry have in common. */
 public final class Changes {
@@ -9,24 +11,56 @@ public final class Changes {
 
   /** Whether the entry leaves a database alive. */
   public static boolean isLiveDatabase(Entry entry) {
-    return entry.hasDatabaseCreated() || entry.hasDatabaseChanged();
+    return entry.hasDatabaseCreated()
+        || entry.hasDatabaseChanged()
+        || entry.hasMoveStarted()
+        || entry.hasMoveEnded();
   }
 
-  /** The database that an entry creates, changes or deletes. */
+  /** The database that an entry creates, changes, moves or deletes. */
   public static Database database(Entry entry) {
     return switch (entry.getChangeCase()) {
       case DATABASE_CREATED -> entry.getDatabaseCreated();
       case DATABASE_CHANGED -> entry.getDatabaseChanged();
       case DATABASE_DELETED -> entry.getDatabaseDeleted();
+      case MOVE_STARTED -> entry.getMoveStarted();
+      case MOVE_ENDED -> entry.getMoveEnded().getDatabase();
       default -> throw new IllegalArgumentException("not a database's entry");
+    };
+  }
+
+  /** The route that an entry brings to its shard, if any. */
+  public static @Nullable Route joining(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case DATABASE_CREATED -> entry.getDatabaseCreated().getRoute();
+      case MOVE_STARTED -> entry.getMoveStarted().getMovingTo();
+      default -> null;
+    };
+  }
+
+  /** The route that an entry takes from its shard, if any. */
+  public static @Nullable Route leaving(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case DATABASE_DELETED -> entry.getDatabaseDeleted().getRoute();
+      case MOVE_ENDED -> entry.getMoveEnded().getVacated();
+      default -> null;
     };
   }
 
   /** What an entry does to its shard's digest. Doing it twice undoes it. */
   public static long digestChange(Entry entry) {
-    return entry.hasDatabaseCreated() || entry.hasDatabaseDeleted()
-        ? Digests.of(database(entry).getRoute())
-        : 0;
+    Route route = joining(entry) != null ? joining(entry) : leaving(entry);
+    return route == null ? 0 : Digests.of(route);
+  }
+
+  /** What an entry does to its shard's number of databases. */
+  static int countChange(Entry entry) {
+    return (joining(entry) == null ? 0 : 1) - (leaving(entry) == null ? 0 : 1);
+  }
+
+  /** The shard of the entries that an entry makes obsolete. */
+  static int shardOfObsolete(Entry entry) {
+    return entry.getReplacedShard() != 0 ? entry.getReplacedShard() : entry.getShard();
   }
 
   /** Whether a replay needs the entry only to undo an earlier one, if at all. */

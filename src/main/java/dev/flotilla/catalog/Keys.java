@@ -86,9 +86,8 @@ final class Keys {
     return switch (entry.getChangeCase()) {
       case ACCOUNT ->
           List.of(account(entry.getAccount().getId()), slug(entry.getAccount().getSlug()));
-      case DATABASE_CREATED -> subjects(entry.getDatabaseCreated());
-      case DATABASE_DELETED -> subjects(entry.getDatabaseDeleted());
-      case DATABASE_CHANGED -> subjects(entry.getDatabaseChanged());
+      case DATABASE_CREATED, DATABASE_DELETED, DATABASE_CHANGED, MOVE_STARTED, MOVE_ENDED ->
+          subjects(Changes.database(entry));
       case GROUP_CREATED -> subjects(entry.getGroupCreated());
       case GROUP_DELETED -> subjects(entry.getGroupDeleted());
       case PLACEMENT -> List.of(placement(entry.getPlacement().getShard()));

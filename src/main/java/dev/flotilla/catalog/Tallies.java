@@ -47,13 +47,12 @@ public final class Tallies {
       restoreLastEntries(entry.getCheckpoint());
     } else if (entry.getShard() != 0) {
       ShardTally before = of(entry.getShard());
-      int born = (entry.hasDatabaseCreated() ? 1 : 0) - (entry.hasDatabaseDeleted() ? 1 : 0);
       set(
           entry.getShard(),
           ShardTally.newBuilder()
               .setLast(entry.getSequence())
               .setDigest(before.getDigest() ^ Changes.digestChange(entry))
-              .setDatabases(before.getDatabases() + born));
+              .setDatabases(before.getDatabases() + Changes.countChange(entry)));
     }
   }
 

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "db",
     description = "Manage databases.",
-    subcommands = {ImportCommand.class, ExportCommand.class},
+    subcommands = {ImportCommand.class, ExportCommand.class, MoveCommand.class},
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla db create shop",

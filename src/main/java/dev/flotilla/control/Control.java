@@ -10,6 +10,7 @@ import dev.flotilla.catalog.FeedSource;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Space;
@@ -94,6 +95,9 @@ public final class Control {
         office -> office.databases::change);
     serve(
         ControlCalls.ROTATE_GROUP, RotateGroup::getAccount, office -> office.accounts::rotateGroup);
+    serve(MoveCalls.START, _ -> OPERATOR, office -> office.moves::start);
+    serve(MoveCalls.WATCH, _ -> OPERATOR, office -> office.moves::watch);
+    context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(log, trimmer);
     context

@@ -32,16 +32,18 @@ final class Databases {
   private final CatalogMap map;
   private final Sequencer sequencer;
   private final ShardChooser chooser;
+  private final Moves moves;
 
   /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
       Caffeine.newBuilder().maximumSize(CACHED_ACCOUNTS).executor(Runnable::run).build();
 
-  Databases(Term term, Sequencer sequencer, ShardChooser chooser) {
+  Databases(Term term, Sequencer sequencer, ShardChooser chooser, Moves moves) {
     this.term = term;
     this.map = term.log.map();
     this.sequencer = sequencer;
     this.chooser = chooser;
+    this.moves = moves;
   }
 
   void create(Request<Database> request, CreateDatabase create) {
@@ -61,8 +63,14 @@ final class Databases {
     } else if (latest != null && Changes.isLiveDatabase(latest)) {
       request.refuse(null, Code.CONFLICT.because("a database named " + name + " already exists"));
     } else {
-      createUnderFreeName(request, create, key);
+      createUnderFreeName(request, create.hasSeed() ? followingSource(create) : create, key);
     }
+  }
+
+  private CreateDatabase followingSource(CreateDatabase branch) {
+    return branch.toBuilder()
+        .setSeed(moves.followed(branch.getAccount(), branch.getSeed()))
+        .build();
   }
 
   private void createUnderFreeName(
@@ -156,6 +164,8 @@ final class Databases {
       request.refuse(latest, noSuchDatabase(name));
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
       request.refuse(latest, Code.FORBIDDEN.because(name + " has delete protection on"));
+    } else if (Moves.isOpen(latest)) {
+      request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
     } else {
       request.carryOut(deleting(latest, key), Changes.database(latest));
     }
@@ -163,30 +173,38 @@ final class Databases {
 
   private Entry.Builder deleting(Entry latest, ByteString key) {
     Entry create = createOf(latest);
-    Entry.Builder delete = Sequencer.replacing(create);
-    if (latest.hasDatabaseChanged()) {
-      delete.addReplaces(latest.getSequence());
-    }
-    return delete
+    return succeeding(latest)
+        .addReplaces(create.getSequence())
         .setDatabaseDeleted(Changes.database(latest))
         .setShard(latest.getShard())
         .setRequestKey(key)
-        .setRetained(!key.isEmpty() || !create.getRequestKey().isEmpty());
+        .setRetained(latest.getRetained() || !key.isEmpty() || !create.getRequestKey().isEmpty());
   }
 
-  /** A change replaces only an earlier change, because a replay counts creates. */
+  /**
+   * The start of a live database's next entry. It replaces only an earlier change, because a replay
+   * counts the others. It must not be trimmed before the earlier entries that are kept for a day.
+   */
+  static Entry.Builder succeeding(Entry latest) {
+    return Sequencer.replacing(latest.hasDatabaseChanged() ? latest : null)
+        .setRetained(latest.getRetained());
+  }
+
   void change(Request<Database> request, ChangeDatabase change) {
     Entry latest = map.database(change.getAccount(), change.getName());
     if (latest == null || latest.hasDatabaseDeleted()) {
       request.refuse(latest, noSuchDatabase(change.getName()));
       return;
     }
+    if (Moves.isOpen(latest)) {
+      request.decideAfter(
+          moves.end(latest, "its configuration or tokens were changed"),
+          () -> change(request, change));
+      return;
+    }
     Database changed = changed(Changes.database(latest), change);
     request.carryOut(
-        Sequencer.replacing(latest.hasDatabaseChanged() ? latest : null)
-            .setDatabaseChanged(changed)
-            .setShard(latest.getShard()),
-        changed);
+        succeeding(latest).setDatabaseChanged(changed).setShard(latest.getShard()), changed);
   }
 
   private static Database changed(Database before, ChangeDatabase change) {
@@ -209,6 +227,7 @@ final class Databases {
         .build();
   }
 
+  /** The entry that brought a database to its shard. */
   private Entry createOf(Entry live) {
     return live.hasDatabaseCreated()
         ? live
@@ -219,7 +238,7 @@ final class Databases {
     return Changes.database(entry).getRoute().equals(database.getRoute());
   }
 
-  private static Failure noSuchDatabase(String name) {
+  static Failure noSuchDatabase(String name) {
     return Code.NOT_FOUND.because("there is no database named " + name);
   }
 

@@ -9,6 +9,7 @@ final class Office {
   final Admission admission;
   final Accounts accounts;
   final Databases databases;
+  final Moves moves;
   final Repairs repairs;
   final Nodes nodes;
   private final Term term;
@@ -24,7 +25,8 @@ final class Office {
     this.sequencer = sequencer;
     this.admission = new Admission(term, sequencer, operationsPerSecond);
     this.accounts = new Accounts(term, sequencer, chooser);
-    this.databases = new Databases(term, sequencer, chooser);
+    this.moves = new Moves(term, sequencer);
+    this.databases = new Databases(term, sequencer, chooser, moves);
     this.repairs = new Repairs(term, sequencer);
     this.nodes = new Nodes(term, sequencer);
     this.placer = new Placer(term, sequencer);

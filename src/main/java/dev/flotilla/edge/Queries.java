@@ -131,8 +131,8 @@ public final class Queries {
     if (route == null) {
       return checkGroup(access).thenCompose(_ -> locator.call(access.name(), attempt));
     }
-    return attempt
-        .apply(route)
+    return locator
+        .call(access.name(), route, attempt)
         .exceptionallyCompose(
             thrown -> failedFuture(explain(Failure.of(thrown), access.name(), route)));
   }

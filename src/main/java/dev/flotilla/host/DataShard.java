@@ -11,6 +11,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.shard.ObjectPage;
 import dev.flotilla.wire.shard.Receipt;
@@ -48,6 +49,11 @@ final class DataShard extends Shard implements ShardState.Listener {
     return leadership;
   }
 
+  /** For the placer. Only the leader knows it. */
+  ShardLoad load() {
+    return leadership().load.load();
+  }
+
   CompletableFuture<Void> propose(DataCommand.Builder command) {
     return propose(command.build());
   }
@@ -72,10 +78,30 @@ final class DataShard extends Shard implements ShardState.Listener {
     switch (entry.getChangeCase()) {
       case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
       case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);
-      case DATABASE_CHANGED -> state.change(entry.getDatabaseChanged(), batch);
+      case DATABASE_CHANGED -> {
+        state.change(entry.getDatabaseChanged(), batch);
+        endArrival(entry.getDatabaseChanged().getRoute(), batch);
+      }
+      case MOVE_STARTED -> {
+        ObjectRecord expected = state.moves.expect(entry.getMoveStarted(), batch);
+        if (leadership != null) {
+          leadership.moves.arrivals.onStarted(expected);
+        }
+      }
+      case MOVE_ENDED -> {
+        state.moves.vacate(index, entry.getMoveEnded(), batch);
+        endArrival(entry.getMoveEnded().getVacated(), batch);
+      }
       case OBJECT_RESTORED -> state.restore(index, entry.getObjectRestored(), batch);
       case OBJECT_REMOVED -> state.delete(index, entry.getObjectRemoved(), batch);
       default -> {}
+    }
+  }
+
+  private void endArrival(Route route, Batch batch) {
+    state.moves.close(route.getSequence(), batch);
+    if (leadership != null) {
+      leadership.moves.arrivals.onEnded(route.getSequence());
     }
   }
 
@@ -107,6 +133,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onTotal(Total total) {
     if (leadership != null) {
       services.meter().record(total);
+    }
+  }
+
+  @Override
+  public void onCommit(Commit commit, Receipt receipt) {
+    if (leadership != null) {
+      leadership.moves.departures.onCommit(commit, receipt);
     }
   }
 

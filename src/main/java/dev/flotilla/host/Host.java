@@ -13,6 +13,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.object.Residents;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.session.Session;
@@ -23,9 +24,12 @@ import dev.flotilla.usage.Ledger;
 import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Incarnation;
+import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
@@ -33,6 +37,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
 public final class Host {
@@ -92,6 +97,9 @@ public final class Host {
       if (shard instanceof DataShard data) {
         replica.setDatabases(data.state.summary().getDatabases());
         replica.setBytes(data.state.summary().getBytes());
+        if (data.replica().isLeading()) {
+          replica.setRequestsPerSecond((double) data.load().getRequestsPerSecond());
+        }
       }
     }
     for (int number : heartbeats.mismatched()) {
@@ -112,28 +120,54 @@ public final class Host {
     network.serve(
         ShardCalls.LIST_OBJECTS,
         (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
-    network.serve(ShardCalls.QUERY, (_, query) -> leader(query.getRoute().getShard()).query(query));
+    network.serve(ShardCalls.QUERY, (_, query) -> query(query));
     network.serve(
         ShardCalls.SETTLE,
         (_, settle) -> leader(settle.getRoute().getShard()).repeats.settle(settle));
-    network.serve(ShardCalls.DESCRIBE, (_, route) -> leader(route.getShard()).describe(route));
+    network.serve(
+        ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.describe(route)));
     network.serve(
         ShardCalls.FIND_BY_NAME,
         (_, find) -> leader(find.getShard()).describe(find.getAccount(), find.getName()));
     network.serve(
-        CopyCalls.SNAPSHOT, (_, take) -> leader(take.getRoute().getShard()).snapshots.take(take));
+        CopyCalls.SNAPSHOT,
+        (_, take) -> atRest(take.getRoute(), leader -> leader.snapshots.take(take)));
     network.serve(
         CopyCalls.READ,
-        (_, read) -> leader(read.getSnapshot().getRoute().getShard()).snapshots.read(read));
+        (_, read) -> atRest(read.getSnapshot().getRoute(), leader -> leader.snapshots.read(read)));
     network.serve(
         CopyCalls.UPLOAD,
         (_, part) ->
-            leader(part.getRoute().getShard())
-                .upload(part)
+            atRest(part.getRoute(), leader -> leader.upload(part))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(
         CopyCalls.TEMPLATE,
         (_, copy) -> leader(copy.getShard()).templates.copyOf(copy.getSnapshot()));
+    network.serve(
+        MoveCalls.PULL,
+        (_, pull) -> leader(pull.getSource().getShard()).moves.departures.pull(pull));
+    network.serve(
+        MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.departures.depart(bar));
+  }
+
+  private CompletableFuture<Answer> query(Query query) {
+    Route route = query.getRoute();
+    Leadership leader = leader(route.getShard());
+    if (leader.moves.holds(query)) {
+      return leader.moves.turnstile.await(route.getSequence()).thenCompose(_ -> query(query));
+    }
+    leader.load.onRequest(route.getSequence());
+    return leader.query(query);
+  }
+
+  /** Makes a call once its database is not in the middle of a cut-over. */
+  private <T> CompletableFuture<T> atRest(
+      Route route, Function<Leadership, CompletableFuture<T>> call) {
+    return leader(route.getShard())
+        .moves
+        .turnstile
+        .await(route.getSequence())
+        .thenCompose(_ -> call.apply(leader(route.getShard())));
   }
 
   private CompletableFuture<Cursor> follow(Follow follow) {

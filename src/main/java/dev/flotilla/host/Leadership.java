@@ -46,11 +46,13 @@ final class Leadership implements Home {
   final Snapshots snapshots;
   final Templates templates;
   final Repeats repeats;
+  final Uploads uploads;
+  final ReadTally reads;
+  final Moves moves;
+  final LoadMeter load;
 
   private final Services services;
   private final DataShard shard;
-  private final Uploads uploads;
-  private final ReadTally reads;
   private final SharedRun<Long> catchUp;
 
   /** By the sequence number of the create. */
@@ -67,7 +69,9 @@ final class Leadership implements Home {
     this.repeats = new Repeats(services.context().loop(), shard, this);
     this.uploads = new Uploads(services, shard, this);
     this.reads = new ReadTally(shard::propose);
-    this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot);
+    this.moves = new Moves(services, shard, this);
+    this.load = new LoadMeter(services.context().loop(), shard.state);
+    this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot, load::onSwept);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 
@@ -80,7 +84,7 @@ final class Leadership implements Home {
   }
 
   CompletableFuture<ObjectInfo> describe(Route route) {
-    return describe(() -> shard.state.records.find(route));
+    return describe(() -> Optional.of(shard.state.records.require(route)));
   }
 
   CompletableFuture<ObjectInfo> describe(long account, String name) {
@@ -129,6 +133,8 @@ final class Leadership implements Home {
     templates.tick();
     uploads.tick();
     repeats.tick();
+    moves.tick();
+    load.tick();
   }
 
   void end(Failure cause) {
@@ -137,6 +143,7 @@ final class Leadership implements Home {
     List<DatabaseObject> objects = List.copyOf(awake.values());
     awake.clear();
     objects.forEach(object -> object.stop(cause));
+    moves.stop();
   }
 
   void onChanged(Database database) {
@@ -226,7 +233,7 @@ final class Leadership implements Home {
     }
   }
 
-  private DatabaseObject objectAt(Route route) {
+  DatabaseObject objectAt(Route route) {
     DatabaseObject object = awake.get(route.getSequence());
     if (object != null && object.database().getRoute().getId().equals(route.getId())) {
       return object;

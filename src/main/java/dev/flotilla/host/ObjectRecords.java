@@ -4,6 +4,7 @@ import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -12,6 +13,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.Departure.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,9 +25,13 @@ import java.util.Optional;
  * <pre>
  * d sequence       ObjectRecord
  * n account name   the sequence number of the database that has the name
+ * v residue        nothing: a database whose number has this residue has moved away
  * </pre>
  */
 record ObjectRecords(View view, int shard) {
+  /** It bounds what moves leave behind. A shared residue costs a caller a look at the catalog. */
+  private static final int VACANCY_RESIDUES = 65_521;
+
   Optional<ObjectRecord> get(long sequence) {
     return Optional.ofNullable(Records.get(view, STATE, key(sequence), ObjectRecord.parser()));
   }
@@ -37,14 +43,30 @@ record ObjectRecords(View view, int shard) {
         .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
   }
 
+  /** The database that a route means. If it does not answer here, the failure says why. */
   ObjectRecord require(Route route) {
-    return find(route).orElseThrow(ObjectRecords::notFound);
+    ObjectRecord record = find(route).orElseThrow(() -> absence(route.getSequence()));
+    if (isFrozen(record)) {
+      throw Forwarding.to(record.getDeparture().getDestination());
+    }
+    return record;
+  }
+
+  private Failure absence(long sequence) {
+    if (get(sequence).filter(ObjectRecord::hasArrival).isPresent()) {
+      return Failure.Code.UNAVAILABLE.because("the database has not arrived at this shard yet");
+    }
+    return view.get(STATE, vacancyKey(sequence)) == null ? notFound() : Forwarding.deletedOrMoved();
+  }
+
+  void noteVacated(long sequence, Batch batch) {
+    batch.put(STATE, vacancyKey(sequence), new byte[0]);
   }
 
   Optional<ObjectRecord> named(long account, String name) {
     return Optional.ofNullable(view.get(STATE, nameKey(account, name)))
         .flatMap(sequence -> get(Longs.fromByteArray(sequence)))
-        .filter(ObjectRecord::hasVolume);
+        .filter(record -> record.hasVolume() && !isFrozen(record));
   }
 
   /** Up to {@code limit} records, in order of sequence number. */
@@ -89,12 +111,25 @@ record ObjectRecords(View view, int shard) {
     return sequenceOf(record) < 0;
   }
 
+  /** Whether a move to another shard is copying it, or has frozen it. */
+  static boolean isLeaving(ObjectRecord record) {
+    return record.hasDeparture() && record.getDeparture().getStage() != Stage.BARRED;
+  }
+
+  static boolean isFrozen(ObjectRecord record) {
+    return record.getDeparture().getStage() == Stage.FROZEN;
+  }
+
   static long sequenceOf(ObjectRecord record) {
     return record.getDatabase().getRoute().getSequence();
   }
 
   private byte[] key(long sequence) {
     return Shard.key(shard, 'd').int64(sequence).bytes();
+  }
+
+  private byte[] vacancyKey(long sequence) {
+    return Shard.key(shard, 'v').int32(Math.floorMod(sequence, VACANCY_RESIDUES)).bytes();
   }
 
   private byte[] nameKey(long account, String name) {

@@ -12,9 +12,12 @@ import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Receipt;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What a data shard remembers for at least a day, so that a request is not applied twice.
@@ -54,6 +57,23 @@ final class Receipts {
 
   Optional<Receipt> find(long sequence, String key) {
     return find(today(), sequence, key).or(() -> find(today() - 1, sequence, key));
+  }
+
+  /** Gives a database's first receipt at or after a key. The function is for any thread. */
+  Function<String, Optional<Receipt>> inOrderOfKey(long sequence) {
+    long today = today();
+    return key ->
+        Stream.of(today, today - 1)
+            .flatMap(day -> firstFrom(day, sequence, key).stream())
+            .min(Comparator.comparing(Receipt::getKey));
+  }
+
+  private Optional<Receipt> firstFrom(long day, long sequence, String key) {
+    try (View.Scan scan = store.scan(STATE, key(day, sequence, key), key(day, sequence + 1, ""))) {
+      return scan.next()
+          ? Optional.of(Records.parse(Receipt.parser(), scan.value()))
+          : Optional.empty();
+    }
   }
 
   void fence(Attempt attempt, Batch batch) {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class Reclaimer {
   private final Retention retention;
   private final DataShard shard;
   private final LongUnaryOperator oldestSnapshot;
+  private final Consumer<List<ObjectRecord>> onSwept;
 
   private Position position;
   private long sweptUpTo;
@@ -44,11 +46,16 @@ final class Reclaimer {
   private boolean stopped;
 
   /** {@code oldestSnapshot} gives the oldest version that a database's streams are reading. */
-  Reclaimer(Services services, DataShard shard, LongUnaryOperator oldestSnapshot) {
+  Reclaimer(
+      Services services,
+      DataShard shard,
+      LongUnaryOperator oldestSnapshot,
+      Consumer<List<ObjectRecord>> onSwept) {
     this.context = services.context();
     this.retention = services.retention();
     this.shard = shard;
     this.oldestSnapshot = oldestSnapshot;
+    this.onSwept = onSwept;
     this.position = Position.start(shard.replica().shard());
   }
 
@@ -111,6 +118,7 @@ final class Reclaimer {
         .offload(() -> shard.state.records.after(after, SWEPT_PER_TICK))
         .thenCompose(records -> {
           sweptUpTo = records.size() < SWEPT_PER_TICK ? 0 : sequenceOf(records.getLast());
+          onSwept.accept(records);
           List<ObjectRecord> withHistory = records.stream().filter(Reclaimer::hasHistory).toList();
           return retention
               .millisOf(withHistory)

@@ -35,6 +35,8 @@ final class ShardState {
   interface Listener {
     void onTotal(Total total);
 
+    void onCommit(Commit commit, Receipt receipt);
+
     void onReceipt(Receipt receipt);
 
     void onChanged(Database database);
@@ -51,6 +53,7 @@ final class ShardState {
   final Volumes volumes;
   final Totals totals;
   final Receipts receipts;
+  final MoveState moves;
 
   private final byte[] summaryKey;
   private final Listener listener;
@@ -61,6 +64,7 @@ final class ShardState {
     this.volumes = new Volumes(store, shard);
     this.totals = new Totals(store, shard);
     this.receipts = new Receipts(store, shard);
+    this.moves = new MoveState(store, shard, this);
     this.listener = listener;
     this.summaryKey = Shard.key(shard, 's').bytes();
     this.summary =
@@ -87,7 +91,8 @@ final class ShardState {
       summary = summary.toBuilder().addUnborn(database).build();
     }
     records.add(record.build(), batch);
-    count(index, database, 1, storageBytes(record.getVolume()), batch);
+    list(database, 1, batch);
+    charge(index, database, 1, storageBytes(record.getVolume()), batch);
   }
 
   /**
@@ -120,7 +125,10 @@ final class ShardState {
       summary = summary.toBuilder().clearUnborn().addAllUnborn(others.toList()).build();
     }
     drop(index, record, batch);
-    count(index, database, -1, -storageBytes(record.getVolume()), batch);
+    list(database, -1, batch);
+    if (!record.hasArrival() && !ObjectRecords.isFrozen(record)) {
+      charge(index, database, -1, -storageBytes(record.getVolume()), batch);
+    }
     listener.onDeleted(record);
   }
 
@@ -135,6 +143,8 @@ final class ShardState {
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
       case DROP_TEMPLATE ->
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
+      case DEPART -> moves.depart(index, command.getDepart(), batch);
+      case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
@@ -168,7 +178,9 @@ final class ShardState {
   private void commit(long index, DataCommand command, Batch batch) {
     Commit commit = command.getCommit();
     ObjectRecord before = records.get(commit.getLayer()).orElse(null);
-    if (before == null || !Volumes.continues(before.getVolume(), commit)) {
+    if (before == null
+        || ObjectRecords.isFrozen(before)
+        || !Volumes.continues(before.getVolume(), commit)) {
       listener.onRejected(commit);
       return;
     }
@@ -192,6 +204,7 @@ final class ShardState {
       }
     }
     records.update(after.build(), batch);
+    listener.onCommit(commit, command.getReceipt());
     if (command.hasReceipt()) {
       listener.onReceipt(command.getReceipt());
       if (!command.getReceipt().getKey().isEmpty()) {
@@ -224,6 +237,7 @@ final class ShardState {
         .forEach((sequence, floor) ->
             records
                 .get(sequence)
+                .filter(record -> !ObjectRecords.isLeaving(record))
                 .ifPresent(record -> {
                   Volume volume = volumes.expire(index, sequence, record.getVolume(), floor, batch);
                   records.update(record.toBuilder().setVolume(volume).build(), batch);
@@ -231,14 +245,20 @@ final class ShardState {
     listener.onGarbage();
   }
 
-  /** Counts a database in or out. */
-  private void count(long index, Database database, int databases, long bytes, Batch batch) {
+  /** Counts a database in or out of what the catalog expects here. */
+  void list(Database database, int databases, Batch batch) {
     storeSummary(
         summary.toBuilder()
             .setDigest(summary.getDigest() ^ Digests.of(database.getRoute()))
-            .setDatabases(summary.getDatabases() + databases)
-            .setBytes(summary.getBytes() + bytes),
+            .setDatabases(summary.getDatabases() + databases),
         batch);
+  }
+
+  /** Counts a database in or out of its account's usage. */
+  void charge(long index, Database database, int databases, long bytes, Batch batch) {
+    if (bytes != 0) {
+      storeSummary(summary.toBuilder().setBytes(summary.getBytes() + bytes), batch);
+    }
     changeTotal(
         index,
         database,

@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
@@ -107,6 +108,26 @@ public final class DatabaseObject {
       return Optional.of(failedFuture(unknown(stopped)));
     }
     return requests.stream().filter(it -> matches.test(it.query)).findFirst().map(it -> it.reply);
+  }
+
+  /** Whether no request is under way, and no transaction is open. */
+  public boolean isQuiet() {
+    return requests.isEmpty() && !idleStreams.hasTransaction();
+  }
+
+  public boolean isInTransaction(String baton) {
+    return idleStreams.isInTransaction(baton);
+  }
+
+  /** The idle streams, to go on in another shard's object. Empty if one of them cannot. */
+  public Optional<List<IdleStream>> packStreams() {
+    return idleStreams.pack();
+  }
+
+  /** Takes over the streams that another shard's object packed. */
+  public void adoptStreams(List<IdleStream> streams) {
+    node.onBusy(this);
+    streams.forEach(stream -> idleStreams.adopt(new Stream(this), stream));
   }
 
   /** The oldest version that any stream is reading, or a number above every version. */

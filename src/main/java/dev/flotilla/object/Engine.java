@@ -228,6 +228,9 @@ final class Engine {
       spare = null;
       connections.add(connection);
       request.stream.connection = connection;
+      if (request.stream.carried != null) {
+        connection.session.unpack(request.stream.carried);
+      }
     }
     connection.serve(request.stream);
     boolean readOnly = request.query.getGrant().getReadOnly();
@@ -250,7 +253,11 @@ final class Engine {
   }
 
   private void release(Stream stream, boolean keepSpare) {
-    Connection connection = requireNonNull(stream.connection);
+    Connection connection = stream.connection;
+    if (connection == null) {
+      // It came from another shard, and was never used here.
+      return;
+    }
     if (keepSpare && spare == null && connection.session.recycle()) {
       spare = connection;
     } else {

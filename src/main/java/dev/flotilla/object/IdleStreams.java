@@ -3,11 +3,15 @@ package dev.flotilla.object;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.wire.move.IdleStream;
+import dev.flotilla.wire.move.StreamState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdleStreams {
   private static final int BATON_BYTES = 18;
+  private static final int MAX_PACKED_BYTES = 1 << 20;
 
   private final Residents node;
   private final Map<String, Stream> streams = new HashMap<>(0);
@@ -28,10 +33,45 @@ final class IdleStreams {
   String suspend(Stream stream, boolean inTransaction, long memoryBytes) {
     byte[] secret = new byte[BATON_BYTES];
     node.context.random().nextBytes(secret);
+    return keep(stream, Base64.getUrlEncoder().encodeToString(secret), inTransaction, memoryBytes);
+  }
+
+  void adopt(Stream stream, IdleStream packed) {
+    stream.carried = packed.getState();
+    keep(stream, packed.getBaton(), /* inTransaction= */ false, packed.getSerializedSize());
+  }
+
+  /** No worker touches an idle stream's session, so the loop may read it. */
+  Optional<List<IdleStream>> pack() {
+    List<IdleStream> packed = new ArrayList<>();
+    long bytes = 0;
+    for (Stream stream : streams.values()) {
+      StreamState state =
+          stream.connection == null ? stream.carried : stream.connection.session.pack();
+      if (state == null || bytes > MAX_PACKED_BYTES) {
+        return Optional.empty();
+      }
+      packed.add(IdleStream.newBuilder().setBaton(stream.baton).setState(state).build());
+      bytes += packed.getLast().getSerializedSize();
+    }
+    return Optional.of(packed);
+  }
+
+  boolean isInTransaction(String baton) {
+    Stream stream = streams.get(baton);
+    return stream != null && stream.inTransaction;
+  }
+
+  boolean hasTransaction() {
+    return streams.values().stream().anyMatch(stream -> stream.inTransaction);
+  }
+
+  private String keep(Stream stream, String baton, boolean inTransaction, long memoryBytes) {
     Limits limits = node.context.limits();
     long idleMillis = inTransaction ? limits.idleTransactionMillis() : limits.idleStreamMillis();
 
-    stream.baton = Base64.getUrlEncoder().encodeToString(secret);
+    stream.baton = baton;
+    stream.inTransaction = inTransaction;
     stream.idleBytes = memoryBytes;
     stream.expiry =
         node.context

@@ -114,6 +114,10 @@ public final class Residents {
     requests.add(object.database().getAccount(), -request.weight);
   }
 
+  void onBusy(DatabaseObject object) {
+    quiet.remove(object);
+  }
+
   void onQuiet(DatabaseObject object) {
     quiet.addLast(object);
     evictIfFull();

@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.move.StreamState;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection to a database, which may last for many requests. */
@@ -13,10 +14,14 @@ final class Stream {
   String baton = "";
 
   long idleBytes;
+  boolean inTransaction;
   Loop.@Nullable Timer expiry;
 
   /** The engine's, from the stream's first request. */
   @Nullable Connection connection;
+
+  /** What it brought from another shard, until it has a connection here. */
+  @Nullable StreamState carried;
 
   /** The version that it is reading, whose history must not expire. The engine writes it. */
   volatile long snapshotVersion = NO_SNAPSHOT;

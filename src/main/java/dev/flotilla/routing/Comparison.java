@@ -1,6 +1,7 @@
 package dev.flotilla.routing;
 
 import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
@@ -60,12 +61,12 @@ final class Comparison {
     Set<Route> unexplained = new LinkedHashSet<>(page.getRoutesList());
     unexplained.removeIf(route -> route.getSequence() > through);
     for (Entry entry : entries) {
-      Database database = entry.getDatabaseCreated();
-      if (entry.hasDatabaseCreated()
-          && entry.getSequence() <= Math.min(through, page.getCursor())
-          && log.map().isPublishedAlive(database)
-          && !unexplained.remove(database.getRoute())) {
-        drift.addMissing(database);
+      Route route = Changes.joining(entry);
+      if (route != null && entry.getSequence() <= Math.min(through, page.getCursor())) {
+        Database database = Changes.database(entry).toBuilder().setRoute(route).build();
+        if (log.map().isPublishedAlive(database) && !unexplained.remove(route)) {
+          drift.addMissing(database);
+        }
       }
     }
     explainByDeletes(unexplained, page.getCursor());

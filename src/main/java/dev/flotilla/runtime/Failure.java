@@ -32,7 +32,9 @@ public final class Failure extends RuntimeException {
     OUTCOME_UNKNOWN(13, 504),
     INTERNAL(14, 500),
     /** A later attempt of the same edge has been settled, so this one needs a new number. */
-    FENCED(20, 503);
+    FENCED(20, 503),
+    /** The database is on another shard, which the hint names. */
+    MOVED(25, 503);
 
     private final int number;
     private final int httpStatus;

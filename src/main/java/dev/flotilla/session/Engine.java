@@ -13,6 +13,7 @@ import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.move.StreamState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,9 @@ final class Engine {
       sandbox.relax();
     }
     if (result != null) {
+      if (prepared.kind().changesRows()) {
+        connection.onRowsChanged();
+      }
       prepared.release();
       tally.add(execution.effect());
       tally.follow(prepared.traits());
@@ -165,6 +169,9 @@ final class Engine {
     Effect effect = execution.effect();
     String sql = effect.rowsWritten() > 0 ? prepared.statement().sql() : "";
     prepared.release();
+    if (prepared.kind().changesRows()) {
+      connection.onRowsChanged();
+    }
     // Under OR FAIL a statement keeps the changes that came before its error.
     if (file.isSealed() || (prepared.kind().changesRows() && connection.changes() > 0)) {
       tally.add(effect);
@@ -229,7 +236,33 @@ final class Engine {
   /** Makes the connection as good as new, if that can be done. No transaction may be open. */
   boolean forgetStream() {
     connection.forgetHistory();
+    return isPlain();
+  }
+
+  private boolean isPlain() {
     return !sandbox.guard().settingsChanged() && !connection.hasTemporaryDatabase();
+  }
+
+  @Nullable StreamState pack() {
+    if (!isPlain()) {
+      return null;
+    }
+    Connection.History history = connection.history();
+    return StreamState.newBuilder()
+        .setForeignKeysOff(!history.foreignKeys())
+        .setLastInsertRowid(history.lastInsertRowid())
+        .setChanges(history.changes())
+        .setTotalChanges(history.totalChanges())
+        .build();
+  }
+
+  void unpack(StreamState state) {
+    connection.setHistory(
+        new Connection.History(
+            !state.getForeignKeysOff(),
+            state.getLastInsertRowid(),
+            state.getChanges(),
+            state.getTotalChanges()));
   }
 
   /** For any thread. */

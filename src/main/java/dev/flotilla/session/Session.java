@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.move.StreamState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,15 @@ public interface Session extends AutoCloseable {
    * of the stream is left, so that another may use the session; otherwise close it.
    */
   boolean recycle();
+
+  /**
+   * What the stream has left on the session, for one on another node. Null if it has temporary
+   * tables, or settings other than {@code foreign_keys}.
+   */
+  @Nullable StreamState pack();
+
+  /** Goes on with a stream that another session packed. Call it before the stream's first run. */
+  void unpack(StreamState state);
 
   /** Roughly the memory that the session holds, native and heap. It is cheap to ask. */
   long memoryBytes();

@@ -1,10 +1,12 @@
 package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.session.SpareConnections.Kind;
 import dev.flotilla.session.SpareConnections.Spare;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.move.StreamState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class SqlSession implements Session {
   private @Nullable Engine engine;
   private @Nullable Pipeline unfinished;
   private boolean closed;
+
+  /** From another node, until a statement needs the connection. */
+  private @Nullable StreamState carried;
 
   /** Still set after a run threw, when the state of the connection is anyone's guess. */
   private boolean running;
@@ -70,6 +75,10 @@ final class SqlSession implements Session {
         sandbox.relax();
       }
     }
+    if (carried != null) {
+      engine.unpack(carried);
+      carried = null;
+    }
     return engine;
   }
 
@@ -91,7 +100,25 @@ final class SqlSession implements Session {
     return storedSql;
   }
 
+  @Override
+  public @Nullable StreamState pack() {
+    StreamState state =
+        carried != null || engine == null
+            ? requireNonNullElse(carried, StreamState.getDefaultInstance())
+            : engine.pack();
+    return state == null
+        ? null
+        : state.toBuilder().clearStoredSql().putAllStoredSql(storedSql.texts()).build();
+  }
+
+  @Override
+  public void unpack(StreamState state) {
+    state.getStoredSqlMap().forEach(storedSql::store);
+    carried = state;
+  }
+
   void endStream() {
+    carried = null;
     storedSql.clear();
     if (engine != null && engine.inTransaction()) {
       engine.rollBack();

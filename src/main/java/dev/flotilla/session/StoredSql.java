@@ -7,6 +7,7 @@ import static dev.flotilla.session.SqlFailure.Code.SQL_STORE_TOO_MANY;
 import com.google.common.base.Utf8;
 import dev.flotilla.wire.hrana.SqlText;
 import dev.flotilla.wire.hrana.Stmt;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -62,6 +63,10 @@ final class StoredSql {
       throw PROTOCOL_ERROR.because("SQL text " + id + " is not stored");
     }
     return text;
+  }
+
+  Map<Integer, String> texts() {
+    return Collections.unmodifiableMap(texts);
   }
 
   long bytes() {

@@ -2,8 +2,11 @@ package dev.flotilla.sqlite;
 
 import static dev.flotilla.sqlite.Memory.NULL;
 import static dev.flotilla.sqlite.ResultCode.OK;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.Objects.requireNonNull;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,13 @@ public final class Connection implements AutoCloseable {
   static final int OPEN_FLAGS = 0x2 | 0x4 | 0x8000;
 
   private static final int UTF8_INNOCUOUS = 0x1 | 0x200000;
+
+  /** What a client's statements leave on a connection, that can be read and put back. */
+  public record History(
+      boolean foreignKeys, long lastInsertRowid, long changes, long totalChanges) {
+    static final History NONE = new History(true, 0, 0, 0);
+  }
+
   private static final int DBCONFIG_ENABLE_FKEY = 1002;
   private static final int DBCONFIG_ENABLE_FTS3_TOKENIZER = 1004;
   private static final int DBCONFIG_ENABLE_LOAD_EXTENSION = 1005;
@@ -74,6 +84,8 @@ public final class Connection implements AutoCloseable {
   private @Nullable Throwable callbackFailure;
   private int allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
   private long forgottenChanges;
+  private History inherited = History.NONE;
+  private long inheritedChanges;
   private long netRowsAdded;
 
   private Connection(Api api, Supervisor supervisor) {
@@ -183,7 +195,19 @@ public final class Connection implements AutoCloseable {
 
   /** The rows that the last INSERT, UPDATE or DELETE changed itself. */
   public long changes() {
-    return totalChanges() == 0 ? 0 : api.changes64.callLeaf(handle, 0);
+    return totalChanges() == inherited.totalChanges() ? 0 : api.changes64.callLeaf(handle, 0);
+  }
+
+  /**
+   * What SQL's {@code changes()} gives, whose last statement may have run on another connection.
+   */
+  long changesInSql() {
+    return totalChanges() == inherited.totalChanges() ? inheritedChanges : changes();
+  }
+
+  /** Call it after each INSERT, UPDATE or DELETE, even one that changed nothing. */
+  public void onRowsChanged() {
+    inheritedChanges = 0;
   }
 
   /** All rows changed, by triggers and cascades too, and whether or not they were rolled back. */
@@ -197,9 +221,24 @@ public final class Connection implements AutoCloseable {
 
   /** Makes the change counters, the last rowid and {@code foreign_keys} as on a new connection. */
   public void forgetHistory() {
-    forgottenChanges += totalChanges();
-    api.setLastInsertRowid.callLeaf(handle, 0);
-    configure(DBCONFIG_ENABLE_FKEY, true);
+    setHistory(History.NONE);
+  }
+
+  public History history() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment foreignKeys = arena.allocate(JAVA_INT);
+      check(api.dbConfig.callVariadic(handle, DBCONFIG_ENABLE_FKEY, -1, foreignKeys.address()));
+      return new History(
+          foreignKeys.get(JAVA_INT, 0) != 0, lastInsertRowid(), changesInSql(), totalChanges());
+    }
+  }
+
+  public void setHistory(History history) {
+    forgottenChanges += totalChanges() - history.totalChanges();
+    inherited = history;
+    inheritedChanges = history.changes();
+    api.setLastInsertRowid.callLeaf(handle, history.lastInsertRowid());
+    configure(DBCONFIG_ENABLE_FKEY, history.foreignKeys());
   }
 
   public boolean hasTemporaryDatabase() {

@@ -54,7 +54,7 @@ final class Hooks {
 
   static void changes(long result) {
     Connection connection = CallingThread.caller();
-    connection.api().resultInt64.call(result, connection.changes());
+    connection.api().resultInt64.call(result, connection.changesInSql());
   }
 
   static void totalChanges(long result) {

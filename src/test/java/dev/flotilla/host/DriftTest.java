@@ -136,6 +136,9 @@ class DriftTest implements ShardState.Listener {
   public void onTotal(Total total) {}
 
   @Override
+  public void onCommit(Commit commit, Receipt receipt) {}
+
+  @Override
   public void onReceipt(Receipt receipt) {}
 
   @Override

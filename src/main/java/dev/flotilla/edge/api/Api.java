@@ -21,6 +21,7 @@ public final class Api implements Service {
     new WatchApi(context, edge.management()).addTo(routes);
     new SearchApi(edge.management()).addTo(routes);
     new OperatorApi(edge.management()).addTo(routes);
+    new MoveApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }

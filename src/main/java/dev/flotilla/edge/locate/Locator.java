@@ -9,6 +9,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.routing.Candidates;
@@ -26,14 +27,16 @@ import java.util.function.Supplier;
  *
  * <p>It tries ever dearer sources of routes until an object takes the call: the cache, a routing
  * replica's map, catch-up rounds, and at last the shards' leaders. It says {@code NOT_FOUND} only
- * when a round has listed every database that may bear the name and each one's object has denied
- * it. Absence is never cached.
+ * when a round has listed every database that may bear the name and each one's object has denied it
+ * before that round began, since a database may move at any time. Absence is never cached.
  */
 public final class Locator {
   private static final int CACHED_ROUTES = 200_000;
 
   /** A round may end early with a new route. This bounds the chase when a name changes fast. */
   private static final int MAX_ROUNDS = 4;
+
+  private static final String ANY_ID = "";
 
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -64,12 +67,35 @@ public final class Locator {
     Route cached = routes.getIfPresent(name);
     if (cached == null) {
       misses.increment();
-      return new Search<>(name, attempt).fromMap();
+      return new Search<>(name, ANY_ID, attempt).fromMap();
     }
     return attempt
         .apply(cached)
-        .exceptionallyCompose(
-            thrown -> new Search<>(name, attempt).afterCachedRoute(cached, Failure.of(thrown)));
+        .exceptionallyCompose(thrown ->
+            new Search<>(name, ANY_ID, attempt).afterCachedRoute(cached, Failure.of(thrown)));
+  }
+
+  /**
+   * Takes a call to one database, which was at {@code known} once. If it has moved, the catalog
+   * says where it is now, so the number of moves makes no difference.
+   */
+  public <T> CompletableFuture<T> call(
+      DatabaseName name, Route known, Function<Route, CompletableFuture<T>> attempt) {
+    Route cached = routes.getIfPresent(name);
+    Route route =
+        cached != null
+                && cached.getSequence() > known.getSequence()
+                && cached.getId().equals(known.getId())
+            ? cached
+            : known;
+    return attempt
+        .apply(route)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return Forwarding.mayBeElsewhere(failure)
+              ? new Search<>(name, known.getId(), attempt).afterCachedRoute(route, failure)
+              : failedFuture(failure);
+        });
   }
 
   /** Notes a database whose create has been acknowledged. */
@@ -84,19 +110,23 @@ public final class Locator {
   /** Whether the name is known to have passed to a database that was made after {@code route}. */
   public boolean knowsLater(DatabaseName name, Route route) {
     Route cached = routes.getIfPresent(name);
-    return cached != null && cached.getSequence() > route.getSequence();
+    return cached != null
+        && cached.getSequence() > route.getSequence()
+        && !cached.getId().equals(route.getId());
   }
 
   /** One call's hunt. Each step gives the call's final outcome. */
   private final class Search<T> {
     private final DatabaseName name;
+    private final String id;
     private final Function<Route, CompletableFuture<T>> attempt;
 
     /** Why each route that was tried did not take the call, by its sequence number. */
     private final Map<Long, Failure> refusals = new LinkedHashMap<>();
 
-    Search(DatabaseName name, Function<Route, CompletableFuture<T>> attempt) {
+    Search(DatabaseName name, String id, Function<Route, CompletableFuture<T>> attempt) {
       this.name = name;
+      this.id = id;
       this.attempt = attempt;
     }
 
@@ -113,11 +143,13 @@ public final class Locator {
           rounds,
           candidates -> {
             List<Route> untried = untried(candidates);
-            if (candidates.getComplete()) {
-              return tryEach(untried, () -> failedFuture(verdict(candidates)));
+            if (candidates.getComplete() && untried.isEmpty()) {
+              return tryDestination(candidates, () -> failedFuture(verdict(candidates)));
             }
             boolean again = !untried.isEmpty() && round < MAX_ROUNDS;
-            return tryEach(untried, () -> again ? fromRound(round + 1) : fromShards());
+            return tryEach(
+                untried,
+                () -> again ? fromRound(round + 1) : tryDestination(candidates, this::fromShards));
           });
     }
 
@@ -157,16 +189,50 @@ public final class Locator {
         return otherwise.get();
       }
       Route route = hints.getFirst();
-      return tryHint(route)
-          .thenApply(answer -> {
-            remember(name, route);
-            return answer;
-          })
-          .exceptionallyCompose(thrown ->
-              refused(
-                  route,
-                  Failure.of(thrown),
-                  () -> tryEach(hints.subList(1, hints.size()), otherwise)));
+      Supplier<CompletableFuture<T>> next =
+          () -> tryEach(hints.subList(1, hints.size()), otherwise);
+      if (!isWanted(route)) {
+        refusals.put(route.getSequence(), notFound());
+        return next.get();
+      }
+      return remembering(route, tryHint(route))
+          .exceptionallyCompose(thrown -> refused(route, Failure.of(thrown), next));
+    }
+
+    /**
+     * A move may have cut over without the catalog's knowing, and its source gone silent since. The
+     * target may not have heard of the move at all, so its denial counts for nothing.
+     */
+    private CompletableFuture<T> tryDestination(
+        Candidates candidates, Supplier<CompletableFuture<T>> otherwise) {
+      Route destination =
+          candidates.getDatabasesList().stream()
+              .filter(Database::hasMovingTo)
+              .map(Database::getMovingTo)
+              .filter(route -> isWanted(route) && !refusals.containsKey(route.getSequence()))
+              .findFirst()
+              .orElse(null);
+      if (destination == null) {
+        return otherwise.get();
+      }
+      return remembering(destination, attempt.apply(destination))
+          .exceptionallyCompose(thrown -> {
+            Failure failure = Failure.of(thrown);
+            return failure.code() == Code.NOT_FOUND || Forwarding.mayBeElsewhere(failure)
+                ? otherwise.get()
+                : failedFuture(failure);
+          });
+    }
+
+    private CompletableFuture<T> remembering(Route route, CompletableFuture<T> call) {
+      return call.thenApply(answer -> {
+        remember(name, route);
+        return answer;
+      });
+    }
+
+    private boolean isWanted(Route route) {
+      return id.equals(ANY_ID) || id.equals(route.getId());
     }
 
     /**
@@ -188,6 +254,12 @@ public final class Locator {
 
     private CompletableFuture<T> refused(
         Route route, Failure failure, Supplier<CompletableFuture<T>> next) {
+      if (failure.code() == Code.MOVED) {
+        Route onward = Forwarding.follow(route, failure);
+        return tryEach(
+            List.of(onward),
+            () -> refused(route, requireNonNull(refusals.get(onward.getSequence())), next));
+      }
       if (failure.code() == Code.NOT_FOUND) {
         forget(name, route);
       } else if (failure.code() != Code.UNAVAILABLE) {
@@ -203,7 +275,11 @@ public final class Locator {
           .map(database -> requireNonNull(refusals.get(database.getRoute().getSequence())))
           .filter(refusal -> refusal.code() != Code.NOT_FOUND)
           .findFirst()
-          .orElseGet(() -> Code.NOT_FOUND.because("there is no database named " + name.name()));
+          .orElseGet(this::notFound);
+    }
+
+    private Failure notFound() {
+      return Code.NOT_FOUND.because("there is no database named " + name.name());
     }
 
     private Failure unsettled() {

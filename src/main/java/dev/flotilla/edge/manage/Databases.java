@@ -10,6 +10,7 @@ import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
@@ -20,6 +21,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.move.MoveDatabase;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.shard.ObjectInfo;
@@ -136,6 +138,21 @@ public final class Databases {
           locator.forget(key, database.getRoute());
           return database;
         });
+  }
+
+  /** Starts a move to another shard. The shards finish it by themselves. */
+  public CompletableFuture<Database> move(Claims.Api account, String name, int shard) {
+    return sequencer.call(MoveCalls.START, about(account, name).setShard(shard).build());
+  }
+
+  /** The catalog's record of a database, which shows a move that is under way. */
+  public CompletableFuture<Database> watchMove(Claims.Api account, String name) {
+    return sequencer.call(MoveCalls.WATCH, about(account, name).build());
+  }
+
+  private static MoveDatabase.Builder about(Claims.Api account, String name) {
+    DatabaseName key = new DatabaseName(account.account(), name);
+    return MoveDatabase.newBuilder().setAccount(key.account()).setName(key.name());
   }
 
   /** The database that bears the name now, as its own object knows it. */

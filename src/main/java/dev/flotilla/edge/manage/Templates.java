@@ -134,6 +134,7 @@ final class Templates {
     return Seed.newBuilder()
         .setShard(snapshot.getRoute().getShard())
         .setLayer(snapshot.getRoute().getSequence())
+        .setSourceId(snapshot.getRoute().getId())
         .setRevision(snapshot.getRevision())
         .build();
   }

@@ -69,7 +69,10 @@ final class Name {
   /** A database whose route has been told to a caller, who can then hold a token for it. */
   Life life(Database database) {
     Life life = life(database.getRoute().getId());
-    life.route = database.getRoute();
+    // Half of the databases' callers keep their first token, however often it moves.
+    if (life.route == null || life.id.hashCode() % 2 == 0) {
+      life.route = database.getRoute();
+    }
     life.generation = Math.max(life.generation, database.getTokenGeneration());
     return life;
   }

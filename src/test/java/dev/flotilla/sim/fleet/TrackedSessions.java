@@ -4,6 +4,7 @@ import dev.flotilla.session.Backing;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.move.StreamState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,16 @@ final class TrackedSessions implements AutoCloseable {
       @Override
       public boolean recycle() {
         return session.recycle();
+      }
+
+      @Override
+      public StreamState pack() {
+        return session.pack();
+      }
+
+      @Override
+      public void unpack(StreamState state) {
+        session.unpack(state);
       }
 
       @Override

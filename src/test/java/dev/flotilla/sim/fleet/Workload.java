@@ -81,6 +81,10 @@ final class Workload {
     if (random.nextInt(10) == 0) {
       weigh(8, 16, this::branchTemplate);
     }
+    if (random.nextBoolean()) {
+      Mover mover = new Mover(fleet, client);
+      weigh(1, 8, () -> mover.move(anyName(0)));
+    }
     arrive();
   }
 

@@ -1,0 +1,57 @@
+package dev.flotilla.edge.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The operator's calls that move a database to another shard, and follow the move. */
+final class MoveApi {
+  private static final String PATH = "/organizations/{org}/databases/{name}/move";
+
+  private final Management management;
+
+  MoveApi(Management management) {
+    this.management = management;
+  }
+
+  void addTo(Routes routes) {
+    routes.addForOperator(management, "POST", PATH, this::start);
+    routes.addForOperator(
+        management,
+        "GET",
+        PATH,
+        (call, _) -> answer(call, it -> management.databases().watchMove(it, call.get("name"))));
+  }
+
+  private CompletableFuture<?> start(Routes.Call call, Body body) {
+    long shard =
+        body.count("shard")
+            .orElseThrow(() -> Code.BAD_REQUEST.because("the body needs the field \"shard\""));
+    return answer(
+        call, it -> management.databases().move(it, call.get("name"), Ints.saturatedCast(shard)));
+  }
+
+  private CompletableFuture<?> answer(
+      Routes.Call call, Function<Claims.Api, CompletableFuture<Database>> ask) {
+    return management
+        .accounts()
+        .identify(call.get("org"))
+        .thenCompose(ask)
+        .thenApply(MoveApi::view);
+  }
+
+  private static ObjectNode view(Database database) {
+    return Json.object()
+        .put("id", database.getRoute().getId())
+        .put("shard", database.getRoute().getShard())
+        .put("moving_to", database.hasMovingTo() ? database.getMovingTo().getShard() : null)
+        .put("called_off", Strings.emptyToNull(database.getMoveCalledOff()));
+  }
+}

@@ -1,0 +1,214 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.MoveCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.EndMove;
+import dev.flotilla.wire.move.Parcel;
+import dev.flotilla.wire.move.Progress;
+import dev.flotilla.wire.move.Pull;
+import dev.flotilla.wire.move.Pulled;
+import dev.flotilla.wire.move.Unpack;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The target's side of its moves. It pulls each database a parcel at a time, starts it from the
+ * source's freeze, and tells the sequencer until the feed shows that it has heard.
+ *
+ * <p>The source may have frozen at any moment, so a target never stops by itself. When it runs out
+ * of patience it asks the sequencer to call the move off, and pulls on meanwhile.
+ */
+final class Arrivals {
+  private static final int MAX_COPIES = 8;
+  private static final Duration PULL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** A move has this long after its first round, and as long again as that took. */
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final DataShard shard;
+  private final Leadership leadership;
+  private final Turnstile turnstile;
+
+  /** By the sequence number of the move's start. */
+  private final Map<Long, Move> open = new TreeMap<>();
+
+  Arrivals(Services services, DataShard shard, Leadership leadership, Turnstile turnstile) {
+    this.context = services.context();
+    this.shards = services.shards();
+    this.shard = shard;
+    this.leadership = leadership;
+    this.turnstile = turnstile;
+    for (long sequence : shard.state.moves.openArrivals()) {
+      shard.state.records.get(sequence).ifPresent(this::add);
+    }
+  }
+
+  /** Call it as the move's start is applied. */
+  void onStarted(ObjectRecord expected) {
+    add(expected);
+    context.loop().execute(this::startCopies);
+  }
+
+  /** Call it as any later entry about a database is applied. */
+  void onEnded(long sequence) {
+    Move move = open.remove(sequence);
+    if (move != null && !move.arrived) {
+      context.loop().execute(() -> turnstile.open(sequence));
+    }
+  }
+
+  void stop() {
+    open.clear();
+  }
+
+  void tick() {
+    startCopies();
+    List.copyOf(open.values()).forEach(Move::report);
+  }
+
+  private void add(ObjectRecord record) {
+    Move move = new Move(record);
+    open.put(move.sequence, move);
+    if (!move.arrived) {
+      turnstile.close(move.sequence);
+    }
+  }
+
+  /** Oldest first, so a new leader goes on with the ones that may be frozen. */
+  private void startCopies() {
+    open.values().stream()
+        .filter(move -> !move.arrived)
+        .limit(MAX_COPIES)
+        .toList()
+        .forEach(Move::start);
+  }
+
+  private final class Move {
+    private final long sequence;
+    private final Database database;
+    private final Route source;
+
+    private Progress progress;
+    private boolean started;
+    private boolean arrived;
+    private long startNanos;
+    private long deadlineNanos;
+    private String obstacle = "it is written faster than it can be copied";
+
+    /** The last parcel is stored while the next is fetched. */
+    private CompletableFuture<Void> stored = completedFuture(null);
+
+    Move(ObjectRecord record) {
+      this.sequence = ObjectRecords.sequenceOf(record);
+      this.database = record.getDatabase();
+      this.source = record.getArrival().getSource();
+      this.progress = record.getArrival().getProgress();
+      this.arrived = !record.hasArrival();
+    }
+
+    void start() {
+      if (!started) {
+        started = true;
+        startNanos = context.loop().nanoTime();
+        extendDeadline();
+        pull();
+      }
+    }
+
+    void report() {
+      if (arrived || (started && context.loop().nanoTime() - deadlineNanos >= 0)) {
+        EndMove end =
+            EndMove.newBuilder().setDatabase(database).setObstacle(arrived ? "" : obstacle).build();
+        for (Node control : context.topology().with(Role.CONTROL)) {
+          context.network().call(control.name(), MoveCalls.END, end, REPORT_TIMEOUT);
+        }
+      }
+    }
+
+    private void pull() {
+      if (!isCurrent()) {
+        return;
+      }
+      Pull pull =
+          Pull.newBuilder()
+              .setSource(source)
+              .setDestination(database.getRoute())
+              .setProgress(progress)
+              .build();
+      shards
+          .call(source.getShard(), MoveCalls.PULL, pull, PULL_TIMEOUT)
+          .thenAcceptBoth(stored, (pulled, _) -> onPulled(pulled))
+          .exceptionally(thrown -> {
+            pullLater("its shard answers: " + Failure.of(thrown).getMessage());
+            return null;
+          });
+    }
+
+    private void onPulled(Pulled pulled) {
+      if (!isCurrent()) {
+        return;
+      }
+      if (!progress.hasAfter()) {
+        extendDeadline();
+      }
+      Parcel parcel = pulled.getParcel();
+      progress = parcel.getNext();
+      stored =
+          shard.propose(
+              DataCommand.newBuilder()
+                  .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel)));
+      if (parcel.hasHandover()) {
+        stored.thenRun(() -> context.loop().execute(() -> onArrived(pulled)));
+      } else if (pulled.getObstacle().isEmpty()) {
+        pull();
+      } else {
+        pullLater(pulled.getObstacle());
+      }
+    }
+
+    private void onArrived(Pulled last) {
+      if (!isCurrent()) {
+        return;
+      }
+      arrived = true;
+      context.metrics().counter("flotilla.moves.arrived").increment();
+      if (last.getStreamsCount() > 0) {
+        leadership.objectAt(database.getRoute()).adoptStreams(last.getStreamsList());
+      }
+      turnstile.open(sequence);
+      report();
+      startCopies();
+    }
+
+    private void pullLater(String why) {
+      obstacle = why;
+      context.loop().schedule(PAUSE, this::pull);
+    }
+
+    private void extendDeadline() {
+      long now = context.loop().nanoTime();
+      deadlineNanos = now + PATIENCE.toNanos() + (now - startNanos);
+    }
+
+    private boolean isCurrent() {
+      return open.containsKey(sequence);
+    }
+  }
+}

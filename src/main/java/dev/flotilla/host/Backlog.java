@@ -1,0 +1,96 @@
+package dev.flotilla.host;
+
+import com.google.common.collect.ImmutableSortedSet;
+import dev.flotilla.pages.LayerCopy;
+import dev.flotilla.wire.move.Progress;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.PageChange;
+import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.shard.Receipt;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What a departing database has committed lately, so that a round of its copy costs what has
+ * changed and not what it holds. It is only in the leader's memory. A round that starts before what
+ * it knows looks at everything.
+ */
+final class Backlog {
+  private static final int MAX_ITEMS = 100_000;
+
+  /** The only pages and idempotency keys that a round can have anything of. */
+  record Changed(NavigableSet<Integer> pages, NavigableSet<String> keys) {}
+
+  /** Each with the last version that wrote it. */
+  private final TreeMap<Integer, Long> pages = new TreeMap<>();
+
+  private final TreeMap<String, Long> keys = new TreeMap<>();
+
+  /** Every commit above this version is here. */
+  private long wholeAfter;
+
+  /** The version that the latest round goes through, and the cost of the commits since. */
+  private long roundThrough = -1;
+
+  private long bytes;
+  private long stagedBytes;
+
+  Backlog(Volume volume) {
+    this.wholeAfter = volume.getHead().getVersion() + (volume.getStagedParts() > 0 ? 1 : 0);
+  }
+
+  void add(Commit commit, Receipt receipt) {
+    long version = commit.getRevision().getVersion();
+    for (PageChange change : commit.getPagesList()) {
+      pages.put(change.getPage(), version);
+      stagedBytes += LayerCopy.costOf(change);
+    }
+    if (!receipt.getKey().isEmpty()) {
+      keys.put(receipt.getKey(), version);
+      stagedBytes += LayerCopy.costOf(receipt);
+    }
+    if (!commit.getMore()) {
+      bytes += stagedBytes + LayerCopy.costOf(commit.getRevision());
+      stagedBytes = 0;
+    }
+    if (pages.size() + keys.size() > MAX_ITEMS) {
+      forgetThrough(version);
+    }
+  }
+
+  void onRound(Progress round) {
+    roundThrough = round.getThrough().getVersion();
+    bytes = 0;
+    if (round.hasAfter()) {
+      forgetThrough(round.getAfter().getVersion());
+    }
+  }
+
+  /** Whether the round after {@code progress} is known to take no more than this many bytes. */
+  boolean isWithin(long limitBytes, Progress progress) {
+    return covers(progress)
+        && progress.getAfter().getVersion() == roundThrough
+        && bytes <= limitBytes;
+  }
+
+  /** A copy, for another thread. */
+  Optional<Changed> changedIn(Progress round) {
+    return covers(round)
+        ? Optional.of(
+            new Changed(
+                ImmutableSortedSet.copyOfSorted(pages.navigableKeySet()),
+                ImmutableSortedSet.copyOfSorted(keys.navigableKeySet())))
+        : Optional.empty();
+  }
+
+  private boolean covers(Progress round) {
+    return round.hasAfter() && round.getAfter().getVersion() >= wholeAfter;
+  }
+
+  private void forgetThrough(long version) {
+    wholeAfter = Math.max(wholeAfter, version);
+    pages.values().removeIf(written -> written <= version);
+    keys.values().removeIf(written -> written <= version);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.pages.LayerCopy;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.Depart;
+import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.IdleStream;
+import dev.flotilla.wire.move.Progress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The source's attempts to freeze one database. It holds new requests back, lets those under way
+ * and open transactions finish, and logs the freeze. A move never fails a query, so if the database
+ * is not quiet soon the held requests run here after all, and a later attempt starts afresh.
+ */
+final class CutOver {
+  /** What is left to copy at the freeze should fit in one parcel, or in two after the drain. */
+  private static final int MAX_BACKLOG_BYTES = LayerCopy.PARCEL_BYTES * 3 / 4;
+
+  private static final int MAX_DRAINED_BACKLOG_BYTES = 2 * MAX_BACKLOG_BYTES;
+
+  private static final Duration DRAIN = Duration.ofMillis(100);
+  private static final Duration POLL = Duration.ofMillis(1);
+
+  /** After a drain that failed, so that a busy database is held for a tenth of its time at most. */
+  private static final Duration REST = Duration.ofSeconds(1);
+
+  private static final String BUSY = "it is never without a transaction or a long query";
+  private static final String TIED = "one of its streams has temporary tables or PRAGMA settings";
+
+  private final Loop loop;
+  private final DataShard shard;
+  private final Leadership leadership;
+  private final Turnstile turnstile;
+
+  private CompletableFuture<String> attempt = completedFuture("");
+  private long restsUntilNanos;
+  private List<IdleStream> streams = List.of();
+
+  CutOver(NodeContext context, DataShard shard, Leadership leadership, Turnstile turnstile) {
+    this.loop = context.loop();
+    this.shard = shard;
+    this.leadership = leadership;
+    this.turnstile = turnstile;
+    this.restsUntilNanos = loop.nanoTime();
+  }
+
+  /**
+   * Gives what stood in the way, unless that was nothing, or only that too much is left to copy.
+   */
+  CompletableFuture<String> attempt(Depart depart, Backlog backlog, Progress progress) {
+    long sequence = depart.getSource().getSequence();
+    if (!attempt.isDone() || loop.nanoTime() - restsUntilNanos < 0) {
+      return attempt;
+    }
+    if (!backlog.isWithin(MAX_BACKLOG_BYTES, progress)) {
+      return completedFuture("");
+    }
+    if (leadership.uploads.holds(sequence)) {
+      return completedFuture("a file is being uploaded to it");
+    }
+    if (idleStreamsOf(sequence).isEmpty()) {
+      return completedFuture(TIED);
+    }
+    turnstile.close(sequence);
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    drain(sequence, loop.nanoTime() + DRAIN.toNanos(), drained);
+    attempt =
+        drained
+            .thenCompose(quiet ->
+                quiet && backlog.isWithin(MAX_DRAINED_BACKLOG_BYTES, progress)
+                    ? freeze(depart)
+                    : completedFuture(BUSY))
+            .whenComplete((_, _) -> {
+              restsUntilNanos = loop.nanoTime() + REST.toNanos();
+              turnstile.open(sequence);
+            });
+    return attempt;
+  }
+
+  /** The streams that were open when this leader froze the database. */
+  List<IdleStream> streams() {
+    return streams;
+  }
+
+  private void drain(long sequence, long deadlineNanos, CompletableFuture<Boolean> drained) {
+    boolean quiet =
+        !leadership.uploads.holds(sequence)
+            && leadership.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
+    if (quiet || loop.nanoTime() - deadlineNanos >= 0) {
+      drained.complete(quiet);
+    } else {
+      loop.schedule(POLL, () -> drain(sequence, deadlineNanos, drained));
+    }
+  }
+
+  private CompletableFuture<String> freeze(Depart depart) {
+    leadership.checkLeading();
+    long sequence = depart.getSource().getSequence();
+    Optional<List<IdleStream>> idle = idleStreamsOf(sequence);
+    if (idle.isEmpty()) {
+      return completedFuture(TIED);
+    }
+    Depart.Builder freeze = depart.toBuilder().setRowsRead(leadership.reads.unflushed(sequence));
+    freeze.getDepartureBuilder().setStage(Stage.FROZEN);
+    return shard
+        .propose(DataCommand.newBuilder().setDepart(freeze))
+        .thenApply(_ -> {
+          shard
+              .state
+              .records
+              .get(sequence)
+              .filter(ObjectRecords::isFrozen)
+              .ifPresent(frozen -> retire(frozen, idle.orElseThrow()));
+          return "";
+        });
+  }
+
+  private void retire(ObjectRecord frozen, List<IdleStream> idle) {
+    streams = idle;
+    leadership
+        .awake(ObjectRecords.sequenceOf(frozen))
+        .ifPresent(object ->
+            object.stop(
+                Forwarding.to(frozen.getDeparture().getDestination()),
+                frozen.getVolume().getHead().getVersion()));
+  }
+
+  /** Empty if one of them cannot go on elsewhere. */
+  private Optional<List<IdleStream>> idleStreamsOf(long sequence) {
+    return leadership
+        .awake(sequence)
+        .map(DatabaseObject::packStreams)
+        .orElse(Optional.of(List.of()));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.isFrozen;
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.Depart;
+import dev.flotilla.wire.move.Departure;
+import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Progress;
+import dev.flotilla.wire.move.Progress.Part;
+import dev.flotilla.wire.move.Pull;
+import dev.flotilla.wire.move.Pulled;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.shard.Receipt;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The source's side of its moves. It only answers, and each pull says how far the copy has come, so
+ * a new leader carries on with nothing but the database's record.
+ */
+final class Departures {
+  private record Leaving(Backlog backlog, CutOver cutOver) {}
+
+  private final NodeContext context;
+  private final DataShard shard;
+  private final Leadership leadership;
+  private final Turnstile turnstile;
+
+  /** By the database's sequence number here. */
+  private final Map<Long, Leaving> leaving = new HashMap<>();
+
+  Departures(NodeContext context, DataShard shard, Leadership leadership, Turnstile turnstile) {
+    this.context = context;
+    this.shard = shard;
+    this.leadership = leadership;
+    this.turnstile = turnstile;
+  }
+
+  CompletableFuture<Pulled> pull(Pull pull) {
+    Depart depart =
+        Depart.newBuilder()
+            .setSource(pull.getSource())
+            .setDeparture(Departure.newBuilder().setDestination(pull.getDestination()))
+            .build();
+    long move = pull.getDestination().getSequence();
+    if (recordOf(depart).getDeparture().getDestination().getSequence() < move) {
+      return depart(depart).thenCompose(_ -> serve(pull, depart));
+    }
+    return serve(pull, depart);
+  }
+
+  /** Takes a move to a stage, unless its record is past that, and gives the stage that stands. */
+  CompletableFuture<Departure> depart(Depart depart) {
+    return shard
+        .propose(DataCommand.newBuilder().setDepart(depart))
+        .thenApply(_ -> recordOf(depart).getDeparture());
+  }
+
+  void onCommit(Commit commit, Receipt receipt) {
+    Leaving database = leaving.isEmpty() ? null : leaving.get(commit.getLayer());
+    if (database != null) {
+      database.backlog().add(commit, receipt);
+    }
+  }
+
+  void tick() {
+    leaving
+        .keySet()
+        .removeIf(sequence ->
+            shard.state.records.get(sequence).filter(ObjectRecords::isLeaving).isEmpty());
+  }
+
+  private CompletableFuture<Pulled> serve(Pull pull, Depart depart) {
+    ObjectRecord record = leavingRecordOf(depart);
+    Leaving database =
+        leaving.computeIfAbsent(
+            sequenceOf(record),
+            _ ->
+                new Leaving(
+                    new Backlog(record.getVolume()),
+                    new CutOver(context, shard, leadership, turnstile)));
+    Progress progress = pull.getProgress();
+    if (progress.getPart() != Part.BETWEEN_ROUNDS) {
+      return pack(depart, database, progress, "");
+    }
+    CompletableFuture<String> obstacle =
+        isFrozen(record)
+            ? completedFuture("")
+            : database.cutOver().attempt(depart, database.backlog(), progress);
+    return obstacle.thenCompose(found -> {
+      Progress round =
+          progress.toBuilder()
+              .setThrough(leavingRecordOf(depart).getVolume().getHead())
+              .setPart(Part.PAGES)
+              .build();
+      database.backlog().onRound(round);
+      return pack(depart, database, round, found);
+    });
+  }
+
+  /** What is committed reads the same on any replica, so this needs no proof of leadership. */
+  private CompletableFuture<Pulled> pack(
+      Depart depart, Leaving database, Progress from, String obstacle) {
+    ObjectRecord record = leavingRecordOf(depart);
+    long head = record.getVolume().getHead().getVersion();
+    if (head < Math.max(from.getAfter().getVersion(), from.getThrough().getVersion())) {
+      throw Code.UNAVAILABLE.because("the source's leader is behind the copy");
+    }
+    Packer packer = new Packer(context.store(), shard.state, record, from, database.backlog());
+    return context
+        .offload(packer::pack)
+        .handle((parcel, thrown) -> {
+          // Pages can vanish under the read, and a miss is damage only if they should be there.
+          leavingRecordOf(depart);
+          if (thrown != null) {
+            throw thrown.getCause() instanceof DamagedPageException damage
+                ? leadership.reportDamage(damage)
+                : Failure.of(thrown);
+          }
+          Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
+          if (parcel.hasHandover()) {
+            pulled.addAllStreams(database.cutOver().streams());
+          }
+          return pulled.build();
+        });
+  }
+
+  private ObjectRecord leavingRecordOf(Depart depart) {
+    ObjectRecord record = recordOf(depart);
+    Departure departure = record.getDeparture();
+    if (departure.getStage() == Stage.BARRED
+        || !departure.getDestination().equals(depart.getDeparture().getDestination())) {
+      throw Code.CONFLICT.because("the move has been called off");
+    }
+    return record;
+  }
+
+  private ObjectRecord recordOf(Depart depart) {
+    leadership.checkLeading();
+    return shard.state.records.find(depart.getSource()).orElseThrow(ObjectRecords::notFound);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.DatabaseLoad;
+import dev.flotilla.wire.move.ShardLoad;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * How busy a shard is, and which databases make it so. The hottest are found from a sample of the
+ * requests, and the largest by the sweep that looks for expired history.
+ */
+final class LoadMeter {
+  private static final int LISTED = 4;
+  private static final Duration WINDOW = Duration.ofSeconds(4);
+
+  /** A prime, so that clients that take databases in turn are not always caught at the same one. */
+  private static final int SAMPLE_EVERY = 31;
+
+  private final Loop clock;
+  private final ShardState state;
+
+  private long windowStartNanos;
+  private long requests;
+
+  /** By sequence number. */
+  private final Map<Long, Long> samples = new HashMap<>();
+
+  private List<ObjectRecord> largest = List.of();
+  private ShardLoad lastWindow = ShardLoad.getDefaultInstance();
+
+  LoadMeter(Loop clock, ShardState state) {
+    this.clock = clock;
+    this.state = state;
+    this.windowStartNanos = clock.nanoTime();
+  }
+
+  void onRequest(long sequence) {
+    if (++requests % SAMPLE_EVERY == 0) {
+      samples.merge(sequence, 1L, Long::sum);
+    }
+  }
+
+  void onSwept(List<ObjectRecord> records) {
+    Map<Long, ObjectRecord> candidates = new HashMap<>();
+    Stream.concat(largest.stream(), records.stream())
+        .filter(LoadMeter::isMovable)
+        .forEach(record -> candidates.put(sequenceOf(record), record));
+    largest =
+        candidates.values().stream()
+            .collect(Comparators.greatest(LISTED, comparingLong(LoadMeter::bytesOf)));
+  }
+
+  ShardLoad load() {
+    return lastWindow.toBuilder()
+        .setShard(state.records.shard())
+        .setBytes(state.summary().getBytes())
+        .build();
+  }
+
+  void tick() {
+    long elapsedNanos = clock.nanoTime() - windowStartNanos;
+    if (elapsedNanos < WINDOW.toNanos()) {
+      return;
+    }
+    double seconds = elapsedNanos / 1e9;
+    List<ObjectRecord> hottest =
+        movable(
+            samples.entrySet().stream()
+                .collect(Comparators.greatest(LISTED, Map.Entry.comparingByValue()))
+                .stream()
+                .map(Map.Entry::getKey));
+    largest = movable(largest.stream().map(ObjectRecords::sequenceOf));
+    onSwept(hottest);
+    ShardLoad.Builder load =
+        ShardLoad.newBuilder().setRequestsPerSecond(Math.round(requests / seconds));
+    hottest.forEach(record -> load.addHottest(loadOf(record, seconds)));
+    largest.forEach(record -> load.addLargest(loadOf(record, seconds)));
+    lastWindow = load.build();
+    windowStartNanos += elapsedNanos;
+    requests = 0;
+    samples.clear();
+  }
+
+  private List<ObjectRecord> movable(Stream<Long> sequences) {
+    return sequences
+        .flatMap(sequence -> state.records.get(sequence).stream())
+        .filter(LoadMeter::isMovable)
+        .toList();
+  }
+
+  private DatabaseLoad loadOf(ObjectRecord record, double seconds) {
+    long sampled = samples.getOrDefault(sequenceOf(record), 0L);
+    return DatabaseLoad.newBuilder()
+        .setAccount(record.getDatabase().getAccount())
+        .setName(record.getDatabase().getName())
+        .setBytes(bytesOf(record))
+        .setRequestsPerSecond(Math.round(sampled * SAMPLE_EVERY / seconds))
+        .build();
+  }
+
+  private static boolean isMovable(ObjectRecord record) {
+    return record.hasVolume()
+        && !ObjectRecords.isTemplate(record)
+        && !ObjectRecords.isLeaving(record);
+  }
+
+  private static long bytesOf(ObjectRecord record) {
+    return ShardState.storageBytes(record.getVolume());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.isFrozen;
+import static dev.flotilla.host.ShardState.storageBytes;
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.pages.LayerCopy;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.MoveEnded;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.Arrival;
+import dev.flotilla.wire.move.Depart;
+import dev.flotilla.wire.move.Departure;
+import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Handover;
+import dev.flotilla.wire.move.Parcel;
+import dev.flotilla.wire.move.Unpack;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the steps of a move do to a data shard's replicated state.
+ *
+ * <p>A database joins and leaves the shard's digest with entries of the feed, as the catalog counts
+ * it. Its size joins and leaves the account's usage at the cut-over, which needs no catalog.
+ *
+ * <pre>
+ * m sequence   the number again: a move to this shard that the catalog has not ended
+ * </pre>
+ */
+record MoveState(View store, int shard, ShardState state) {
+  /** The moves to this shard that the catalog has not ended. */
+  List<Long> openArrivals() {
+    List<Long> sequences = new ArrayList<>();
+    try (View.Scan scan = store.scanPrefix(STATE, Shard.key(shard, 'm').bytes())) {
+      while (scan.next()) {
+        sequences.add(Longs.fromByteArray(scan.value()));
+      }
+    }
+    return sequences;
+  }
+
+  /** On the target: makes a record that has no volume, and answers nothing, until the handover. */
+  ObjectRecord expect(Database moving, Batch batch) {
+    Database database = moving.toBuilder().setRoute(moving.getMovingTo()).clearMovingTo().build();
+    Arrival arrival = Arrival.newBuilder().setSource(moving.getRoute()).build();
+    long sequence = database.getRoute().getSequence();
+    ObjectRecord record =
+        ObjectRecord.newBuilder().setDatabase(database).setArrival(arrival).build();
+    state.records.add(record, batch);
+    state.list(database, 1, batch);
+    batch.put(STATE, openKey(sequence), Longs.toByteArray(sequence));
+    return record;
+  }
+
+  /** On the target. The parcel with the handover starts the database. */
+  void unpack(long index, Unpack unpack, Batch batch) {
+    long layer = unpack.getLayer();
+    ObjectRecord before = state.records.get(layer).filter(ObjectRecord::hasArrival).orElse(null);
+    if (before == null) {
+      return;
+    }
+    Parcel parcel = unpack.getParcel();
+    LayerCopy.unpack(shard, layer, parcel, batch);
+    parcel.getReceiptsList().forEach(receipt -> state.receipts.keep(layer, receipt, batch));
+    ObjectRecord.Builder after = before.toBuilder();
+    if (parcel.hasHandover()) {
+      Handover handover = parcel.getHandover();
+      after
+          .clearArrival()
+          .setVolume(handover.getVolume())
+          .setWrites(handover.getWrites())
+          .setRowsWritten(handover.getRowsWritten())
+          .setRowsRead(handover.getRowsRead());
+      state.charge(index, before.getDatabase(), 1, storageBytes(handover.getVolume()), batch);
+    } else {
+      after.getArrivalBuilder().setProgress(parcel.getNext());
+    }
+    state.records.update(after.build(), batch);
+  }
+
+  /** On the source, whose log thus decides between a move's freeze and its bar. */
+  void depart(long index, Depart depart, Batch batch) {
+    ObjectRecord before = state.records.find(depart.getSource()).orElse(null);
+    if (before == null || !mayFollow(before, depart.getDeparture())) {
+      return;
+    }
+    ObjectRecord after =
+        before.toBuilder()
+            .setDeparture(depart.getDeparture())
+            .setRowsRead(before.getRowsRead() + depart.getRowsRead())
+            .build();
+    if (isFrozen(after)) {
+      state.charge(index, before.getDatabase(), -1, -storageBytes(before.getVolume()), batch);
+    }
+    state.records.update(after, batch);
+  }
+
+  /** On the shard that the database has left, or has failed to reach. Its branches keep pages. */
+  void vacate(long index, MoveEnded ended, Batch batch) {
+    long sequence = ended.getVacated().getSequence();
+    state.delete(
+        index, ended.getDatabase().toBuilder().setRoute(ended.getVacated()).build(), batch);
+    state.records.noteVacated(sequence, batch);
+  }
+
+  /** On the target, with its next entry about the database after the move's start. */
+  void close(long sequence, Batch batch) {
+    batch.delete(STATE, openKey(sequence));
+  }
+
+  private static boolean mayFollow(ObjectRecord record, Departure next) {
+    Departure last = record.getDeparture();
+    long later = next.getDestination().getSequence() - last.getDestination().getSequence();
+    if (later == 0) {
+      return last.getStage() == Stage.COPYING;
+    }
+    return later > 0 && !isFrozen(record) && next.getStage() != Stage.FROZEN;
+  }
+
+  private byte[] openKey(long sequence) {
+    return Shard.key(shard, 'm').int64(sequence).bytes();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.flotilla.host;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where calls wait out a cut-over: on the source from when it drains the database until the freeze,
+ * and on the target until the database starts. None of a call has run when it waits here.
+ */
+final class Turnstile {
+  private static final int MAX_WAITING = 8_192;
+
+  /** It outlasts an election on either shard. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private record Waiter(CompletableFuture<Void> turn, long sinceNanos) {}
+
+  private final Loop clock;
+
+  /** By the sequence number of each database that is closed, oldest first. */
+  private final Map<Long, Deque<Waiter>> closed = new TreeMap<>();
+
+  private int waiting;
+
+  Turnstile(Loop clock) {
+    this.clock = clock;
+  }
+
+  boolean isClosed(long sequence) {
+    return !closed.isEmpty() && closed.containsKey(sequence);
+  }
+
+  void close(long sequence) {
+    closed.putIfAbsent(sequence, new ArrayDeque<>());
+  }
+
+  /** Completes once the database is open, when the caller must look at its shard afresh. */
+  CompletableFuture<Void> await(long sequence) {
+    Deque<Waiter> waiters = closed.get(sequence);
+    if (waiters == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (waiting >= MAX_WAITING) {
+      throw Code.OVERLOADED.because("too many requests wait for the database to move");
+    }
+    waiting++;
+    waiters.addLast(new Waiter(new CompletableFuture<>(), clock.nanoTime()));
+    return waiters.getLast().turn();
+  }
+
+  void open(long sequence) {
+    Deque<Waiter> waiters = closed.remove(sequence);
+    if (waiters != null) {
+      waiting -= waiters.size();
+      waiters.forEach(waiter -> waiter.turn().complete(null));
+    }
+  }
+
+  void openAll() {
+    List.copyOf(closed.keySet()).forEach(this::open);
+  }
+
+  void tick() {
+    long now = clock.nanoTime();
+    for (Deque<Waiter> waiters : closed.values()) {
+      while (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() > PATIENCE.toNanos()) {
+        waiting--;
+        waiters
+            .removeFirst()
+            .turn()
+            .completeExceptionally(
+                Code.UNAVAILABLE.because("the database is between two shards, and one is silent"));
+      }
+    }
+  }
+}

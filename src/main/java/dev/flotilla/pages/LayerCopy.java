@@ -1,0 +1,191 @@
+package dev.flotilla.pages;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.move.PageRecord;
+import dev.flotilla.wire.move.Parcel;
+import dev.flotilla.wire.move.Progress;
+import dev.flotilla.wire.pages.Revision;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills one parcel of a copy of a database with all of its history, for another shard.
+ *
+ * <p>The copy stands alone: it starts with an image of each page of the floor, whichever ancestor
+ * wrote it. The layer's own records above the floor follow as they are, with their versions. The
+ * floor must not rise while a copy is made.
+ */
+public final class LayerCopy {
+  /** With its last item, a parcel fits in one log entry. */
+  public static final int PARCEL_BYTES = 768 << 10;
+
+  /** What it costs to look at an item, as a number of bytes. It bounds the time for a parcel. */
+  private static final int ITEM_COST = 24;
+
+  private static final int PAGE_COST = 128;
+  private static final int NO_PAGE = 0;
+  private static final byte[] NOTHING = {};
+
+  private final View store;
+  private final PageKeys keys;
+  private final PageReader reader;
+  private final Revision floor;
+  private final Parcel.Builder parcel;
+  private final Progress.Builder at;
+
+  private int room = PARCEL_BYTES;
+
+  /** Packing moves the parcel's {@code next} on, which says where to start. */
+  public LayerCopy(
+      View store, int shard, PageReader reader, Revision floor, Parcel.Builder parcel) {
+    this.store = store;
+    this.keys = new PageKeys(shard);
+    this.reader = reader;
+    this.floor = floor;
+    this.parcel = parcel;
+    this.at = parcel.getNextBuilder();
+  }
+
+  /** What an item takes of a parcel. */
+  public static int costOf(MessageLite item) {
+    return ITEM_COST + item.getSerializedSize();
+  }
+
+  /** Stores a parcel's pages and history in a layer that has no ancestors. */
+  public static void unpack(int shard, long layer, Parcel parcel, Batch batch) {
+    PageKeys keys = new PageKeys(shard);
+    int lastPage = NO_PAGE;
+    for (PageRecord record : parcel.getRecordsList()) {
+      byte[] key = keys.record(layer, record.getPage(), layer, record.getVersion());
+      batch.put(STATE, key, record.getRecord().toByteArray());
+      if (record.getPage() != lastPage) {
+        lastPage = record.getPage();
+        batch.put(STATE, keys.written(layer, lastPage), NOTHING);
+      }
+    }
+    for (Revision revision : parcel.getHistoryList()) {
+      batch.put(STATE, keys.history(layer, revision), revision.toByteArray());
+    }
+  }
+
+  public boolean hasRoom() {
+    return room > 0;
+  }
+
+  /** Counts an item against the parcel's room. */
+  public <M extends MessageLite> M weighed(M item) {
+    room -= costOf(item);
+    return item;
+  }
+
+  /**
+   * Packs the round's page records. False if the parcel filled up first.
+   *
+   * @param changed the only pages that the round can have records of, if that is known
+   * @throws DamagedPageException rather than pass damage on
+   */
+  public boolean packPages(@Nullable NavigableSet<Integer> changed) {
+    for (int page = pageFrom(at.getPage(), changed);
+        page != NO_PAGE;
+        page = pageFrom(page + 1, changed)) {
+      at.setPage(page);
+      if (!hasRoom() || !packRecords(page)) {
+        return false;
+      }
+      if (isInBase(page)) {
+        byte[] bytes = reader.read(page, floor.getVersion()).bytes();
+        pack(page, floor.getVersion(), PageCodec.image(page, bytes));
+      }
+      at.clearKey();
+      room -= PAGE_COST;
+    }
+    at.clearPage();
+    return true;
+  }
+
+  /** Packs the round's revisions. False if the parcel filled up first. */
+  public boolean packHistory() {
+    byte[] newest = keys.history(reader.layer(), at.getThrough());
+    try (View.Scan scan = resume(newest, keys.history(reader.layer(), after()))) {
+      while (scan.next()) {
+        if (!hasRoom()) {
+          return stopAt(scan);
+        }
+        parcel.addHistory(weighed(Records.parse(Revision.parser(), scan.value())));
+      }
+    }
+    at.clearKey();
+    return true;
+  }
+
+  private boolean packRecords(int page) {
+    try (View.Scan scan = resume(recordKey(page, at.getThrough()), recordKey(page, after()))) {
+      while (scan.next()) {
+        if (!hasRoom()) {
+          return stopAt(scan);
+        }
+        byte[] record = scan.value();
+        if (!PageCodec.isIntact(record)) {
+          throw new DamagedPageException(reader.layer(), page, "has an altered record");
+        }
+        pack(page, PageKeys.versionOfRecord(scan.key()), record);
+      }
+    }
+    return true;
+  }
+
+  private void pack(int page, long version, byte[] record) {
+    parcel.addRecords(
+        weighed(
+            PageRecord.newBuilder()
+                .setPage(page)
+                .setVersion(version)
+                .setRecord(UnsafeByteOperations.unsafeWrap(record))
+                .build()));
+  }
+
+  /** The first page, from this number on, that the round may have something of. */
+  private int pageFrom(int number, @Nullable NavigableSet<Integer> changed) {
+    int first = Math.max(1, number);
+    if (isInBase(first)) {
+      return first;
+    }
+    if (changed != null) {
+      Integer next = changed.ceiling(first);
+      return next == null ? NO_PAGE : next;
+    }
+    long layer = reader.layer();
+    try (View.Scan written =
+        store.scan(STATE, keys.written(layer, first), keys.written(layer, -1))) {
+      return written.next() ? PageKeys.pageOfWritten(written.key()) : NO_PAGE;
+    }
+  }
+
+  private boolean isInBase(int page) {
+    return !at.hasAfter() && page <= floor.getPageCount();
+  }
+
+  private Revision after() {
+    return at.hasAfter() ? at.getAfter() : floor;
+  }
+
+  private byte[] recordKey(int page, Revision revision) {
+    return keys.record(reader.family(), page, reader.layer(), revision.getVersion());
+  }
+
+  private View.Scan resume(byte[] from, byte[] until) {
+    return store.scan(STATE, at.getKey().isEmpty() ? from : at.getKey().toByteArray(), until);
+  }
+
+  private boolean stopAt(View.Scan scan) {
+    at.setKey(ByteString.copyFrom(scan.key()));
+    return false;
+  }
+}

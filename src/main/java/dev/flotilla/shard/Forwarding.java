@@ -1,0 +1,42 @@
+package dev.flotilla.shard;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
+
+/** How a shard tells a caller that a database has gone to another. */
+public final class Forwarding {
+  private static final String MAY_HAVE_MOVED = "moved?";
+
+  private Forwarding() {}
+
+  /** The answer of a source that has frozen the database. */
+  public static Failure to(Route destination) {
+    String hint = destination.getShard() + "/" + destination.getSequence();
+    return new Failure(Code.MOVED, "the database has moved to another shard", hint);
+  }
+
+  /** Where a {@code MOVED} failure sends the caller of {@code route}. */
+  public static Route follow(Route route, Failure moved) {
+    String hint = moved.hint();
+    int slash = hint.indexOf('/');
+    return route.toBuilder()
+        .setShard(Integer.parseInt(hint.substring(0, slash)))
+        .setSequence(Long.parseLong(hint.substring(slash + 1)))
+        .build();
+  }
+
+  /** The answer of a shard that no longer knows which of the two it was. The catalog does. */
+  public static Failure deletedOrMoved() {
+    return new Failure(Code.NOT_FOUND, "the database does not exist", MAY_HAVE_MOVED);
+  }
+
+  /** Whether the database may answer at another route than the one that gave this failure. */
+  public static boolean mayBeElsewhere(Failure failure) {
+    return switch (failure.code()) {
+      case MOVED, UNAVAILABLE -> true;
+      case NOT_FOUND -> failure.hint().equals(MAY_HAVE_MOVED);
+      default -> false;
+    };
+  }
+}
