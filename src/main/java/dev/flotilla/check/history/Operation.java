@@ -162,6 +162,9 @@ public sealed interface Operation {
       Transaction.Step last)
       implements Call {}
 
+  /** The last answer to a restore that made no database. A {@link Create} has it too. */
+  record RefusedRestore(Exchange exchange, String sourceId) implements Call {}
+
   /** A query with a current token, or with a database's from before an acknowledged rotation. */
   record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
 

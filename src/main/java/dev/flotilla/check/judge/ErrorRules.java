@@ -11,6 +11,7 @@ import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldGroupToken;
+import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
@@ -125,6 +126,7 @@ final class ErrorRules {
   /** Valid requests get no 500, no 401 and no error of SQLite's but for contention. */
   static void knownErrors(Evidence evidence, Verdict verdict) {
     Set<String> limited = evidence.limitedAccounts();
+    Set<Exchange> inDoubt = restoresInDoubt(evidence);
     for (Operation operation : evidence.all(Operation.class)) {
       boolean mayBlock =
           operation instanceof LimitProbe
@@ -133,6 +135,7 @@ final class ErrorRules {
         boolean known =
             switch (exchange.status()) {
               case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
+              case 400 -> inDoubt.contains(exchange) || SQL_ERRORS.contains(exchange.code());
               case 404 -> concernsOneDatabase(operation);
               case 401 ->
                   operation instanceof OldGroupToken
@@ -150,6 +153,14 @@ final class ErrorRules {
         verdict.expect(known, "%s", operation);
       }
     }
+  }
+
+  /** A restore may be refused if a clock has jumped in its source's lifetime. */
+  private static Set<Exchange> restoresInDoubt(Evidence evidence) {
+    return evidence.all(RefusedRestore.class).stream()
+        .filter(restore -> !evidence.clocksRight(restore.sourceId(), restore.exchange().end()))
+        .map(RefusedRestore::exchange)
+        .collect(Collectors.toSet());
   }
 
   /** A deleted database's token gets 404, unless a later database may have taken the name. */

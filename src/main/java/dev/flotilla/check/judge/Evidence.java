@@ -1,5 +1,6 @@
 package dev.flotilla.check.judge;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -71,6 +72,11 @@ final class Evidence {
 
   List<Transaction> uploadsTo(Name name) {
     return uploads.get(name);
+  }
+
+  /** Whether every wall clock was right from an object's birth until {@code time}. */
+  boolean clocksRight(String id, long time) {
+    return timeline.clocksRight(requireNonNull(lives.withId(id)).earliestBirth(), time);
   }
 
   Timeline timeline() {

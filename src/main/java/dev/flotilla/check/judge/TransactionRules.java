@@ -186,9 +186,9 @@ final class TransactionRules {
     for (Log source : evidence.logs()) {
       Tally shown = source.lengthShown();
       for (Branch branch : source.branches()) {
-        long born = requireNonNull(evidence.lives().withId(branch.sourceId())).earliestBirth();
         long time = branch.restoredTo();
-        if (time == Micros.NEVER || !evidence.timeline().clocksRight(born, branch.acknowledged())) {
+        if (time == Micros.NEVER
+            || !evidence.clocksRight(branch.sourceId(), branch.acknowledged())) {
           continue;
         }
         Step last = branch.last();

@@ -4,6 +4,7 @@ import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.workload.Tenant.Creation;
@@ -104,6 +105,9 @@ final class Branching {
             done -> !done.exchange().inconclusive());
     Database branch = creation.database();
     if (branch == null) {
+      if (time != Micros.NEVER && !creation.exchange().inconclusive()) {
+        edges.record(new RefusedRestore(creation.exchange(), source.id()));
+      }
       return null;
     }
     Exchange read =

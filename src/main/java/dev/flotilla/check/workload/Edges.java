@@ -11,6 +11,8 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
 import dev.flotilla.client.Result;
+import dev.flotilla.client.Trust;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's edges, and the record of what is sent to them. */
-final class Edges {
+final class Edges implements AutoCloseable {
   /** Longer than any call may take, so that the judges see one that hangs. */
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
@@ -33,6 +35,7 @@ final class Edges {
 
   private final List<EdgeClient> edges;
   private final JsonLines<Operation> history;
+  private final HttpClient sockets = HttpClient.newBuilder().sslContext(Trust.forJdk()).build();
 
   Edges(ClusterFile cluster, Http http, JsonLines<Operation> history) {
     this.edges =
@@ -46,6 +49,10 @@ final class Edges {
 
   EdgeClient any() {
     return edges.get(ThreadLocalRandom.current().nextInt(edges.size()));
+  }
+
+  SocketStream openSocket(EdgeClient edge, Database database) {
+    return new SocketStream(sockets, edge, database);
   }
 
   /** Makes a call and waits for it. The caller records it. */
@@ -81,5 +88,10 @@ final class Edges {
     Timed<T> timed = send(any(), call);
     record(new Chore(timed.exchange(), purpose));
     return timed;
+  }
+
+  @Override
+  public void close() {
+    sockets.shutdownNow();
   }
 }

@@ -13,6 +13,7 @@ import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
+import dev.flotilla.client.Reply;
 import dev.flotilla.client.Result;
 import dev.flotilla.client.Sql;
 import java.util.ArrayList;
@@ -91,8 +92,10 @@ final class Transactions {
       draft.batch(ImmutableList.<Sql>builder().add(READ).addAll(draft.writes()).build());
     } else if (draw < 88) {
       draft.interactive(BEGIN, Transactions::think, List.of(READ), Transactions::think);
+    } else if (draw < 91) {
+      draft.overSocket();
     } else {
-      Sql begin = draw < 94 ? BEGIN : BEGIN_IMMEDIATE;
+      Sql begin = draw < 95 ? BEGIN : BEGIN_IMMEDIATE;
       draft.interactive(begin, Transactions::think, draft.writes(), Transactions::think);
     }
   }
@@ -219,6 +222,22 @@ final class Transactions {
       if (baton != null) {
         var closed = Edges.send(edge, via -> database.at(via).stream(baton, List.of(), true));
         edges.record(new Close(closed.exchange(), database.id()));
+      }
+    }
+
+    /** Like a client that does not look at its answers, it goes on after its stream is lost. */
+    void overSocket() {
+      try (SocketStream socket = edges.openSocket(edge, database)) {
+        for (List<Sql> statements : List.of(List.of(BEGIN_IMMEDIATE), writes(), List.of(COMMIT))) {
+          take(statements, Edges.send(edge, _ -> socket.execute(statements)));
+          Exchange last = exchanges.getLast();
+          if (last.code().startsWith("SQLITE_") || last.status() <= Reply.NOT_SENT) {
+            break;
+          }
+          think();
+        }
+        finish(
+            exchanges.size() == 3 && exchanges.get(1).ok() ? outcomeOfCommit() : Outcome.ABORTED);
       }
     }
 

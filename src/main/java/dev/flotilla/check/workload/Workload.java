@@ -175,6 +175,7 @@ public final class Workload implements AutoCloseable {
   @Override
   public void close() throws IOException {
     http.close();
+    edges.close();
     history.close();
   }
 }

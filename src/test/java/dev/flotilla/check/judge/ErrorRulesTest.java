@@ -1,5 +1,6 @@
 package dev.flotilla.check.judge;
 
+import static dev.flotilla.check.history.Fault.Scope.CLOCK;
 import static dev.flotilla.check.history.Fault.Scope.SITES;
 import static dev.flotilla.check.history.Micros.SECOND;
 import static dev.flotilla.check.history.Operation.Transaction.Outcome.ABORTED;
@@ -18,6 +19,7 @@ import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldGroupToken;
+import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.TokenUse;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +81,13 @@ class ErrorRulesTest {
     story
         .lookUp(new Exchange(EDGE, 1, 2, 503, "UNAVAILABLE", "", "", false), "")
         .breaks(Judge.REFUSALS, "no Retry-After");
+  }
+
+  @Test
+  void aRestoreMayBeRefusedOnlyAfterAClockJumped() {
+    story.add(new RefusedRestore(status(3, 400), Story.ID)).breaks(Judge.KNOWN_ERRORS, "400");
+
+    story.fault(CLOCK, 1, 2).isSound();
   }
 
   @Test
