@@ -1,0 +1,53 @@
+// Accounts, against their storage limits.
+import { admin } from "./api.js";
+import { bytes, NONE } from "./format.js";
+import { badge, box, choice, heading, link, searchField, share } from "./parts.js";
+import { numbers, pagedTable } from "./table.js";
+
+/** @import { OrganizationPage } from "#api" */
+/** @typedef {OrganizationPage["organizations"][number]} Account */
+/** @typedef {import("./table.js").Column<Account>} Column */
+
+/** @type {Record<"account" | "state" | "databases" | "storage" | "limit" | "used" | "writes" | "read" | "audit", Column>} */
+export const ACCOUNT_COLUMNS = {
+  account: { title: "Account", cell: ({ slug }) => link(slug, "databases", { q: `${slug}/` }) },
+  state: { title: "State", cell: state },
+  databases: numbers("Databases", (it) => it.usage?.databases),
+  storage: numbers("Storage", (it) => it.usage?.storage_bytes, bytes),
+  limit: numbers("Limit", (it) => it.storage_limit_bytes, bytes),
+  used: {
+    title: "Used",
+    number: true,
+    cell: ({ usage, storage_limit_bytes: limit }) =>
+      usage && limit !== null ? share(usage.storage_bytes / Math.max(1, limit), "Used") : NONE,
+  },
+  writes: numbers("Writes", (it) => it.usage?.writes),
+  read: numbers("Rows read", (it) => it.usage?.rows_read),
+  audit: { title: "Audit", cell: ({ slug }) => link("Calls", "audit", { organization: slug }) },
+};
+
+/** @type {import("./main.js").Page} */
+export function accounts() {
+  const prefix = searchField("prefix", "Name starts with");
+  const order = choice("order", "Order", { slug: "By name", fullest: "Closest to their limits" });
+
+  /** @param {string} cursor */
+  async function load(cursor) {
+    prefix.disabled = order.value !== "slug";
+    const start = prefix.value.trim().toLowerCase();
+    /** @type {OrganizationPage} */
+    const page = await admin(["organizations"], { order: order.value, prefix: start, cursor });
+    return { rows: page.organizations, cursor: page.next_cursor };
+  }
+
+  const list = pagedTable(Object.values(ACCOUNT_COLUMNS), load, "No account matches.", [prefix, order]);
+  return [heading("Accounts", prefix, order), box("panel", list)];
+}
+
+/** @param {Account} account */
+function state({ usage, storage_limit_bytes: limit }) {
+  if (!usage) {
+    return badge("warn", "Usage unknown");
+  }
+  return limit !== null && usage.storage_bytes > limit ? badge("bad", "Over its limit") : badge("good", "Within");
+}

@@ -1,0 +1,61 @@
+// The fleet's status, asked for again and again while the tab is in view.
+import { admin } from "./api.js";
+
+/** @import { Load, Status } from "#api" */
+/** @typedef {{ time: number, load: Load }} Sample */
+
+const PERIOD_MS = 2_000;
+const HISTORY_MS = 5 * 60_000;
+
+export const live = {
+  /** @type {Status | null} */
+  status: null,
+  /** @type {Sample[]} */
+  history: [],
+  /** Why the last call failed, if it did. @type {Error | null} */
+  error: null,
+};
+
+const changes = new EventTarget();
+
+/**
+ * Calls `show` now if there is a status, and after each later call, until `signal` aborts.
+ * @param {(status: Status) => void} show
+ * @param {AbortSignal} signal
+ */
+export function watch(show, signal) {
+  const listener = () => {
+    if (live.status) {
+      show(live.status);
+    }
+  };
+  changes.addEventListener("change", listener, { signal });
+  listener();
+}
+
+/** @param {() => void} onAttempt */
+export async function poll(onAttempt) {
+  for (;;) {
+    const next = new Promise((resolve) => setTimeout(resolve, PERIOD_MS));
+    if (!document.hidden) {
+      await refresh();
+      onAttempt();
+      changes.dispatchEvent(new Event("change"));
+    }
+    await next;
+  }
+}
+
+async function refresh() {
+  try {
+    /** @type {Status} */
+    const status = await admin(["status"], {}, { signal: AbortSignal.timeout(10_000) });
+    const time = Date.now();
+    const recent = live.history.filter((sample) => sample.time > time - HISTORY_MS);
+    live.status = status;
+    live.history = [...recent, { time, load: status.load }];
+    live.error = null;
+  } catch (error) {
+    live.error = /** @type {Error} */ (error);
+  }
+}

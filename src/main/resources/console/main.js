@@ -1,0 +1,135 @@
+// The frame: signing in, going between pages, and the keyboard.
+import { accounts } from "./accounts.js";
+import { session } from "./api.js";
+import { audit } from "./audit.js";
+import { database } from "./database.js";
+import { databases } from "./databases.js";
+import { html, patch } from "./dom.js";
+import { counted } from "./format.js";
+import { live, poll } from "./live.js";
+import { nodes } from "./nodes.js";
+import { overview } from "./overview.js";
+import { address, badge, box, failure, note } from "./parts.js";
+import { shards } from "./shards.js";
+
+/**
+ * Makes a page's content. The signal aborts when the page is left.
+ * @typedef {(parameters: URLSearchParams, signal: AbortSignal) => Node[]} Page
+ */
+
+const MENU = { overview, nodes, shards, accounts, databases, audit };
+const PAGES = new Map(Object.entries({ ...MENU, database }));
+const THEME = "flotilla-theme";
+
+document.documentElement.dataset.theme = localStorage.getItem(THEME) ?? "";
+if (session.isOpen()) {
+  showConsole();
+} else {
+  showGate();
+}
+
+function showGate() {
+  const token = html("input", { type: "password", required: true, autocomplete: "off" });
+  const outcome = box("stack", note("It is admin_token in cluster.json. This tab keeps it until it closes."));
+  const submit = html("button", { class: "primary" }, "Sign in");
+  const form = html("form", { class: "panel gate" }, brand(), html("label", {}, "Admin token", token), submit, outcome);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    session.open(token.value.trim()).then(showConsole, (/** @type {unknown} */ error) => {
+      patch(outcome, failure(error));
+    });
+  });
+  document.body.replaceChildren(form);
+  token.focus();
+}
+
+function showConsole() {
+  const links = Object.keys(MENU).map((page, index) =>
+    html("a", { href: `#${page}`, "aria-keyshortcuts": index + 1 }, titleOf(page), html("kbd", { "aria-hidden": "true" }, String(index + 1))),
+  );
+  const menu = box("", brand(), html("nav", {}, ...links), button("Switch theme", switchTheme), button("Sign out", () => { session.close(); }));
+  const search = html("input", { placeholder: "Find a database", "aria-label": "Find a database", spellcheck: "false" });
+  const form = html("form", { role: "search" }, search, html("kbd", {}, "/"));
+  const pulse = html("div", { role: "status" });
+  const main = html("main", { tabindex: -1 });
+  document.body.replaceChildren(box("frame", html("aside", { class: "side" }, menu), html("header", { class: "top" }, form, pulse), main));
+
+  let visit = new AbortController();
+  const route = () => {
+    visit.abort();
+    visit = new AbortController();
+    const [wanted = "", query] = location.hash.slice(1).split("?");
+    const name = PAGES.has(wanted) ? wanted : "overview";
+    main.replaceChildren(...(PAGES.get(name) ?? overview)(new URLSearchParams(query), visit.signal));
+    main.focus({ preventScroll: true });
+    document.title = `${titleOf(name)} · Flotilla`;
+    for (const link of links) {
+      link.ariaCurrent = link.hash.startsWith(`#${name}`) ? "page" : null;
+    }
+  };
+  addEventListener("hashchange", route);
+  route();
+
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    location.hash = address("databases", { q: search.value });
+    form.reset();
+  });
+  listenForShortcuts(search, links, main);
+  void poll(() => { patch(pulse, fleetState()); });
+}
+
+/**
+ * @param {HTMLElement} search
+ * @param {HTMLElement[]} links
+ * @param {HTMLElement} main
+ */
+function listenForShortcuts(search, links, main) {
+  addEventListener("keydown", (event) => {
+    const typing = document.activeElement?.matches("input, textarea, select");
+    if (event.key === "Escape") {
+      main.focus({ preventScroll: true });
+    } else if (typing || event.ctrlKey || event.metaKey || event.altKey) {
+      return;
+    } else if (event.key === "/") {
+      event.preventDefault();
+      search.focus();
+    } else {
+      links[Number(event.key) - 1]?.click();
+    }
+  });
+}
+
+function fleetState() {
+  if (live.error || !live.status) {
+    return badge("bad", "This edge does not answer, so the figures are old");
+  }
+  const { stuck, ready } = live.status;
+  return stuck.length ? badge(ready ? "warn" : "bad", `${counted(stuck.length, "thing")} stuck`) : badge("good", "Live");
+}
+
+function switchTheme() {
+  const { dataset } = document.documentElement;
+  const isDark = dataset.theme ? dataset.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+  dataset.theme = isDark ? "light" : "dark";
+  localStorage.setItem(THEME, dataset.theme);
+}
+
+function brand() {
+  return box("brand", html("img", { src: "/console/icon.svg", alt: "", width: 26, height: 26 }), "Flotilla");
+}
+
+/**
+ * @param {string} text
+ * @param {() => void} onClick
+ */
+function button(text, onClick) {
+  const element = html("button", {}, text);
+  element.addEventListener("click", onClick);
+  return element;
+}
+
+/** @param {string} page */
+function titleOf(page) {
+  return page.charAt(0).toUpperCase() + page.slice(1);
+}

@@ -1,0 +1,158 @@
+// The first page: is anything wrong, and how hard is the fleet working?
+import { ACCOUNT_COLUMNS } from "./accounts.js";
+import { admin } from "./api.js";
+import { chart } from "./chart.js";
+import { html, patch } from "./dom.js";
+import { bytes, count, counted, millis, sum } from "./format.js";
+import { nodeHealth } from "./health.js";
+import { live, watch } from "./live.js";
+import { badge, bar, box, failure, figure, heading, link, note, panel } from "./parts.js";
+import { SHARD_COLUMNS } from "./shards.js";
+import { table } from "./table.js";
+
+/** @import { Load, NodeState, OrganizationPage, Status } from "#api" */
+/** @import { Health } from "./health.js" */
+
+const TOP = 5;
+const MAX_REASONS = 100;
+const PROMISED_USAGE_LAG_MS = 5_000;
+const ACCOUNTS_PERIOD_MS = 30_000;
+
+/** @type {import("./main.js").Page} */
+export function overview(_, signal) {
+  const fleet = box("stack", note("Loading…"));
+  const [shards, accounts] = [box("stack"), box("stack")];
+  watch((status) => {
+    patch(fleet, verdict(status), charts(status.load), tiles(status), sites(status));
+    patch(shards, busiestShards(status));
+  }, signal);
+
+  const refresh = () => void fullestAccounts().then((content) => { patch(accounts, content); });
+  const timer = setInterval(refresh, ACCOUNTS_PERIOD_MS);
+  signal.addEventListener("abort", () => { clearInterval(timer); });
+  refresh();
+  return [
+    heading("Overview"),
+    fleet,
+    box("columns", panel("Closest to their limits", accounts), panel("Busiest shards", shards)),
+  ];
+}
+
+/** @param {Status} status */
+function verdict({ ready, stuck, nodes, shards, sequencer }) {
+  if (stuck.length === 0) {
+    const size = `${counted(nodes.length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
+    return box("notice good", html("strong", {}, "Nothing is stuck. "), `${size}, and ${sequencer ?? ""} is the sequencer.`);
+  }
+  return box(
+    `notice ${ready ? "warn" : "bad"}`,
+    html("strong", {}, `${counted(stuck.length, "thing")} stuck. `),
+    ready ? "Queries and creates still work." : "Some calls are being refused.",
+    // The reasons that concern the whole fleet come last, and matter most.
+    html("ul", {}, ...stuck.slice(-MAX_REASONS).reverse().map((reason) => html("li", {}, reason))),
+  );
+}
+
+/** @param {Load} now */
+function charts(now) {
+  return box(
+    "columns",
+    panel(
+      "Queries a second",
+      figure(count(now.queries_per_second)),
+      ...chart(
+        live.history,
+        [
+          { name: "refused", tone: "warn", value: (load) => load.refused_per_second },
+          { name: "failed", tone: "bad", value: (load) => load.failed_per_second },
+          { name: "all", value: (load) => load.queries_per_second },
+        ],
+        count,
+      ),
+    ),
+    panel(
+      "Wait of the slowest 1%",
+      figure(millis(now.p99_millis)),
+      ...chart(
+        live.history,
+        [
+          { name: "p99", tone: "second", value: (load) => load.p99_millis },
+          { name: "median", value: (load) => load.p50_millis },
+        ],
+        millis,
+      ),
+    ),
+  );
+}
+
+/** @param {Status} status */
+function tiles({ load, shards, feed_lag, feed_sequence }) {
+  const [spent, budget] = [load.store_operations_per_second, load.store_budget_per_second];
+  const stored = bytes(sum(shards, (shard) => shard.bytes));
+  const lateUsage = load.usage_lag_millis > PROMISED_USAGE_LAG_MS;
+  return box(
+    "columns tiles",
+    panel("Databases", figure(count(sum(shards, (shard) => shard.databases))), note(`${stored}, ${count(load.awake_databases)} awake`)),
+    panel("Management calls", figure(count(load.management_calls_per_second)), note("changes and tokens a second")),
+    panel(
+      "Store budget",
+      figure(count(spent)),
+      note(budget ? `of ${count(budget)} operations a second` : "no control node answers"),
+      bar(budget ? spent / budget : 0, "Store budget in use"),
+    ),
+    panel("Feed lag", figure(count(feed_lag)), note(`entries behind ${count(feed_sequence)}`)),
+    panel("Usage lag", figure(millis(load.usage_lag_millis), lateUsage ? "bad" : undefined), note("the promise is 5 s")),
+  );
+}
+
+/** @param {Status} status */
+function sites(status) {
+  const health = nodeHealth(status);
+  const nodesOf = Map.groupBy(status.nodes, (node) => node.site);
+  return box("columns sites", ...status.sites.map((it) => site(it, nodesOf.get(it.name) ?? [], health)));
+}
+
+/**
+ * @param {Status["sites"][number]} site
+ * @param {NodeState[]} nodes
+ * @param {(node: NodeState) => Health} health
+ */
+function site({ name, region, load }, nodes, health) {
+  const up = nodes.filter((node) => node.reachable).length;
+  const well = nodes.every((node) => health(node).tone === "good");
+  const lamps = nodes.map((node) => html("span", { class: health(node).tone, title: `${node.name}: ${health(node).text}` }));
+  const traffic = nodes.some((node) => node.roles.includes("edge"))
+    ? `${count(load.queries_per_second)} queries/s, p99 ${millis(load.p99_millis)}`
+    : `${count(load.store_operations_per_second)} store operations/s`;
+  return html(
+    "section",
+    { class: "panel", "aria-label": name },
+    box(
+      "row spread",
+      html("span", {}, html("strong", {}, link(name, "nodes", { filter: name })), html("span", { class: "note" }, ` ${region}`)),
+      badge(well ? "good" : up ? "warn" : "bad", `${up} of ${nodes.length} up`),
+    ),
+    box("lamps", ...lamps),
+    note(traffic),
+  );
+}
+
+/** @param {Status} status */
+function busiestShards(status) {
+  const { shard, leader, databases, requests } = SHARD_COLUMNS;
+  const busiest = status.shards
+    .filter(({ kind }) => kind === "data")
+    .sort((a, b) => b.requests_per_second - a.requests_per_second);
+  return table([shard, leader, databases, requests], busiest.slice(0, TOP), "No shard has been placed.");
+}
+
+async function fullestAccounts() {
+  const { account, storage, limit, used } = ACCOUNT_COLUMNS;
+  try {
+    /** @type {OrganizationPage} */
+    const page = await admin(["organizations"], { order: "fullest", limit: String(TOP) });
+    return table([account, storage, limit, used], page.organizations, "No account has a storage limit.");
+  } catch (error) {
+    return failure(error);
+  }
+}
