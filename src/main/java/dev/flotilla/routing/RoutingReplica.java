@@ -8,6 +8,7 @@ import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.FeedSource;
 import dev.flotilla.catalog.Mender;
+import dev.flotilla.catalog.Search;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -115,6 +116,9 @@ public final class RoutingReplica {
     serve(RoutingCalls.ACCOUNT, (_, query) -> listings.account(query));
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
     serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
+    Search search = new Search(context, Space.ROUTING);
+    serve(RoutingCalls.SEARCH_ACCOUNTS, (_, query) -> search.accounts(query));
+    serve(RoutingCalls.SEARCH_DATABASES, (_, query) -> search.databases(query));
     serve(RoutingCalls.ENTRIES, (_, query) -> completedFuture(heartbeats.entries(query)));
     serve(RoutingCalls.HEARTBEAT, (host, beat) -> completedFuture(heartbeats.receive(host, beat)));
   }
