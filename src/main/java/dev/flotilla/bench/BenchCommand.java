@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
       MassRestart.class,
       BigTenant.class,
       Failover.class,
+      Moving.class,
       Neighbours.class,
       Overload.class,
       Churn.class,

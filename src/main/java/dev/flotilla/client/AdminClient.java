@@ -17,6 +17,9 @@ public final class AdminClient {
   /** Where a database lives. The leader and the replicas are node names. */
   public record Placement(String id, int shard, String leader, List<String> replicas) {}
 
+  /** A database's shard, the one that it is moving to, and why its last move was called off. */
+  public record Move(int shard, @Nullable Integer movingTo, @Nullable String calledOff) {}
+
   private final EdgeClient edge;
   private final String token;
 
@@ -56,6 +59,28 @@ public final class AdminClient {
                 json.required("shard").asInt(),
                 json.required("leader").asText(),
                 json.required("replicas").valueStream().map(JsonNode::asText).toList()));
+  }
+
+  /** Starts a move. A repeat changes nothing. */
+  public CompletableFuture<Reply<Move>> move(String org, String name, int shard) {
+    return callMove(HttpMethod.POST, org, name, Json.object().put("shard", shard));
+  }
+
+  public CompletableFuture<Reply<Move>> watchMove(String org, String name) {
+    return callMove(HttpMethod.GET, org, name, null);
+  }
+
+  private CompletableFuture<Reply<Move>> callMove(
+      HttpMethod method, String org, String name, @Nullable JsonNode body) {
+    return call(
+        method,
+        "/organizations/" + segment(org) + "/databases/" + segment(name) + "/move",
+        body,
+        json ->
+            new Move(
+                json.required("shard").asInt(),
+                json.hasNonNull("moving_to") ? json.get("moving_to").asInt() : null,
+                json.required("called_off").textValue()));
   }
 
   public CompletableFuture<Reply<JsonNode>> status() {

@@ -10,12 +10,14 @@ import java.util.concurrent.CompletableFuture;
 /** A snapshot's pages in order, which is a SQLite file. */
 final class SnapshotReader implements Download {
   private final Leaders leaders;
+  private final Whereabouts database;
   private final Snapshot snapshot;
   private final int pageCount;
   private int pagesRead;
 
-  SnapshotReader(Leaders leaders, Snapshot snapshot) {
+  SnapshotReader(Leaders leaders, Whereabouts database, Snapshot snapshot) {
     this.leaders = leaders;
+    this.database = database;
     this.snapshot = snapshot;
     this.pageCount = snapshot.getRevision().getPageCount();
   }
@@ -33,15 +35,14 @@ final class SnapshotReader implements Download {
       return completedFuture(FileHeader.emptyDatabase());
     }
     int count = Math.min(CopyCalls.MAX_PAGES, pageCount - pagesRead);
-    ReadPages request =
-        ReadPages.newBuilder()
-            .setSnapshot(snapshot)
-            .setFirst(pagesRead + 1)
-            .setCount(count)
-            .build();
+    ReadPages.Builder request = ReadPages.newBuilder().setFirst(pagesRead + 1).setCount(count);
     pagesRead += count;
-    return leaders
-        .read(snapshot.getRoute(), CopyCalls.READ, request)
+    return database
+        .call(route ->
+            leaders.read(
+                route,
+                CopyCalls.READ,
+                request.setSnapshot(snapshot.toBuilder().setRoute(route)).build()))
         .thenApply(pages -> pages.getBytes().toByteArray());
   }
 }

@@ -46,24 +46,25 @@ public final class Transfers {
   }
 
   /** Throws early what the shard would answer only after the whole upload. */
-  public Upload upload(Snapshot target, Grant grant) {
+  public Upload upload(Snapshot target, Grant grant, Whereabouts database) {
     if (grant.getReadOnly()) {
       throw Code.FORBIDDEN.because("a read-only token cannot upload");
     }
     if (target.getRevision().getPageCount() > 0) {
       throw Code.CONFLICT.because("the database has been written to; upload to a new one");
     }
-    return new Upload(startJob(grant), leaders, context.random(), target.getRoute(), grant);
+    return new Upload(
+        startJob(grant), leaders, context.random(), target.getRoute().getId(), database, grant);
   }
 
-  public Download file(Snapshot snapshot) {
-    return new SnapshotReader(leaders, snapshot);
+  public Download file(Snapshot snapshot, Whereabouts database) {
+    return new SnapshotReader(leaders, database, snapshot);
   }
 
   /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
-  public CompletableFuture<Download> dump(Snapshot snapshot, Grant grant) {
+  public CompletableFuture<Download> dump(Snapshot snapshot, Grant grant, Whereabouts database) {
     Job job = startJob(grant);
-    Download pages = file(snapshot);
+    Download pages = file(snapshot, database);
     return Repeat.whileTrue(
             pages::hasNext,
             () -> pages.next().thenCompose(part -> job.run(scratch -> scratch.appendToInput(part))))

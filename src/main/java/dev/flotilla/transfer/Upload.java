@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.sqlite.DiskFile;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.shard.Grant;
 import java.util.concurrent.CompletableFuture;
@@ -24,14 +23,22 @@ public final class Upload {
   private final Job job;
   private final Leaders leaders;
   private final RandomGenerator random;
-  private final Route route;
+  private final String databaseId;
+  private final Whereabouts database;
   private final Grant grant;
 
-  Upload(Job job, Leaders leaders, RandomGenerator random, Route route, Grant grant) {
+  Upload(
+      Job job,
+      Leaders leaders,
+      RandomGenerator random,
+      String databaseId,
+      Whereabouts database,
+      Grant grant) {
     this.job = job;
     this.leaders = leaders;
     this.random = random;
-    this.route = route;
+    this.databaseId = databaseId;
+    this.database = database;
     this.grant = grant;
   }
 
@@ -49,7 +56,7 @@ public final class Upload {
               return new Checked(file, (int) (file.size() / PAGE_BYTES));
             })
         .thenCompose(checked -> leaders.persist(() -> new Attempt(checked).run()))
-        .thenApply(_ -> route.getId())
+        .thenApply(_ -> databaseId)
         .whenComplete((_, _) -> job.end());
   }
 
@@ -81,17 +88,17 @@ public final class Upload {
     }
 
     private CompletableFuture<?> send(byte[] pages) {
-      UploadPart part =
+      UploadPart.Builder part =
           UploadPart.newBuilder()
-              .setRoute(route)
               .setGrant(grant)
               .setUpload(id)
               .setFirst(pagesSent + 1)
               .setPages(UnsafeByteOperations.unsafeWrap(pages))
-              .setPageCount(checked.pageCount())
-              .build();
+              .setPageCount(checked.pageCount());
       pagesSent += pages.length / PAGE_BYTES;
-      var sent = leaders.call(route, CopyCalls.UPLOAD, part);
+      var sent =
+          database.call(
+              route -> leaders.call(route, CopyCalls.UPLOAD, part.setRoute(route).build()));
       return hasMore() ? sent.exceptionallyCompose(Leaders::harmless) : sent;
     }
   }

@@ -14,6 +14,8 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.transfer.Download;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transfer.Upload;
+import dev.flotilla.transfer.Whereabouts;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +89,19 @@ public final class TransferApi implements Service {
     return queries.onObject(access, route -> transfers.snapshot(route, access.grant()));
   }
 
+  /** Keeps to the database of the snapshot, even if its name passes to another. */
+  private Whereabouts whereabouts(Queries.Access access, Snapshot snapshot) {
+    Queries.Access pinned =
+        new Queries.Access(
+            access.name(), access.grant(), snapshot.getRoute(), access.groupGeneration());
+    return new Whereabouts() {
+      @Override
+      public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
+        return queries.onObject(pinned, attempt);
+      }
+    };
+  }
+
   private Handler upload(Queries.Access access) {
     return new Handler(maxUploadBytes, new UploadSink(access));
   }
@@ -96,7 +111,10 @@ public final class TransferApi implements Service {
         access,
         snapshot -> {
           long bytes = (long) Math.max(1, snapshot.getRevision().getPageCount()) * PAGE_BYTES;
-          Response response = stream("application/vnd.sqlite3", transfers.file(snapshot));
+          Response response =
+              stream(
+                  "application/vnd.sqlite3",
+                  transfers.file(snapshot, whereabouts(access, snapshot)));
           return completedFuture(response.with(FILE_BYTES, Long.toString(bytes)));
         });
   }
@@ -106,7 +124,7 @@ public final class TransferApi implements Service {
         access,
         snapshot ->
             transfers
-                .dump(snapshot, access.grant())
+                .dump(snapshot, access.grant(), whereabouts(access, snapshot))
                 .thenApply(dump -> stream("text/plain; charset=utf-8", dump)));
   }
 
@@ -156,7 +174,10 @@ public final class TransferApi implements Service {
 
     private CompletableFuture<Upload> upload() {
       if (started == null) {
-        started = snapshot(access).thenApply(target -> transfers.upload(target, access.grant()));
+        started =
+            snapshot(access)
+                .thenApply(target ->
+                    transfers.upload(target, access.grant(), whereabouts(access, target)));
       }
       return started;
     }
