@@ -65,6 +65,14 @@ record ClusterFolder(Path path) {
     }
   }
 
+  /**
+   * The program's own if it came with one. Otherwise the nodes make one, which outlasts the copy.
+   */
+  private AotCache cache() {
+    Path copied = program().resolve("node.aot");
+    return new AotCache(Files.exists(copied) ? copied : path.resolve("node.aot"));
+  }
+
   private Path program() {
     return path.resolve("program");
   }
@@ -82,10 +90,7 @@ record ClusterFolder(Path path) {
       command.add("-XX:TieredStopAtLevel=1");
     }
     command.add("-XX:ErrorFile=" + logs().resolve(node + ".crash"));
-    Path cache = program().resolve("node.aot");
-    if (Files.exists(cache)) {
-      command.add("-XX:AOTCache=" + cache);
-    }
+    command.addAll(cache().jvmOptions());
     String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");
     Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(extra).forEach(command::add);
     Collections.addAll(command, "-cp", program() + "/flotilla.jar", Main.class.getName(), "node");

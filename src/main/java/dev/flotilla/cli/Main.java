@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       FleetCommand.class,
       NodeCommand.class,
+      WarmCommand.class,
       OrgCommand.class,
       GroupCommand.class,
       DbCommand.class,

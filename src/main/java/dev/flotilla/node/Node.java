@@ -52,7 +52,6 @@ import org.slf4j.LoggerFactory;
 /** A node in production: its roles, with this process's threads, sockets and disk. */
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
   private static final int BACKGROUND_THREADS = 8;
   private static final int SQL_THREADS =
       Math.max(64, 4 * Runtime.getRuntime().availableProcessors());
@@ -77,10 +76,11 @@ public final class Node {
   private final List<Supplier<CompletableFuture<Void>>> farewells = new ArrayList<>();
 
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
-  public static void start(Path fleetPath, String name, Path dataDir) throws IOException {
+  public static void start(Path fleetPath, String name, Path dataDir, Path sharedMemory)
+      throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
     try {
-      Node node = new Node(fleetPath, name, dataDir);
+      Node node = new Node(fleetPath, name, dataDir, sharedMemory);
       node.serve();
       Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     } catch (StoreFailure failure) {
@@ -88,7 +88,7 @@ public final class Node {
     }
   }
 
-  private Node(Path fleetPath, String name, Path dataDir) throws IOException {
+  private Node(Path fleetPath, String name, Path dataDir, Path sharedMemory) throws IOException {
     this.fleetPath = fleetPath;
     this.fleet = FleetFile.read(fleetPath);
     this.self = fleet.node(name);
@@ -97,7 +97,7 @@ public final class Node {
     Limits limits = fleet.effectiveLimits();
 
     boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
-    var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, SHARED_MEMORY);
+    var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory);
     this.store = RocksStore.open(settings, loop, metrics, Halt::because);
 
     // Only now, with the store's lock held, is it certain that no other process uses the folder.

@@ -1,0 +1,93 @@
+package dev.flotilla.cli;
+
+import com.google.common.collect.ObjectArrays;
+import dev.flotilla.bench.BenchCommand;
+import dev.flotilla.check.CheckCommand;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.Http;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.node.Authority;
+import dev.flotilla.node.FleetFile;
+import dev.flotilla.node.Node;
+import dev.flotilla.node.NodeEntry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+
+/**
+ * Runs a fleet of three in this JVM for a few seconds, on loopback, for {@link AotCache} to record.
+ * The checker's load reaches most features, and the benchmark's then shows what is hot.
+ */
+final class Rehearsal {
+  private static final List<String> NODES = List.of("a", "b", "c");
+  private static final String BREADTH = "--seconds 4 --rate 100 --databases 8 --names 2";
+  private static final String DEPTH =
+      "--databases 200 --rate 1000 --lifecycles 20 --warm-up 0 --seconds 8 --threads 1" + " --keep";
+
+  private Rehearsal() {}
+
+  /** The argument is an empty folder. */
+  public static void main(String[] arguments) throws Exception {
+    Path dir = Path.of(arguments[0]);
+    FleetFile fleet = FleetFile.generate(entries()).with("node_tls", true);
+    Path fleetFile = dir.resolve(FleetFile.NAME);
+    fleet.write(fleetFile);
+    Authority authority = new Authority(fleet, dir);
+    List<ClusterFile.Node> nodes = new ArrayList<>();
+    for (NodeEntry node : fleet.nodes()) {
+      authority.issue(node, dir);
+      Node.start(fleetFile, node.name(), dir.resolve(node.name()), /* sharedMemory= */ dir);
+      nodes.add(ClusterFiles.node(node, /* pid= */ 0, "", List.of()));
+    }
+    ClusterFile cluster = ClusterFiles.write(dir, fleet, nodes);
+    try (Http http = new Http()) {
+      new LocalCluster(ClusterFolder.at(dir), fleet).awaitReady(http, cluster);
+    }
+
+    run(new CheckCommand(), BREADTH, "--dir=" + dir, "--history=" + dir.resolve("history.jsonl"));
+    run(new BenchCommand(), DEPTH, "--dir=" + dir);
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** Its verdict is ignored: a slow machine may miss a deadline, and the recording is as good. */
+  private static void run(Callable<Integer> command, String options, String... paths)
+      throws Exception {
+    String[] arguments = ObjectArrays.concat(options.split(" ", -1), paths, String.class);
+    CommandLine.populateCommand(command, arguments).call();
+  }
+
+  private static List<NodeEntry> entries() throws IOException {
+    List<ServerSocket> taken = new ArrayList<>();
+    List<NodeEntry> entries = new ArrayList<>();
+    for (String name : NODES) {
+      List<Role> roles =
+          entries.isEmpty() ? List.of(Role.values()) : List.of(Role.EDGE, Role.ROUTING, Role.HOST);
+      entries.add(
+          new NodeEntry(
+              name,
+              name,
+              "here",
+              roles,
+              NodeEntry.LOOPBACK,
+              null,
+              freePort(taken),
+              freePort(taken),
+              freePort(taken),
+              null));
+    }
+    for (ServerSocket socket : taken) {
+      socket.close();
+    }
+    return entries;
+  }
+
+  private static int freePort(List<ServerSocket> taken) throws IOException {
+    taken.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    return taken.getLast().getLocalPort();
+  }
+}
