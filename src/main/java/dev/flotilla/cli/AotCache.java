@@ -76,6 +76,8 @@ record AotCache(Path file) {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.matches("(-XX:[+-]|-Xmx|--|-Dio\\.netty).*"))
         .forEach(command::add);
+    // Recorded with the optimising compiler, every node would run that at once, when CPU is scarce.
+    command.add("-XX:TieredStopAtLevel=3");
     Collections.addAll(command, "-XX:AOTCacheOutput=" + next, "-Djava.io.tmpdir=" + work);
     Collections.addAll(command, "-cp", System.getProperty("java.class.path"));
     Collections.addAll(command, Rehearsal.class.getName(), work.toString());
