@@ -22,4 +22,15 @@ export default defineConfig(
       "@typescript-eslint/restrict-template-expressions": ["error", { allowNumber: true }],
     },
   },
+  {
+    files: ["**/resources/console/*.js"],
+    languageOptions: {
+      parserOptions: {
+        projectService: false,
+        project: `${import.meta.dirname}/console.tsconfig.json`,
+      },
+    },
+    // The compiler knows the browser's globals.
+    rules: { "no-undef": "off" },
+  },
 );

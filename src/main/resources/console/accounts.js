@@ -40,7 +40,10 @@ export function accounts() {
     return { rows: page.organizations, cursor: page.next_cursor };
   }
 
-  const list = pagedTable(Object.values(ACCOUNT_COLUMNS), load, "No account matches.", [prefix, order]);
+  const list = pagedTable(Object.values(ACCOUNT_COLUMNS), load, "No account matches.", [
+    prefix,
+    order,
+  ]);
   return [heading("Accounts", prefix, order), box("panel", list)];
 }
 
@@ -49,5 +52,7 @@ function state({ usage, storage_limit_bytes: limit }) {
   if (!usage) {
     return badge("warn", "Usage unknown");
   }
-  return limit !== null && usage.storage_bytes > limit ? badge("bad", "Over its limit") : badge("good", "Within");
+  return limit !== null && usage.storage_bytes > limit
+    ? badge("bad", "Over its limit")
+    : badge("good", "Within");
 }

@@ -2,7 +2,7 @@
 import { admin } from "./api.js";
 import { html, patch } from "./dom.js";
 import { time } from "./format.js";
-import { badge, box, choice, heading, searchField } from "./parts.js";
+import { badge, box, choice, heading, note, searchField } from "./parts.js";
 import { pagedTable } from "./table.js";
 
 /** @import { AuditPage } from "#api" */
@@ -11,18 +11,34 @@ import { pagedTable } from "./table.js";
 const COLUMNS = [
   { title: "Time", cell: (it) => time(it.time) },
   { title: "Caller", cell: (it) => it.caller },
-  { title: "Status", cell: ({ status }) => badge(status < 400 ? "good" : status < 500 ? "warn" : "bad", String(status)) },
-  { title: "Call", cell: (it) => html("code", {}, `${it.method} ${it.path}`) },
-  { title: "Details", cell: (it) => html("code", { class: "faint" }, Object.entries(it.details).map((pair) => pair.join("=")).join(" ")) },
-  { title: "From", cell: (it) => it.address },
-  { title: "Edge", cell: (it) => it.edge },
+  {
+    title: "Status",
+    cell: ({ status }) =>
+      badge(status < 400 ? "good" : status < 500 ? "warn" : "bad", String(status)),
+  },
+  {
+    title: "Call",
+    cell: (it) =>
+      twoLines(
+        html("code", {}, `${it.method} ${it.path}`),
+        Object.entries(it.details)
+          .map((pair) => pair.join("="))
+          .join(" "),
+      ),
+  },
+  { title: "From", cell: (it) => twoLines(it.address, `at ${it.edge}`) },
   { title: "Request id", cell: (it) => html("code", { class: "faint" }, it.request_id) },
 ];
 
 /** @type {import("./main.js").Page} */
 export function audit() {
   const organization = searchField("organization", "Account");
-  const caller = choice("caller", "Caller", { "": "Every caller", operator: "Operators", account: "Accounts", denied: "Denied" });
+  const caller = choice("caller", "Caller", {
+    "": "Every caller",
+    operator: "Operators",
+    account: "Accounts",
+    denied: "Denied",
+  });
   const gaps = html("div", { class: "notice warn", hidden: true });
 
   /** @param {string} cursor */
@@ -31,10 +47,21 @@ export function audit() {
     /** @type {AuditPage} */
     const page = await admin(["audit"], { ...filters, cursor });
     gaps.hidden = page.unreachable.length === 0;
-    patch(gaps, `The calls of these edges are missing, as they do not answer: ${page.unreachable.join(", ")}`);
+    patch(
+      gaps,
+      `The calls of these edges are missing, as they do not answer: ${page.unreachable.join(", ")}`,
+    );
     return { rows: page.entries, cursor: page.next_cursor };
   }
 
   const list = pagedTable(COLUMNS, load, "No call matches.", [organization, caller]);
   return [heading("Audit", organization, caller), gaps, box("panel", list)];
+}
+
+/**
+ * @param {Node | string} first
+ * @param {string} second
+ */
+function twoLines(first, second) {
+  return box("", first, note(second));
 }

@@ -22,10 +22,13 @@ export function chart(samples, series, format) {
   const span = Math.max(SHORTEST_MS, end - (samples[0]?.time ?? 0));
   const values = series.flatMap(({ value }) => samples.map(({ load }) => value(load) ?? 0));
   const top = roundUp(Math.max(2, ...values));
-  const traces = series.flatMap(({ tone = "", value }) =>
+  const drawn = series.filter(({ value }) => samples.some(({ load }) => value(load)));
+  const traces = drawn.flatMap(({ tone = "", value }) =>
     runs(samples, value).flatMap((run) => {
       const xs = run.map(({ time }) => (100 - (100 * (end - time)) / span).toFixed(2));
-      const points = run.map((it, i) => `${xs[i] ?? ""},${(100 - (100 * it.value) / top).toFixed(2)}`);
+      const points = run.map(
+        (it, i) => `${xs[i] ?? ""},${(100 - (100 * it.value) / top).toFixed(2)}`,
+      );
       const d = `M${points.join("L")}`;
       return [
         svg("path", { class: `area ${tone}`, d: `${d}V100H${xs[0] ?? ""}Z` }),

@@ -10,9 +10,15 @@ import { pagedTable } from "./table.js";
 /** @type {import("./table.js").Column<DatabasePage["databases"][number]>[]} */
 const COLUMNS = [
   { title: "Database", cell: (it) => databaseLink(it.organization, it.name) },
-  { title: "Account", cell: (it) => link(it.organization, "accounts", { prefix: it.organization }) },
+  {
+    title: "Account",
+    cell: (it) => link(it.organization, "accounts", { prefix: it.organization }),
+  },
   { title: "Group", cell: (it) => it.group },
-  { title: "Branch of", cell: (it) => (it.parent ? databaseLink(it.organization, it.parent.name) : NONE) },
+  {
+    title: "Branch of",
+    cell: (it) => (it.parent ? databaseLink(it.organization, it.parent.name) : NONE),
+  },
   { title: "Shard", cell: (it) => shardLink(it.shard) },
   { title: "Created", cell: (it) => time(it.created_at) },
 ];
@@ -20,11 +26,24 @@ const COLUMNS = [
 /** @type {import("./main.js").Page} */
 export function databases() {
   const query = searchField("q", "name, or account/name");
-  const list = databaseTable(["databases"], "No database matches.", () => {
-    const [prefix = "", organization = ""] = query.value.trim().toLowerCase().split("/").reverse();
-    return { prefix, organization };
-  }, [query]);
-  return [heading("Databases", query), box("panel", list), note("A search matches the start of a name.")];
+  const list = databaseTable(
+    ["databases"],
+    "No database matches.",
+    () => {
+      const [prefix = "", organization = ""] = query.value
+        .trim()
+        .toLowerCase()
+        .split("/")
+        .reverse();
+      return { prefix, organization };
+    },
+    [query],
+  );
+  return [
+    heading("Databases", query),
+    box("panel", list),
+    note("A search matches the start of a name."),
+  ];
 }
 
 /**

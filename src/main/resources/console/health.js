@@ -21,7 +21,9 @@ export function nodeHealth(status) {
     if (load.disk_free_bytes < 0.1 * load.disk_bytes) {
       return { tone: "warn", text: "Disk low" };
     }
-    return load.loop_lag_millis > 100 ? { tone: "warn", text: "Slow" } : { tone: "good", text: "Up" };
+    return load.loop_lag_millis > 100
+      ? { tone: "warn", text: "Slow" }
+      : { tone: "good", text: "Up" };
   };
 }
 

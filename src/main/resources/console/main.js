@@ -30,9 +30,19 @@ if (session.isOpen()) {
 
 function showGate() {
   const token = html("input", { type: "password", required: true, autocomplete: "off" });
-  const outcome = box("stack", note("It is admin_token in cluster.json. This tab keeps it until it closes."));
+  const outcome = box(
+    "stack",
+    note("It is admin_token in cluster.json. This tab keeps it until it closes."),
+  );
   const submit = html("button", { class: "primary" }, "Sign in");
-  const form = html("form", { class: "panel gate" }, brand(), html("label", {}, "Admin token", token), submit, outcome);
+  const form = html(
+    "form",
+    { class: "panel gate" },
+    brand(),
+    html("label", {}, "Admin token", token),
+    submit,
+    outcome,
+  );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     session.open(token.value.trim()).then(showConsole, (/** @type {unknown} */ error) => {
@@ -45,14 +55,38 @@ function showGate() {
 
 function showConsole() {
   const links = Object.keys(MENU).map((page, index) =>
-    html("a", { href: `#${page}`, "aria-keyshortcuts": index + 1 }, titleOf(page), html("kbd", { "aria-hidden": "true" }, String(index + 1))),
+    html(
+      "a",
+      { href: `#${page}`, "aria-keyshortcuts": index + 1 },
+      titleOf(page),
+      html("kbd", { "aria-hidden": "true" }, String(index + 1)),
+    ),
   );
-  const menu = box("", brand(), html("nav", {}, ...links), button("Switch theme", switchTheme), button("Sign out", () => { session.close(); }));
-  const search = html("input", { placeholder: "Find a database", "aria-label": "Find a database", spellcheck: "false" });
+  const menu = box(
+    "",
+    brand(),
+    html("nav", {}, ...links),
+    button("Switch theme", switchTheme),
+    button("Sign out", () => {
+      session.close();
+    }),
+  );
+  const search = html("input", {
+    placeholder: "Find a database",
+    "aria-label": "Find a database",
+    spellcheck: "false",
+  });
   const form = html("form", { role: "search" }, search, html("kbd", {}, "/"));
   const pulse = html("div", { role: "status" });
   const main = html("main", { tabindex: -1 });
-  document.body.replaceChildren(box("frame", html("aside", { class: "side" }, menu), html("header", { class: "top" }, form, pulse), main));
+  document.body.replaceChildren(
+    box(
+      "frame",
+      html("aside", { class: "side" }, menu),
+      html("header", { class: "top" }, form, pulse),
+      main,
+    ),
+  );
 
   let visit = new AbortController();
   const route = () => {
@@ -60,7 +94,9 @@ function showConsole() {
     visit = new AbortController();
     const [wanted = "", query] = location.hash.slice(1).split("?");
     const name = PAGES.has(wanted) ? wanted : "overview";
-    main.replaceChildren(...(PAGES.get(name) ?? overview)(new URLSearchParams(query), visit.signal));
+    main.replaceChildren(
+      ...(PAGES.get(name) ?? overview)(new URLSearchParams(query), visit.signal),
+    );
     main.focus({ preventScroll: true });
     document.title = `${titleOf(name)} · Flotilla`;
     for (const link of links) {
@@ -76,7 +112,9 @@ function showConsole() {
     form.reset();
   });
   listenForShortcuts(search, links, main);
-  void poll(() => { patch(pulse, fleetState()); });
+  void poll(() => {
+    patch(pulse, fleetState());
+  });
 }
 
 /**
@@ -105,18 +143,26 @@ function fleetState() {
     return badge("bad", "This edge does not answer, so the figures are old");
   }
   const { stuck, ready } = live.status;
-  return stuck.length ? badge(ready ? "warn" : "bad", `${counted(stuck.length, "thing")} stuck`) : badge("good", "Live");
+  return stuck.length
+    ? badge(ready ? "warn" : "bad", `${counted(stuck.length, "thing")} stuck`)
+    : badge("good", "Live");
 }
 
 function switchTheme() {
   const { dataset } = document.documentElement;
-  const isDark = dataset.theme ? dataset.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+  const isDark = dataset.theme
+    ? dataset.theme === "dark"
+    : matchMedia("(prefers-color-scheme: dark)").matches;
   dataset.theme = isDark ? "light" : "dark";
   localStorage.setItem(THEME, dataset.theme);
 }
 
 function brand() {
-  return box("brand", html("img", { src: "/console/icon.svg", alt: "", width: 26, height: 26 }), "Flotilla");
+  return box(
+    "brand",
+    html("img", { src: "/console/icon.svg", alt: "", width: 26, height: 26 }),
+    "Flotilla",
+  );
 }
 
 /**

@@ -25,8 +25,16 @@ function shares(title, used) {
 
 /** @type {import("./table.js").Column<Row>[]} */
 const COLUMNS = [
-  { title: "Node", cell: ({ name }) => link(name, "shards", { filter: name }), order: (it) => it.name },
-  { title: "Health", cell: ({ health }) => badge(health.tone, health.text), order: (it) => -URGENCY[it.health.tone] },
+  {
+    title: "Node",
+    cell: ({ name }) => link(name, "shards", { filter: name }),
+    order: (it) => it.name,
+  },
+  {
+    title: "Health",
+    cell: ({ health }) => badge(health.tone, health.text),
+    order: (it) => -URGENCY[it.health.tone],
+  },
   { title: "Site", cell: (it) => it.site, order: (it) => it.site },
   { title: "Roles", cell: (it) => html("span", { class: "faint" }, roles(it).join(", ")) },
   shares("CPU", (load) => load.busy_cores / load.cores),
@@ -47,7 +55,13 @@ export function nodes(_, signal) {
     const wanted = filter.value.trim().toLowerCase();
     const all = live.status ? rows(live.status) : [];
     const inSite = all.filter((it) => it.site === wanted);
-    list.show(inSite.length ? inSite : all.filter((it) => [it.name, it.site, it.region, ...roles(it)].join(" ").includes(wanted)));
+    list.show(
+      inSite.length
+        ? inSite
+        : all.filter((it) =>
+            [it.name, it.site, it.region, ...roles(it)].join(" ").includes(wanted),
+          ),
+    );
   };
   filter.addEventListener("input", show);
   watch(show, signal);

@@ -27,9 +27,14 @@ export function overview(_, signal) {
     patch(shards, busiestShards(status));
   }, signal);
 
-  const refresh = () => void fullestAccounts().then((content) => { patch(accounts, content); });
+  const refresh = () =>
+    void fullestAccounts().then((content) => {
+      patch(accounts, content);
+    });
   const timer = setInterval(refresh, ACCOUNTS_PERIOD_MS);
-  signal.addEventListener("abort", () => { clearInterval(timer); });
+  signal.addEventListener("abort", () => {
+    clearInterval(timer);
+  });
   refresh();
   return [
     heading("Overview"),
@@ -42,14 +47,25 @@ export function overview(_, signal) {
 function verdict({ ready, stuck, nodes, shards, sequencer }) {
   if (stuck.length === 0) {
     const size = `${counted(nodes.length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
-    return box("notice good", html("strong", {}, "Nothing is stuck. "), `${size}, and ${sequencer ?? ""} is the sequencer.`);
+    return box(
+      "notice good",
+      html("strong", {}, "Nothing is stuck. "),
+      `${size}, and ${sequencer ?? ""} is the sequencer.`,
+    );
   }
   return box(
     `notice ${ready ? "warn" : "bad"}`,
     html("strong", {}, `${counted(stuck.length, "thing")} stuck. `),
     ready ? "Queries and creates still work." : "Some calls are being refused.",
     // The reasons that concern the whole fleet come last, and matter most.
-    html("ul", {}, ...stuck.slice(-MAX_REASONS).reverse().map((reason) => html("li", {}, reason))),
+    html(
+      "ul",
+      {},
+      ...stuck
+        .slice(-MAX_REASONS)
+        .reverse()
+        .map((reason) => html("li", {}, reason)),
+    ),
   );
 }
 
@@ -92,8 +108,16 @@ function tiles({ load, shards, feed_lag, feed_sequence }) {
   const lateUsage = load.usage_lag_millis > PROMISED_USAGE_LAG_MS;
   return box(
     "columns tiles",
-    panel("Databases", figure(count(sum(shards, (shard) => shard.databases))), note(`${stored}, ${count(load.awake_databases)} awake`)),
-    panel("Management calls", figure(count(load.management_calls_per_second)), note("changes and tokens a second")),
+    panel(
+      "Databases",
+      figure(count(sum(shards, (shard) => shard.databases))),
+      note(`${stored}, ${count(load.awake_databases)} awake`),
+    ),
+    panel(
+      "Management calls",
+      figure(count(load.management_calls_per_second)),
+      note("changes and tokens a second"),
+    ),
     panel(
       "Store budget",
       figure(count(spent)),
@@ -101,7 +125,11 @@ function tiles({ load, shards, feed_lag, feed_sequence }) {
       bar(budget ? spent / budget : 0, "Store budget in use"),
     ),
     panel("Feed lag", figure(count(feed_lag)), note(`entries behind ${count(feed_sequence)}`)),
-    panel("Usage lag", figure(millis(load.usage_lag_millis), lateUsage ? "bad" : undefined), note("the promise is 5 s")),
+    panel(
+      "Usage lag",
+      figure(millis(load.usage_lag_millis), lateUsage ? "bad" : undefined),
+      note("the promise is 5 s"),
+    ),
   );
 }
 
@@ -109,7 +137,10 @@ function tiles({ load, shards, feed_lag, feed_sequence }) {
 function sites(status) {
   const health = nodeHealth(status);
   const nodesOf = Map.groupBy(status.nodes, (node) => node.site);
-  return box("columns sites", ...status.sites.map((it) => site(it, nodesOf.get(it.name) ?? [], health)));
+  return box(
+    "columns sites",
+    ...status.sites.map((it) => site(it, nodesOf.get(it.name) ?? [], health)),
+  );
 }
 
 /**
@@ -120,7 +151,9 @@ function sites(status) {
 function site({ name, region, load }, nodes, health) {
   const up = nodes.filter((node) => node.reachable).length;
   const well = nodes.every((node) => health(node).tone === "good");
-  const lamps = nodes.map((node) => html("span", { class: health(node).tone, title: `${node.name}: ${health(node).text}` }));
+  const lamps = nodes.map((node) =>
+    html("span", { class: health(node).tone, title: `${node.name}: ${health(node).text}` }),
+  );
   const traffic = nodes.some((node) => node.roles.includes("edge"))
     ? `${count(load.queries_per_second)} queries/s, p99 ${millis(load.p99_millis)}`
     : `${count(load.store_operations_per_second)} store operations/s`;
@@ -129,7 +162,12 @@ function site({ name, region, load }, nodes, health) {
     { class: "panel", "aria-label": name },
     box(
       "row spread",
-      html("span", {}, html("strong", {}, link(name, "nodes", { filter: name })), html("span", { class: "note" }, ` ${region}`)),
+      html(
+        "span",
+        {},
+        html("strong", {}, link(name, "nodes", { filter: name })),
+        html("span", { class: "note" }, ` ${region}`),
+      ),
       badge(well ? "good" : up ? "warn" : "bad", `${up} of ${nodes.length} up`),
     ),
     box("lamps", ...lamps),
@@ -143,7 +181,11 @@ function busiestShards(status) {
   const busiest = status.shards
     .filter(({ kind }) => kind === "data")
     .sort((a, b) => b.requests_per_second - a.requests_per_second);
-  return table([shard, leader, databases, requests], busiest.slice(0, TOP), "No shard has been placed.");
+  return table(
+    [shard, leader, databases, requests],
+    busiest.slice(0, TOP),
+    "No shard has been placed.",
+  );
 }
 
 async function fullestAccounts() {
@@ -151,7 +193,11 @@ async function fullestAccounts() {
   try {
     /** @type {OrganizationPage} */
     const page = await admin(["organizations"], { order: "fullest", limit: String(TOP) });
-    return table([account, storage, limit, used], page.organizations, "No account has a storage limit.");
+    return table(
+      [account, storage, limit, used],
+      page.organizations,
+      "No account has a storage limit.",
+    );
   } catch (error) {
     return failure(error);
   }

@@ -10,7 +10,12 @@ import { percent } from "./format.js";
  * @param {Child[]} children
  */
 export function panel(title, ...children) {
-  return html("section", { class: "panel", "aria-label": title }, html("h2", {}, title), ...children);
+  return html(
+    "section",
+    { class: "panel", "aria-label": title },
+    html("h2", {}, title),
+    ...children,
+  );
 }
 
 /**

@@ -37,7 +37,9 @@ export function shards(_, signal) {
     const wanted = filter.value.trim().toLowerCase();
     /** @param {ShardState} it */
     const matches = (it) =>
-      /^\d+$/.test(wanted) ? it.shard === Number(wanted) : [it.kind, it.home_site, ...it.members].join(" ").includes(wanted);
+      /^\d+$/.test(wanted)
+        ? it.shard === Number(wanted)
+        : [it.kind, it.home_site, ...it.members].join(" ").includes(wanted);
     list.show(live.status?.shards.filter(matches) ?? []);
   };
   filter.addEventListener("input", show);

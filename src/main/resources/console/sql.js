@@ -45,7 +45,12 @@ export function sqlBox(organization, name, onRun) {
       void run();
     }
   });
-  const controls = box("row", button, html("kbd", {}, "Ctrl Enter"), html("label", {}, writes, " Allow writes"));
+  const controls = box(
+    "row",
+    button,
+    html("kbd", {}, "Ctrl Enter"),
+    html("label", {}, writes, " Allow writes"),
+  );
   return box("sql", panel("SQL", editor, controls, output));
 }
 
@@ -85,13 +90,20 @@ function show({ cols, rows, affected_row_count }, tookMillis) {
     cell: (/** @type {Value[]} */ row) => cell(row[index]),
   }));
   const cut = shown.length < rows.length ? ` The first ${shown.length} are shown.` : "";
-  return [table(columns, shown, ""), note(`${counted(rows.length, "row")} in ${millis(tookMillis)}.${cut}`)];
+  return [
+    table(columns, shown, ""),
+    note(`${counted(rows.length, "row")} in ${millis(tookMillis)}.${cut}`),
+  ];
 }
 
 /** @param {Value | undefined} value */
 function cell(value) {
   if (value?.base64 !== undefined) {
-    return html("span", { class: "faint" }, `blob of ${bytes(Math.floor(0.75 * value.base64.length))}`);
+    return html(
+      "span",
+      { class: "faint" },
+      `blob of ${bytes(Math.floor(0.75 * value.base64.length))}`,
+    );
   }
   if (value?.value === undefined) {
     return html("span", { class: "faint" }, "NULL");

@@ -31,7 +31,12 @@ const COLLATOR = new Intl.Collator("en", { numeric: true });
  * @returns {Column<T>}
  */
 export function numbers(title, value, format = count) {
-  return { title, number: true, cell: (row) => format(value(row)), order: (row) => value(row) ?? -1 };
+  return {
+    title,
+    number: true,
+    cell: (row) => format(value(row)),
+    order: (row) => value(row) ?? -1,
+  };
 }
 
 /**
@@ -178,6 +183,10 @@ function frame(head, body) {
  */
 function lines(columns, rows) {
   return rows.map((row) =>
-    html("tr", {}, ...columns.map((it) => html("td", { class: it.number && "number" }, it.cell(row)))),
+    html(
+      "tr",
+      {},
+      ...columns.map((it) => html("td", { class: it.number && "number" }, it.cell(row))),
+    ),
   );
 }

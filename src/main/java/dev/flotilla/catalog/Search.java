@@ -93,7 +93,7 @@ public final class Search {
     Database parent = search.getParent();
     return !search.hasParent()
         || (database.getSeed().getParent().equals(parent.getName())
-            && database.getRoute().getSequence() > parent.getRoute().getSequence());
+            && database.getCreatedAtMillis() >= parent.getCreatedAtMillis());
   }
 
   private Found withOwners(Found.Builder found) {

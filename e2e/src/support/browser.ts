@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { chromium, type Page } from "playwright-core";
+import type { Cluster } from "./cluster.js";
+
+const FLAGS = ["--disable-gpu", "--disable-quic", "--disable-sync"];
+
+function findChromium(): string {
+  const path = (process.env.PATH ?? "")
+    .split(delimiter)
+    .flatMap((folder) => ["chromium", "chromium-browser"].map((name) => join(folder, name)))
+    .find(existsSync);
+  assert.ok(path, "the console's tests need chromium on the PATH");
+  return path;
+}
+
+/**
+ * Runs `use` on the console's first page, in headless Chromium. It fails if a script throws, if the
+ * page's policy blocks anything, or if anything is asked of another host.
+ */
+export async function inConsole(cluster: Cluster, use: (page: Page) => Promise<void>) {
+  const browser = await chromium.launch({ executablePath: findChromium(), args: FLAGS });
+  try {
+    const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+    const faults: string[] = [];
+    page.setDefaultTimeout(60_000);
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (message) => {
+      if (/Content Security Policy|Trusted/.test(message.text())) {
+        faults.push(message.text());
+      }
+    });
+    page.on("request", (request) => {
+      if (!request.url().startsWith(`${cluster.edge(0)}/`)) {
+        faults.push(`a request for ${request.url()}`);
+      }
+    });
+    await page.goto(`${cluster.edge(0)}/console`);
+    await use(page);
+    assert.deepEqual(faults, []);
+  } finally {
+    await browser.close();
+  }
+}
+
+export async function signIn(page: Page, token: string): Promise<void> {
+  await page.getByLabel("Admin token").fill(token);
+  await page.keyboard.press("Enter");
+}
+
+/** The text of one column of the page's last table. */
+export function column(page: Page, number: number): Promise<string[]> {
+  return page.locator("table").last().locator(`td:nth-child(${number})`).allTextContents();
+}

@@ -1,0 +1,7 @@
+import "./watch/openapi.js";
+import "./watch/search.js";
+import "./watch/audit.js";
+import "./watch/alerts.js";
+import "./watch/console.js";
+import "./watch/large-fleet.js";
+import "./watch/faults.js";

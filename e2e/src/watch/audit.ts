@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+import type { AuditPage } from "../generated/openapi.js";
+import { flotilla } from "../support/cluster.js";
+import { ok } from "../support/http.js";
+import { times } from "../support/wait.js";
+import { cluster } from "./cluster.js";
+
+export async function audited(query: string, cursor = ""): Promise<AuditPage["entries"]> {
+  const page = ok(
+    await cluster.admin<AuditPage>(`/audit?${query}${cursor && `&cursor=${cursor}`}`),
+  );
+  return [...page.entries, ...(page.next_cursor ? await audited(query, page.next_cursor) : [])];
+}
+
+export async function logOf(node: string): Promise<Record<string, unknown>[]> {
+  const text = await readFile(join(cluster.dir, "logs", `${node}.log`), "utf8");
+  return text
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line) as Record<string, unknown>);
+}
+
+describe("the audit list", () => {
+  it("has each change and refusal from every edge, under the id that its caller saw", async () => {
+    const account = await cluster.newAccount(5_000);
+    const replies = [
+      await account.tryCreate("app", undefined, 1),
+      await account.tryCreate("app", undefined, 2),
+      await account.call("/databases/app", { method: "DELETE", token: "wrong" }),
+      await account.call(
+        "/databases/app",
+        { method: "DELETE", headers: { "X-Request-Id": "mine-1" } },
+        1,
+      ),
+    ];
+    await account.names();
+
+    const entries = (await audited(`organization=${account.slug}`)).reverse();
+    const base = `/v1/organizations/${account.slug}/databases`;
+    const create = { name: "app", group: "default" };
+    assert.deepEqual(
+      entries.map((it) => [it.caller, it.method, it.path, it.details, it.status]),
+      [
+        [
+          "operator",
+          "POST",
+          "/admin/v1/organizations",
+          { slug: account.slug, storage_limit_bytes: "5000" },
+          200,
+        ],
+        ["account", "POST", base, create, 200],
+        ["account", "POST", base, create, 409],
+        ["denied", "DELETE", `${base}/app`, {}, 401],
+        ["account", "DELETE", `${base}/app`, {}, 200],
+      ],
+    );
+    assert.deepEqual(
+      entries.slice(1).map((it) => it.request_id),
+      replies.map((reply) => reply.headers.get("x-request-id")),
+    );
+    assert.match(
+      await flotilla("audit", account.slug, "--dir", cluster.dir),
+      /^TIME.*\n.* account +200 +DELETE .* mine-1\n/,
+    );
+  });
+
+  it("gives each entry once, however it is cut into pages", async () => {
+    const account = await cluster.newAccount();
+    await times(60, (n) => account.tryCreate(`db-${n}`, undefined, n));
+    const entries = await audited(`organization=${account.slug}&caller=account&limit=7`);
+    assert.equal(entries.length, 60);
+    assert.equal(new Set(entries.map((it) => it.details.name)).size, 60);
+  });
+
+  it("holds no secret, nor does a log, even one that strays into a path or a body", async () => {
+    const account = await cluster.newAccount();
+    const secrets = [cluster.file.admin_token, account.token];
+    for (const secret of secrets) {
+      await account.call(`/databases/${secret}/auth/tokens?expiration=${secret}`, {
+        method: "POST",
+      });
+      await cluster.admin(`/organizations/${secret}`, { method: "PATCH", body: { name: secret } });
+    }
+    const logs = await Promise.all(cluster.nodes.map((node) => logOf(node.name)));
+    const kept = JSON.stringify([await audited("limit=200"), logs]);
+    assert.ok(kept.includes("/admin/v1/organizations/*"));
+    assert.deepEqual(
+      secrets.filter((secret) => kept.includes(secret)),
+      [],
+    );
+  });
+});

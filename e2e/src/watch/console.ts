@@ -1,0 +1,119 @@
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import type { Page } from "playwright-core";
+import { inConsole, signIn } from "../support/browser.js";
+import { ok } from "../support/http.js";
+import { eventually } from "../support/wait.js";
+import { cluster } from "./cluster.js";
+
+const MARKUP = `<img src=x onerror="document.title='taken'"><script>alert(1)</script>`;
+
+async function runSql(page: Page, sql: string): Promise<void> {
+  await page.getByLabel("Statement").fill(sql);
+  await page.keyboard.press("Control+Enter");
+}
+
+describe("the console", () => {
+  it("opens only for the admin token, and forgets it on signing out", () =>
+    inConsole(cluster, async (page) => {
+      await signIn(page, (await cluster.newAccount()).token);
+      assert.match(await page.getByRole("alert").innerText(), /needs the admin token/);
+      await signIn(page, cluster.file.admin_token);
+      await page.getByText("Nothing is stuck.").waitFor();
+      await page.getByRole("button", { name: "Sign out" }).click();
+      await page.getByLabel("Admin token").waitFor();
+    }));
+
+  it("shows the queries that are running, and their wait", () =>
+    inConsole(cluster, async (page) => {
+      const database = await cluster.newDatabase();
+      const figure = (name: string) =>
+        page.getByRole("region", { name }).locator(".figure").innerText();
+      await signIn(page, cluster.file.admin_token);
+      await eventually(async () => {
+        ok(await database.probe(1));
+        assert.match(await figure("Queries a second"), /^[1-9]/);
+        assert.match(await figure("Wait of the slowest 1%"), /\d m?s$/);
+      });
+      assert.match(
+        await page.getByRole("region", { name: "Store budget" }).innerText(),
+        /of 3,000/,
+      );
+    }));
+
+  it("marks an account that is over its limit", () =>
+    inConsole(cluster, async (page) => {
+      const account = await cluster.newAccount(10_000);
+      await account.create("app", "CREATE TABLE t AS SELECT zeroblob(50000)");
+      await signIn(page, cluster.file.admin_token);
+      await page.getByRole("link", { name: "Accounts" }).click();
+      await page.getByLabel("Order").selectOption("fullest");
+      await eventually(async () => {
+        await page.reload();
+        const first = await page.locator("tbody tr").first().innerText();
+        assert.match(first, new RegExp(`^${account.slug}\\s+Over its limit`));
+      });
+    }));
+
+  it("goes by keyboard from a search to a database, its branches and its rows, shown as text", () =>
+    inConsole(cluster, async (page) => {
+      const account = await cluster.newAccount();
+      const database = await account.create("harbour", `CREATE TABLE t ("<b>name</b>")`);
+      await database.column("INSERT INTO t VALUES (?)", 0, [MARKUP]);
+      const seed = { type: "database", name: "harbour" };
+      ok(await account.call("/databases", { body: { name: "trial", seed } }));
+      await eventually(async () => {
+        assert.match(JSON.stringify(ok(await cluster.admin("/databases?prefix=trial"))), /harbour/);
+      });
+      await signIn(page, cluster.file.admin_token);
+      await page.getByRole("heading", { name: "Overview" }).waitFor();
+
+      await page.keyboard.type("/harb\n");
+      await page.getByRole("link", { name: "harbour" }).press("Enter");
+      await page.getByRole("region", { name: "Branches" }).getByText("trial").waitFor();
+      await runSql(page, "SELECT * FROM t");
+
+      const sql = page.getByRole("region", { name: "SQL" });
+      assert.equal(await sql.locator("td").textContent(), MARKUP);
+      assert.equal(await sql.locator("th").textContent(), "<b>name</b>");
+      await runSql(page, `SELECT * FROM "<i>none</i>"`);
+      assert.match(await sql.getByRole("alert").innerText(), /no such table: <i>none<\/i>/);
+      assert.equal(await sql.locator("img, script, b, i").count(), 0);
+    }));
+
+  it("writes only when told that it may, and leaves a trace of each run", () =>
+    inConsole(cluster, async (page) => {
+      const database = await cluster.newDatabase("CREATE TABLE t (a)");
+      const { slug } = database.account;
+      await page.goto(`${cluster.edge(0)}/console#database?organization=${slug}&name=app`);
+      await signIn(page, cluster.file.admin_token);
+
+      await runSql(page, "INSERT INTO t VALUES (1)");
+      await page.getByRole("alert").waitFor();
+      await page.getByLabel("Allow writes").check();
+      await runSql(page, "INSERT INTO t VALUES (2)");
+      await page.getByText("1 row changed").waitFor();
+      assert.deepEqual(await database.column("SELECT a FROM t"), [2]);
+
+      await page.keyboard.press("Escape");
+      await page.keyboard.press("6");
+      await page.getByRole("heading", { name: "Audit" }).waitFor();
+      await page.locator("td").first().waitFor();
+      assert.deepEqual((await page.locator("td:nth-child(4) .note").allInnerTexts()).slice(0, 2), [
+        "authorization=full-access expiration=5m",
+        "authorization=read-only expiration=5m",
+      ]);
+    }));
+
+  it("follows the system's theme until it is switched", () =>
+    inConsole(cluster, async (page) => {
+      const background = () => page.evaluate<string>("getComputedStyle(document.body).background");
+      await signIn(page, cluster.file.admin_token);
+      const light = await background();
+      await page.emulateMedia({ colorScheme: "dark" });
+      assert.notEqual(await background(), light);
+      await page.getByRole("button", { name: "Switch theme" }).click();
+      await page.reload();
+      assert.equal(await background(), light);
+    }));
+});

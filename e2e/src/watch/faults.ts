@@ -1,0 +1,73 @@
+import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
+import { describe, it } from "node:test";
+import type { AuditPage } from "../generated/openapi.js";
+import { inConsole, signIn } from "../support/browser.js";
+import { assertError, call, ok } from "../support/http.js";
+import type { Node } from "../support/node.js";
+import { eventually, sleep } from "../support/wait.js";
+import { audited, logOf } from "./audit.js";
+import { cluster } from "./cluster.js";
+
+function assertAnswers(node: Node, path: string, expected: RegExp): Promise<void> {
+  return eventually(async () => {
+    const response = await fetch(new URL(path, node.entry.metrics_url));
+    assert.match(`${response.status} ${await response.text()}`, expected);
+  });
+}
+
+describe("as nodes fail", () => {
+  const [first, second, third] = cluster.withRole("edge") as [Node, Node, Node];
+
+  it("the console shows which, and the audit list misses an edge's calls only until it is back", () =>
+    inConsole(cluster, async (page) => {
+      const account = await cluster.newAccount();
+      ok(await account.tryCreate("app", undefined, 2));
+      await sleep(1_000); // An entry takes 100 ms to reach the disk.
+      await signIn(page, cluster.file.admin_token);
+      await third.kill();
+
+      await page.getByText(`${third.name}: does not answer`).waitFor();
+      await page.keyboard.press("3");
+      await page.getByText("2 of 3 copies").first().waitFor();
+      assert.deepEqual(ok(await cluster.admin<AuditPage>("/audit")).unreachable, [third.name]);
+
+      await third.start();
+      await cluster.healthy();
+      ok(await account.tryCreate("later", undefined, 2));
+      const entries = await audited(`organization=${account.slug}&caller=account`);
+      assert.deepEqual(
+        entries.map((it) => it.details.name),
+        ["later", "app"],
+      );
+    }));
+
+  it("a node without a majority is healthy but not ready, and logs each failure by its id", async () => {
+    const database = await cluster.newDatabase();
+    await assertAnswers(first, "/ready", /^200 ok/);
+    await Promise.all([second.kill(), third.kill()]);
+
+    await assertAnswers(first, "/ready", /^503 .*shard/);
+    await assertAnswers(first, "/health", /^200 ok/);
+    await eventually(async () => {
+      assert.ok((await first.metric("flotilla_replicas_leaderless")) > 0);
+    });
+    const reply = await database.probe(0);
+    assertError(reply, 503);
+    const id = reply.headers.get("x-request-id");
+    const line = (await logOf(first.name)).find((it) => it.request_id === id);
+    assert.deepEqual([line?.level, line?.status], ["WARN", 503]);
+  });
+
+  it("an edge is not ready while no routing replica has the catalog", async () => {
+    ok(await call(`${cluster.edge(0)}/ready`));
+    await Promise.all([first, ...cluster.withRole("control")].map((node) => node.kill()));
+    await rm(first.entry.data_dir, { recursive: true });
+    await first.start();
+
+    assertError(await call(`${cluster.edge(0)}/ready`), 503);
+    ok(await call(`${cluster.edge(0)}/health`));
+    await second.start();
+    await eventually(async () => ok(await call(`${cluster.edge(0)}/ready`)));
+  });
+});

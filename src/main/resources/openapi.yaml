@@ -1,0 +1,1605 @@
+# e2e/src/watch/openapi.ts runs each example against a cluster, and provokes each error that is listed.
+openapi: 3.1.0
+info:
+  title: Flotilla
+  version: 0.1.0
+  description: Any edge serves every call. Organization calls follow Turso's Platform API, and queries follow libSQL's Hrana protocol. A database's URL also opens a WebSocket.
+servers:
+  - url: /
+
+paths:
+  /health:
+    get:
+      operationId: health
+      summary: Whether the edge runs
+      tags: [Edge]
+      security: []
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ok" } } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether the edge can route; if not, 503
+      tags: [Edge]
+      security: []
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ok" } } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /openapi.yaml:
+    get:
+      operationId: describe
+      summary: This file
+      tags: [Edge]
+      security: []
+      responses:
+        "200": { description: Done., content: { application/yaml: {} } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /console:
+    get:
+      operationId: console
+      summary: The web console
+      tags: [Edge]
+      security: []
+      responses:
+        "200": { description: Done., content: { text/html: {} } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /console/{file}:
+    get:
+      operationId: consoleFile
+      summary: One of its files
+      tags: [Edge]
+      security: []
+      parameters:
+        - name: file
+          in: path
+          required: true
+          schema: { type: string }
+          example: main.js
+      responses:
+        "200":
+          description: Done.
+          content: { text/javascript: {}, text/css: {}, image/svg+xml: {} }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/status:
+    get:
+      operationId: status
+      summary: Sites, nodes and shards, their load, and what is stuck
+      tags: [Operator]
+      security: [{ admin: [] }]
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/routes:
+    get:
+      operationId: routes
+      summary: Every route but those below a database's URL
+      tags: [Operator]
+      security: [{ admin: [] }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [routes]
+                properties: { routes: { type: array, items: { type: string } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations:
+    post:
+      operationId: createOrganization
+      summary: Create an organization
+      tags: [Operator]
+      security: [{ admin: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [slug]
+              properties:
+                slug: { type: string }
+                storage_limit_bytes: { type: integer }
+                history_seconds: { type: integer }
+            example: { slug: globex, storage_limit_bytes: 1000000000 }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/OrganizationWithToken" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: findOrganizations
+      summary: List organizations with their usage
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - name: order
+          in: query
+          description: fullest gives one page of those closest to their storage limits.
+          schema: { type: string, enum: [slug, fullest] }
+        - { $ref: "#/components/parameters/prefix" }
+        - { $ref: "#/components/parameters/limit" }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/OrganizationPage" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}:
+    get:
+      operationId: getOrganization
+      summary: Show an organization
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Organization" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+    patch:
+      operationId: updateOrganization
+      summary: Change its settings
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                storage_limit_bytes:
+                  type: [integer, "null"]
+                  description: Null lifts the limit.
+                history_seconds: { type: integer }
+            example: { storage_limit_bytes: 10000000000 }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Organization" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}/auth/tokens:
+    post:
+      operationId: mintApiToken
+      summary: Mint an API token
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/OrganizationWithToken" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/databases:
+    get:
+      operationId: findDatabases
+      summary: Find databases by the start of their names
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/organization" }
+        - { $ref: "#/components/parameters/prefix" }
+        - { $ref: "#/components/parameters/limit" }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/DatabasePage" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}/databases/{name}:
+    get:
+      operationId: locateDatabase
+      summary: Show a database, and where it lives
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/LocatedDatabase" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}/databases/{name}/branches:
+    get:
+      operationId: listBranches
+      summary: List its branches
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/limit" }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/DatabasePage" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}/databases/{name}/auth/tokens:
+    post:
+      operationId: mintOperatorToken
+      summary: Mint a token for it
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/authorization" }
+        - { $ref: "#/components/parameters/expiration" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}/databases/{name}/move:
+    post:
+      operationId: moveDatabase
+      summary: Start to move it to another shard
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard]
+              properties: { shard: { type: integer } }
+            example: { shard: 1001 }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Move" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: getMove
+      summary: Follow its move
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Move" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/shards/{shard}/override:
+    post:
+      operationId: overrideShard
+      summary: Let a leaderless shard go on from the best copy in reach
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - name: shard
+          in: path
+          required: true
+          schema: { type: integer }
+          example: 1000
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accept_data_loss]
+              properties:
+                accept_data_loss: { type: boolean, description: It must be true. }
+            example: { accept_data_loss: true }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard, members]
+                properties:
+                  shard: { type: integer }
+                  members: { type: array, items: { type: string } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/audit:
+    get:
+      operationId: audit
+      summary: List management calls, newest first
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/organization" }
+        - name: caller
+          in: query
+          schema: { type: string, enum: [operator, account, denied] }
+        - { $ref: "#/components/parameters/limit" }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/AuditPage" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/locations:
+    get:
+      operationId: listLocations
+      summary: The sites that hold databases, each with its region
+      tags: [Organization]
+      security: [{ api: [] }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [locations]
+                properties:
+                  locations: { type: object, additionalProperties: { type: string } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations:
+    get:
+      operationId: listOwnOrganization
+      summary: The token's organization, in a list
+      tags: [Organization]
+      security: [{ api: [] }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [organizations]
+                properties:
+                  organizations:
+                    type: array
+                    items: { $ref: "#/components/schemas/Organization" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}:
+    get:
+      operationId: getOwnOrganization
+      summary: Show the organization
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [organization]
+                properties: { organization: { $ref: "#/components/schemas/Organization" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/usage:
+    get:
+      operationId: getUsage
+      summary: Its usage
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [organization]
+                properties:
+                  organization:
+                    type: object
+                    required: [usage]
+                    properties: { usage: { $ref: "#/components/schemas/Usage" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/groups:
+    post:
+      operationId: createGroup
+      summary: Create a group
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { type: string }
+                location:
+                  type: string
+                  description: The site that its databases are pinned to.
+            example: { name: previews, location: site-1 }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [group]
+                properties: { group: { $ref: "#/components/schemas/Group" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: listGroups
+      summary: List groups
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups: { type: array, items: { $ref: "#/components/schemas/Group" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/groups/{group}:
+    get:
+      operationId: getGroup
+      summary: Show a group
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/group" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [group]
+                properties: { group: { $ref: "#/components/schemas/Group" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+    delete:
+      operationId: deleteGroup
+      summary: Delete an empty group
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - name: group
+          in: path
+          required: true
+          schema: { type: string }
+          example: previews
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [group]
+                properties: { group: { $ref: "#/components/schemas/Group" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/groups/{group}/auth/tokens:
+    post:
+      operationId: mintGroupToken
+      summary: Mint a token for its databases
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/group" }
+        - { $ref: "#/components/parameters/authorization" }
+        - { $ref: "#/components/parameters/expiration" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/groups/{group}/auth/rotate:
+    post:
+      operationId: rotateGroupTokens
+      summary: Void its tokens
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/group" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { type: object, properties: {} } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases:
+    post:
+      operationId: createDatabase
+      summary: Create a database or a branch
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { type: string }
+                group: { type: string }
+                token: { type: boolean, description: Also give a token for it. }
+                size_limit:
+                  type: [string, integer]
+                  description: Bytes, or a size such as 256mb.
+                seed:
+                  type: object
+                  required: [type]
+                  properties:
+                    type: { type: string, enum: [database, database_upload] }
+                    name: { type: string }
+                    timestamp: { type: string, format: date-time }
+            example:
+              name: shop-preview
+              group: default
+              token: true
+              seed: { type: database, name: shop }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [database]
+                properties:
+                  database: { $ref: "#/components/schemas/Database" }
+                  jwt: { type: string }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: listDatabases
+      summary: List databases; whole, unless limit or cursor asks for a page
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { name: group, in: query, schema: { type: string } }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000 }
+          example: 100
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [databases]
+                properties:
+                  databases:
+                    type: array
+                    items: { $ref: "#/components/schemas/Database" }
+                  next_cursor:
+                    type: [string, "null"]
+                    description: Null at the end. A page may be short, or empty, before that.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}:
+    get:
+      operationId: getDatabase
+      summary: Show a database
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [database]
+                properties: { database: { $ref: "#/components/schemas/Database" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+    delete:
+      operationId: deleteDatabase
+      summary: Delete a database
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [database]
+                properties: { database: { type: string } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}/configuration:
+    get:
+      operationId: getConfiguration
+      summary: Show its settings
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Configuration" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+    patch:
+      operationId: configureDatabase
+      summary: Change its settings
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                size_limit: { type: [string, integer] }
+                block_reads: { type: boolean }
+                block_writes: { type: boolean }
+                delete_protection: { type: boolean }
+            example: { size_limit: 256mb }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Configuration" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}/usage:
+    get:
+      operationId: getDatabaseUsage
+      summary: Its usage
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [database]
+                properties:
+                  database:
+                    type: object
+                    required: [uuid, usage, total, instances]
+                    properties:
+                      uuid: { type: string }
+                      usage: { $ref: "#/components/schemas/Usage" }
+                      total: { $ref: "#/components/schemas/Usage" }
+                      instances: { type: array, maxItems: 0 }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}/auth/tokens:
+    post:
+      operationId: mintDatabaseToken
+      summary: Mint a token for it
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/authorization" }
+        - { $ref: "#/components/parameters/expiration" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}/auth/rotate:
+    post:
+      operationId: rotateDatabaseTokens
+      summary: Void its tokens
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { type: object, properties: {} } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v1/upload:
+    post:
+      operationId: upload
+      summary: Fill an empty database from a SQLite file or a dump
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - name: name
+          in: path
+          required: true
+          schema: { type: string }
+          example: imported
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: { example: CREATE TABLE orders (id INTEGER PRIMARY KEY); }
+      responses:
+        "200": { description: Done. }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/export:
+    get:
+      operationId: export
+      summary: The database as a SQLite file
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { application/vnd.sqlite3: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/dump:
+    get:
+      operationId: dump
+      summary: The database as SQL
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { text/plain: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v2:
+    get:
+      operationId: probeV2
+      summary: Say that this version of Hrana is spoken
+      tags: [Queries]
+      security: []
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done. }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v2/pipeline:
+    post:
+      operationId: pipelineV2
+      summary: Run a Hrana pipeline
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Pipeline" }
+            example:
+              requests:
+                - { type: execute, stmt: { sql: "SELECT 1, 2.5, NULL" } }
+                - { type: close }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/PipelineAnswer" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v2/cursor:
+    post:
+      operationId: cursorV2
+      summary: Run a batch, and give its results as lines of JSON
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [batch]
+              properties:
+                baton: { type: [string, "null"] }
+                batch: { type: object, description: A Batch of Hrana. }
+            example: { batch: { steps: [{ stmt: { sql: SELECT 1 } }] } }
+      responses:
+        "200": { description: Done., content: { application/json: {} } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v3:
+    get:
+      operationId: probeV3
+      summary: Say that this version of Hrana is spoken
+      tags: [Queries]
+      security: []
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done. }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v3/pipeline:
+    post:
+      operationId: pipelineV3
+      summary: Run a Hrana pipeline
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Pipeline" }
+            example:
+              requests:
+                - { type: execute, stmt: { sql: "SELECT 1, 2.5, NULL" } }
+                - { type: close }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/PipelineAnswer" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v3/cursor:
+    post:
+      operationId: cursorV3
+      summary: Run a batch, and give its results as lines of JSON
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [batch]
+              properties:
+                baton: { type: [string, "null"] }
+                batch: { type: object, description: A Batch of Hrana. }
+            example: { batch: { steps: [{ stmt: { sql: SELECT 1 } }] } }
+      responses:
+        "200": { description: Done., content: { application/json: {} } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v3-protobuf:
+    get:
+      operationId: probeProtobuf
+      summary: Say that this version of Hrana is spoken
+      tags: [Queries]
+      security: []
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done. }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v3-protobuf/pipeline:
+    post:
+      operationId: pipelineProtobuf
+      summary: A Hrana pipeline, as protobuf
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody: { required: true, content: { application/x-protobuf: {} } }
+      responses:
+        "200": { description: Done., content: { application/x-protobuf: {} } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v3-protobuf/cursor:
+    post:
+      operationId: cursorProtobuf
+      summary: A Hrana cursor, as protobuf
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody: { required: true, content: { application/x-protobuf: {} } }
+      responses:
+        "200": { description: Done., content: { application/x-protobuf: {} } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+components:
+  securitySchemes:
+    admin: { type: http, scheme: bearer, description: The admin token. }
+    api:
+      type: http
+      scheme: bearer
+      description: An organization's API token.
+    query: { type: http, scheme: bearer, description: A database or group token. }
+  parameters:
+    org:
+      name: org
+      in: path
+      required: true
+      schema: { type: string }
+      example: acme
+    name:
+      name: name
+      in: path
+      required: true
+      schema: { type: string }
+      example: shop
+    group:
+      name: group
+      in: path
+      required: true
+      schema: { type: string }
+      example: default
+    authorization:
+      name: authorization
+      in: query
+      schema: { type: string, enum: [full-access, read-only] }
+    expiration:
+      name: expiration
+      in: query
+      description: never, or a duration such as 2w1d30m.
+      schema: { type: string }
+      example: 1h
+    key:
+      name: Idempotency-Key
+      in: header
+      description: A repeat within a day gives the first answer.
+      schema: { type: string }
+    limit:
+      name: limit
+      in: query
+      schema: { type: integer, minimum: 1, maximum: 200, default: 50 }
+      example: 10
+    cursor:
+      name: cursor
+      in: query
+      description: The next_cursor of the page before.
+      schema: { type: string }
+    prefix:
+      name: prefix
+      in: query
+      description: The start of the name.
+      schema: { type: string }
+    organization:
+      name: organization
+      in: query
+      description: Only those of this organization.
+      schema: { type: string }
+      example: acme
+  responses:
+    BadRequest:
+      description: A parameter or the body is wrong.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unauthorized:
+      description: The token is missing, bad, expired or revoked.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Forbidden:
+      description: The token is for something else, or a limit or setting forbids the call.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    NotFound:
+      description: It does not exist. Never a guess.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Conflict:
+      description: It exists already, or is in use.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Failure:
+      description: "429 and 503: nothing was or will be applied. 500 and 504: the outcome is unknown. 408 and 413: the request was too slow or too large."
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+  schemas:
+    Error:
+      type: object
+      required: [error, message, code]
+      properties:
+        error: { type: string }
+        message: { type: string, description: The same text as error. }
+        code: { type: string }
+    Ok: { type: object, required: [ok], properties: { ok: { type: boolean } } }
+    Token: { type: object, required: [jwt], properties: { jwt: { type: string } } }
+    Organization:
+      type: object
+      required: [slug, name, storage_limit_bytes, history_seconds]
+      properties:
+        slug: { type: string }
+        name: { type: string }
+        storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
+        history_seconds: { type: [integer, "null"], description: Null means a day. }
+    OrganizationWithToken:
+      type: object
+      required: [slug, name, storage_limit_bytes, history_seconds, api_token]
+      properties:
+        slug: { type: string }
+        name: { type: string }
+        storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
+        history_seconds: { type: [integer, "null"], description: Null means a day. }
+        api_token: { type: string }
+    OrganizationPage:
+      type: object
+      required: [organizations, next_cursor]
+      properties:
+        organizations:
+          type: array
+          items:
+            type: object
+            required: [slug, name, storage_limit_bytes, history_seconds, usage]
+            properties:
+              slug: { type: string }
+              name: { type: string }
+              storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
+              history_seconds: { type: [integer, "null"], description: Null means a day. }
+              usage:
+                oneOf: [{ $ref: "#/components/schemas/Usage" }, { type: "null" }]
+                description: Null while its ledger shard is out of reach.
+        next_cursor:
+          type: [string, "null"]
+          description: Null at the end. A page may be short, or empty, before that.
+    Usage:
+      type: object
+      required: [writes, rows_written, rows_read, storage_bytes, databases]
+      properties:
+        writes: { type: integer }
+        rows_written: { type: integer }
+        rows_read: { type: integer }
+        storage_bytes: { type: integer }
+        databases: { type: integer }
+    Group:
+      type: object
+      required: [name, uuid, primary, locations]
+      properties:
+        name: { type: string }
+        uuid: { type: string }
+        primary: { type: string, description: "Its location, or empty." }
+        locations: { type: array, items: { type: string } }
+    Configuration:
+      type: object
+      required: [size_limit, block_reads, block_writes, delete_protection]
+      properties:
+        size_limit: { type: string, description: In bytes. 0 means the fleet's limit. }
+        block_reads: { type: boolean }
+        block_writes: { type: boolean }
+        delete_protection: { type: boolean }
+    Parent:
+      type: object
+      required: [name, branched_at]
+      properties:
+        name: { type: string }
+        branched_at: { type: string, format: date-time }
+    Database:
+      type: object
+      required:
+        - DbId
+        - Name
+        - Hostname
+        - Url
+        - group
+        - created_at
+        - parent
+        - size_limit
+        - block_reads
+        - block_writes
+        - delete_protection
+      properties:
+        DbId: { type: string }
+        Name: { type: string }
+        Hostname: { type: string }
+        Url: { type: string }
+        group: { type: string }
+        created_at: { type: string, format: date-time }
+        parent: { oneOf: [{ $ref: "#/components/schemas/Parent" }, { type: "null" }] }
+        size_limit: { type: string, description: In bytes. 0 means the fleet's limit. }
+        block_reads: { type: boolean }
+        block_writes: { type: boolean }
+        delete_protection: { type: boolean }
+        history_from:
+          type: string
+          format: date-time
+          description: The earliest time to branch from. Only a look-up of one database gives it.
+    DatabasePage:
+      type: object
+      required: [databases, next_cursor]
+      properties:
+        databases:
+          type: array
+          items:
+            type: object
+            required: [id, organization, name, group, shard, created_at, parent]
+            properties:
+              id: { type: string }
+              organization: { type: string }
+              name: { type: string }
+              group: { type: string }
+              shard: { type: integer }
+              created_at: { type: string, format: date-time }
+              parent: { oneOf: [{ $ref: "#/components/schemas/Parent" }, { type: "null" }] }
+        next_cursor:
+          type: [string, "null"]
+          description: Null at the end. A page may be short, or empty, before that.
+    LocatedDatabase:
+      type: object
+      required:
+        - id
+        - organization
+        - name
+        - group
+        - shard
+        - created_at
+        - parent
+        - leader
+        - replicas
+        - history_from
+        - configuration
+        - usage
+      properties:
+        id: { type: string }
+        organization: { type: string }
+        name: { type: string }
+        group: { type: string }
+        shard: { type: integer }
+        created_at: { type: string, format: date-time }
+        parent: { oneOf: [{ $ref: "#/components/schemas/Parent" }, { type: "null" }] }
+        leader: { type: string }
+        replicas: { type: array, items: { type: string } }
+        history_from: { type: string, format: date-time }
+        configuration: { $ref: "#/components/schemas/Configuration" }
+        usage: { $ref: "#/components/schemas/Usage" }
+    Status:
+      type: object
+      required:
+        - ready
+        - sequencer
+        - feed_sequence
+        - feed_lag
+        - stuck
+        - load
+        - sites
+        - nodes
+        - shards
+      properties:
+        ready:
+          type: boolean
+          description: A sequencer is active, and every shard has a leader.
+        sequencer: { type: [string, "null"] }
+        feed_sequence: { type: integer }
+        feed_lag:
+          type: integer
+          description: How many entries the furthest routing replica in reach is behind.
+        stuck: { type: array, items: { type: string } }
+        load: { $ref: "#/components/schemas/Load" }
+        sites:
+          type: array
+          items:
+            type: object
+            required: [name, region, load]
+            properties:
+              name: { type: string }
+              region: { type: string }
+              load: { $ref: "#/components/schemas/Load" }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodeState" } }
+        shards: { type: array, items: { $ref: "#/components/schemas/ShardState" } }
+    Load:
+      description: Over the last two seconds. For several nodes, lags are the worst and the rest are sums.
+      type: object
+      required:
+        - queries_per_second
+        - refused_per_second
+        - failed_per_second
+        - p50_millis
+        - p99_millis
+        - management_calls_per_second
+        - store_operations_per_second
+        - store_budget_per_second
+        - usage_lag_millis
+        - loop_lag_millis
+        - busy_cores
+        - cores
+        - heap_bytes
+        - heap_limit_bytes
+        - disk_free_bytes
+        - disk_bytes
+        - awake_databases
+        - connections
+      properties:
+        queries_per_second: { type: number }
+        refused_per_second: { type: number, description: Queries that got 429. }
+        failed_per_second: { type: number, description: "Queries that got 500, 503 or 504." }
+        p50_millis: { type: [number, "null"] }
+        p99_millis: { type: [number, "null"] }
+        management_calls_per_second: { type: number }
+        store_operations_per_second: { type: number }
+        store_budget_per_second: { type: number }
+        usage_lag_millis: { type: number }
+        loop_lag_millis: { type: number }
+        busy_cores: { type: number }
+        cores: { type: integer }
+        heap_bytes: { type: integer }
+        heap_limit_bytes: { type: integer }
+        disk_free_bytes: { type: integer }
+        disk_bytes: { type: integer }
+        awake_databases: { type: integer }
+        connections: { type: integer }
+    NodeState:
+      type: object
+      required:
+        - name
+        - site
+        - region
+        - roles
+        - reachable
+        - feed_sequence
+        - feed_lag
+        - load
+      properties:
+        name: { type: string }
+        site: { type: string }
+        region: { type: string }
+        roles:
+          type: array
+          items: { type: string, enum: [edge, routing, host, control] }
+        reachable: { type: boolean }
+        feed_sequence: { type: [integer, "null"] }
+        feed_lag: { type: [integer, "null"] }
+        load: { oneOf: [{ $ref: "#/components/schemas/Load" }, { type: "null" }] }
+    ShardState:
+      type: object
+      required:
+        - shard
+        - kind
+        - home_site
+        - members
+        - leader
+        - databases
+        - bytes
+        - requests_per_second
+        - replicas
+      properties:
+        shard: { type: integer }
+        kind: { type: string, enum: [data, ledger] }
+        home_site: { type: string }
+        members: { type: array, items: { type: string } }
+        leader: { type: [string, "null"] }
+        databases: { type: integer }
+        bytes: { type: integer }
+        requests_per_second: { type: number }
+        replicas:
+          type: array
+          items:
+            type: object
+            required:
+              - node
+              - role
+              - term
+              - applied_index
+              - log_entries
+              - feed_cursor
+              - databases
+            properties:
+              node: { type: string }
+              role:
+                type: string
+                enum: [leader, follower, candidate, learner, recovering]
+              term: { type: integer }
+              applied_index: { type: integer }
+              log_entries: { type: integer }
+              feed_cursor: { type: integer }
+              databases: { type: integer }
+    AuditPage:
+      type: object
+      required: [entries, unreachable, next_cursor]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            required:
+              - time
+              - request_id
+              - edge
+              - caller
+              - address
+              - method
+              - path
+              - organization
+              - details
+              - status
+            properties:
+              time: { type: string, format: date-time }
+              request_id: { type: string }
+              edge: { type: string }
+              caller: { type: string, enum: [operator, account, denied] }
+              address: { type: string }
+              method: { type: string }
+              path: { type: string }
+              organization: { type: string }
+              details: { type: object, additionalProperties: { type: string } }
+              status: { type: integer }
+        unreachable:
+          type: array
+          items: { type: string, description: An edge whose entries are missing. }
+        next_cursor:
+          type: [string, "null"]
+          description: Null at the end. A page may be short, or empty, before that.
+    Pipeline:
+      type: object
+      required: [requests]
+      properties:
+        baton: { type: [string, "null"] }
+        requests:
+          type: array
+          items: { type: object, description: A StreamRequest of Hrana. }
+    PipelineAnswer:
+      type: object
+      required: [baton, base_url, results]
+      properties:
+        baton: { type: [string, "null"] }
+        base_url: { type: [string, "null"] }
+        results:
+          type: array
+          items:
+            type: object
+            required: [type]
+            properties:
+              type: { type: string, enum: [ok, error] }
+              response:
+                additionalProperties: true
+                type: object
+                required: [type]
+                properties:
+                  type: { type: string }
+                  result:
+                    description: This is its form for the type execute.
+                    $ref: "#/components/schemas/StatementResult"
+              error:
+                type: object
+                required: [message, code]
+                properties: { message: { type: string }, code: { type: [string, "null"] } }
+    StatementResult:
+      additionalProperties: true
+      type: object
+      required: [cols, rows, affected_row_count, last_insert_rowid]
+      properties:
+        cols:
+          type: array
+          items:
+            type: object
+            required: [name, decltype]
+            properties:
+              name: { type: [string, "null"] }
+              decltype: { type: [string, "null"] }
+        rows:
+          type: array
+          items: { type: array, items: { $ref: "#/components/schemas/Value" } }
+        affected_row_count: { type: integer }
+        last_insert_rowid: { type: [string, "null"] }
+    Value:
+      type: object
+      required: [type]
+      properties:
+        type: { type: string, enum: ["null", integer, float, text, blob] }
+        value: { type: [string, number] }
+        base64: { type: string }
+    Move:
+      type: object
+      required: [id, shard, moving_to, called_off]
+      properties:
+        id: { type: string }
+        shard: { type: integer }
+        moving_to: { type: [integer, "null"], description: Null once the move is over. }
+        called_off:
+          type: [string, "null"]
+          description: Why the last move left it where it was.
