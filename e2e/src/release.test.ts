@@ -5,12 +5,13 @@ import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { after, it } from "node:test";
 import { promisify } from "node:util";
+import { inConsole, signIn } from "./support/browser.js";
 import { Cluster, LAUNCHER } from "./support/cluster.js";
 import { run } from "./support/command.js";
 
 const execute = promisify(execFile);
 
-it("a release archive runs the main job outside the checkout, through a link", async () => {
+it("a release archive runs the main job and the console outside the checkout, through a link", async () => {
   const cluster = await Cluster.plan("release", ["--sites", "1"]);
   const home = await mkdtemp(join(tmpdir(), "flotilla release-"));
   after(() => rm(home, { recursive: true }));
@@ -27,4 +28,8 @@ it("a release archive runs the main job outside the checkout, through a link", a
 
   const queried = await run(["shell", "app", "select a from t", ...where], { program });
   assert.equal(queried.stdout, "a\n--\n42\n");
+  await inConsole(cluster, async (page) => {
+    await signIn(page, cluster.file.admin_token);
+    await page.getByText("Nothing is stuck.").waitFor();
+  });
 });
