@@ -27,7 +27,10 @@ import picocli.CommandLine.Option;
       Overload.class,
       Churn.class,
       Branching.class,
-      Turnover.class
+      Turnover.class,
+      Fill.class,
+      SiteLoad.class,
+      Merge.class
     })
 public final class BenchCommand implements Callable<Integer> {
   @Mixin Terminal terminal = new Terminal();
@@ -120,7 +123,7 @@ public final class BenchCommand implements Callable<Integer> {
     return (System.nanoTime() - nanos) / 1e9;
   }
 
-  private static Duration ownCpu() {
+  static Duration ownCpu() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 }

@@ -100,7 +100,7 @@ final class Failover extends Scenario {
     Database database = stage.population().database(index);
     AdminClient admin = stage.population().home(index).admin(stage.cluster().adminToken());
     return stage
-        .population()
+        .workers()
         .insist(index, () -> admin.locate(database.account.slug(), database.name))
         .thenAccept(reply -> shardOf.put(database.name, reply.value().shard()));
   }

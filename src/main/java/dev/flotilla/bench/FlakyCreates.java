@@ -97,7 +97,7 @@ final class FlakyCreates {
   }
 
   private CompletableFuture<Reply<Created>> insist(int index, String name, String key) {
-    return population.insist(
+    return workers.insist(
         index, () -> account.at(population.home(index)).createDatabase(name, Account.GROUP, key));
   }
 
@@ -106,7 +106,7 @@ final class FlakyCreates {
         .thenCompose(reply ->
             reply.status() != 409
                 ? CompletableFuture.completedFuture(idIn(reply))
-                : population
+                : workers
                     .insist(index, () -> account.at(population.home(index)).getDatabase(name))
                     .thenApply(found -> found.value().id()));
   }

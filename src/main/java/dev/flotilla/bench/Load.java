@@ -1,6 +1,5 @@
 package dev.flotilla.bench;
 
-import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Sql;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,8 +7,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** The traffic: Poisson arrivals of queries and of lifecycles, until it is stopped. */
 final class Load {
@@ -21,10 +20,8 @@ final class Load {
   private final Consumer<Sample> samples;
   private final LongConsumer lateness;
   private final Popularity popularity;
-
-  /** For each edge, those of the other sites; all of them if there is no other site. */
-  private final List<int[]> elsewhere;
-
+  private final Doors doors;
+  private final Rates rates;
   private final List<Pacer> pacers = new ArrayList<>();
   private final long startNanos;
 
@@ -39,19 +36,38 @@ final class Load {
       Population population,
       Consumer<Sample> samples,
       LongConsumer lateness) {
+    this(
+        workers,
+        workload,
+        population,
+        Doors.everywhere(workers.edges()),
+        Rates.steady(workload.rate, workload.lifecycles),
+        samples,
+        lateness);
+  }
+
+  Load(
+      Workers workers,
+      Workload workload,
+      Population population,
+      Doors doors,
+      Rates rates,
+      Consumer<Sample> samples,
+      LongConsumer lateness) {
+    this.doors = doors;
+    this.rates = rates;
     this.workers = workers;
     this.workload = workload;
     this.population = population;
     this.samples = samples;
     this.lateness = lateness;
-    this.popularity = new Popularity(workload.databases, workload.zipf, workload.drift);
-    this.elsewhere = workers.edges().stream().map(e -> elsewhere(workers.edges(), e)).toList();
+    this.popularity = new Popularity(population.databases().size(), workload.zipf, workload.drift);
     this.startNanos = System.nanoTime();
     for (int thread = 0; thread < workers.count(); thread++) {
       Queries queries = new Queries(thread);
       pacers.add(new Pacer(workers.thread(thread).loop(), queries::advance, queries::send));
-      addShare(thread, workload.lifecycles, this::runLifecycle);
-      addShare(thread, workload.missing, this::queryMissing);
+      addShare(thread, Rates.Stage::lifecycles, this::runLifecycle);
+      addShare(thread, _ -> workload.missing, this::queryMissing);
     }
     pacers.forEach(Pacer::start);
   }
@@ -61,17 +77,12 @@ final class Load {
     pacers.stream().map(Pacer::stop).toList().forEach(CompletableFuture::join);
   }
 
-  private static int[] elsewhere(List<ClusterFile.Edge> edges, ClusterFile.Edge home) {
-    int[] others =
-        IntStream.range(0, edges.size())
-            .filter(edge -> !edges.get(edge).site().equals(home.site()))
-            .toArray();
-    return others.length > 0 ? others : IntStream.range(0, edges.size()).toArray();
+  private int entry(int home, RandomGenerator random) {
+    return random.nextDouble() < workload.remote ? doors.elsewhere(home, random) : home;
   }
 
-  private int entry(int home, RandomGenerator random) {
-    int[] others = elsewhere.get(home % elsewhere.size());
-    return random.nextDouble() < workload.remote ? others[random.nextInt(others.length)] : home;
+  private long nanosAt(double seconds) {
+    return startNanos + (long) (seconds * NANOS_PER_SECOND);
   }
 
   /**
@@ -91,14 +102,14 @@ final class Load {
     }
 
     long advance() {
-      if (thread >= workload.databases) {
+      if (thread >= population.databases().size()) {
         return startNanos + Long.MAX_VALUE / 2;
       }
       do {
-        seconds += arrivals.nextExponential() / workload.rate;
+        seconds = rates.next(seconds, Rates.Stage::queries, arrivals);
         index = popularity.draw(arrivals, seconds);
       } while (index % workers.count() != thread);
-      return startNanos + (long) (seconds * NANOS_PER_SECOND);
+      return nanosAt(seconds);
     }
 
     CompletableFuture<?> send(long dueNanos) {
@@ -110,23 +121,28 @@ final class Load {
       Sample.Kind read = idle ? Sample.Kind.WAKE_UP : Sample.Kind.WARM_READ;
       Sample.Kind kind = write ? Sample.Kind.WRITE : read;
       Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
+      int edge = entry(doors.home(index), random);
+      long sinceNanos = dueNanos + doors.detourNanos(edge);
       return query
-          .send(workers.edge(index, entry(index, random)))
+          .send(workers.edge(index, edge))
           .thenAccept(
-              verdict -> samples.accept(new Sample(kind, database.name, dueNanos, verdict)));
+              verdict -> samples.accept(new Sample(kind, database.name, sinceNanos, verdict)));
     }
   }
 
   /** One thread's share of a stream of work that touches none of the population's databases. */
-  private void addShare(int thread, double perSecond, Errand errand) {
-    if (perSecond > 0) {
-      RandomGenerator random = new SplittableRandom(workload.seed - 1 - pacers.size());
-      pacers.add(
-          new Pacer(
-              workers.thread(thread).loop(),
-              Pacer.poisson(startNanos, perSecond / workers.count(), random),
-              dueNanos -> errand.run(thread, dueNanos, random)));
-    }
+  private void addShare(int thread, ToDoubleFunction<Rates.Stage> rate, Errand errand) {
+    RandomGenerator random = new SplittableRandom(workload.seed - 1 - pacers.size());
+    ToDoubleFunction<Rates.Stage> share = stage -> rate.applyAsDouble(stage) / workers.count();
+    double[] seconds = {0};
+    pacers.add(
+        new Pacer(
+            workers.thread(thread).loop(),
+            () -> {
+              seconds[0] = rates.next(seconds[0], share, random);
+              return nanosAt(seconds[0]);
+            },
+            dueNanos -> errand.run(thread, dueNanos, random)));
   }
 
   private interface Errand {
@@ -134,7 +150,7 @@ final class Load {
   }
 
   private CompletableFuture<?> runLifecycle(int thread, long dueNanos, RandomGenerator random) {
-    int home = random.nextInt(workers.edges().size());
+    int home = doors.home(random.nextInt(Integer.MAX_VALUE));
     return new Lifecycle(
             population, freshName("preview", thread, dueNanos), dueNanos, random, samples)
         .run(workers.edge(thread, home), workers.edge(thread, entry(home, random)));

@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every node's metrics once a second, from when it is made until it is finished. */
+/**
+ * Reads every node's metrics, by default once a second, from when it is made until it is closed.
+ */
 final class Monitor implements AutoCloseable {
   /**
    * What one node spent, and the most that it held.
@@ -28,9 +31,14 @@ final class Monitor implements AutoCloseable {
   private final List<Watched> nodes;
 
   Monitor(List<ClusterFile.Node> nodes) {
+    this(nodes, Duration.ofSeconds(1));
+  }
+
+  Monitor(List<ClusterFile.Node> nodes, Duration period) {
     this.nodes = nodes.stream().map(Watched::new).toList();
     scrapeAll().join();
-    http.loop().scheduleWithFixedDelay(this::scrapeAll, 1, 1, SECONDS);
+    http.loop()
+        .scheduleWithFixedDelay(this::scrapeAll, period.toSeconds(), period.toSeconds(), SECONDS);
   }
 
   List<Cost> finish() {

@@ -41,6 +41,14 @@ final class Population {
     }
   }
 
+  /** Of databases that exist already, and have not been written to since they were seeded. */
+  Population(Workers workers, Workload workload, List<Account> accounts, List<Database> databases) {
+    this.workers = workers;
+    this.workload = workload;
+    this.accounts.addAll(accounts);
+    this.databases = databases.toArray(Database[]::new);
+  }
+
   List<Account> accounts() {
     return accounts;
   }
@@ -66,10 +74,11 @@ final class Population {
     RandomGenerator random = new SplittableRandom(workload.seed * databases.length + index);
     Account account = anyAccount(random);
     String name = name(index);
-    return insist(index, () -> account.at(home(index)).createDatabase(name, Account.GROUP, name))
+    return workers
+        .insist(index, () -> account.at(home(index)).createDatabase(name, Account.GROUP, name))
         .thenCompose(reply -> {
           databases[index] = adopt(account, reply.value(), random);
-          return setUp(index);
+          return setUp(workers, index, databases[index], List.of(), /* triedBefore= */ false);
         });
   }
 
@@ -91,15 +100,16 @@ final class Population {
   }
 
   /** It is one transaction, so a repeat that finds a table proves that an earlier try committed. */
-  private CompletableFuture<Void> setUp(int index) {
-    Database database = databases[index];
+  static CompletableFuture<Void> setUp(
+      Workers workers, int index, Database database, List<Sql> more, boolean triedBefore) {
     List<Sql> sql = new ArrayList<>(database.app.migration());
     sql.addAll(database.app.seed(database.name));
-    AtomicBoolean doubtful = new AtomicBoolean();
+    sql.addAll(more);
+    AtomicBoolean doubtful = new AtomicBoolean(triedBefore);
     Supplier<CompletableFuture<Verdict>> attempt =
         () ->
             database
-                .at(home(index))
+                .at(workers.edge(index, index))
                 .transaction(sql)
                 .thenApply(reply -> {
                   doubtful.compareAndSet(false, reply.unknown());
@@ -129,13 +139,9 @@ final class Population {
         index -> {
           Database database = databases[index];
           AccountClient account = database.account.at(home(index));
-          return insist(index, () -> account.deleteDatabase(database.name, "end-" + database.name))
+          return workers
+              .insist(index, () -> account.deleteDatabase(database.name, "end-" + database.name))
               .thenApply(Reply::value);
         });
-  }
-
-  /** Repeats a call that is safe to repeat until it has a definite answer. */
-  <T> CompletableFuture<Reply<T>> insist(int task, Supplier<CompletableFuture<Reply<T>>> call) {
-    return workers.retry(task, call, reply -> Verdict.ofStatus(reply) instanceof Verdict.Failed);
   }
 }

@@ -1,5 +1,8 @@
 package dev.flotilla.bench;
 
+import java.time.Duration;
+import java.util.Locale;
+
 /**
  * One finished request, or one finished chain of them.
  *
@@ -20,7 +23,15 @@ record Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict
     /** A query that follows a delete, and must be told 404. */
     AFTER_DELETE,
     /** A query of a name that has never existed, which must be told 404. */
-    MISSING_NAME;
+    MISSING_NAME,
+    /** From a write's acknowledgement until its account's usage shows it. */
+    USAGE_LAG;
+
+    private final String label = name().toLowerCase(Locale.ROOT);
+
+    String label() {
+      return label;
+    }
 
     /** Whether it is one of the queries that {@code --rate} counts. */
     boolean isQuery() {
@@ -35,5 +46,12 @@ record Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict
 
   long waitNanos() {
     return doneNanos - dueNanos;
+  }
+
+  /** A request with no right answer has waited at least the timeout, so failing never helps. */
+  long chargedNanos(Duration timeout) {
+    return verdict instanceof Verdict.Right
+        ? waitNanos()
+        : Math.max(waitNanos(), timeout.toNanos());
   }
 }

@@ -18,7 +18,7 @@ final class StoreMeter {
   private static final String CALLS =
       """
       SELECT CASE query WHEN 'BEGIN' THEN 'BEGIN, and its end' ELSE query END,
-        CASE query WHEN 'BEGIN' THEN 2 * calls ELSE calls END
+        CASE query WHEN 'BEGIN' THEN 2 * calls ELSE calls END, rows
       FROM pg_stat_statements JOIN pg_database ON dbid = pg_database.oid
       WHERE datname = current_database() AND query NOT IN ('COMMIT', 'ROLLBACK')
         AND query NOT LIKE '%pg_stat_statements%'
@@ -35,11 +35,22 @@ final class StoreMeter {
   /** The operations in a span of time. */
   record Window(double seconds, long operations, Map<String, Long> statements) {}
 
-  /** The counts at one moment. */
-  record Reading(long nanos, Map<String, Long> calls) {}
+  /** The counts at one moment. The rows are those that were read or written. */
+  record Reading(long nanos, Map<String, Long> calls, long rows) {
+    long operations() {
+      return calls.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  StoreMeter() {}
+
+  StoreMeter(String url) {
+    this.url = url;
+  }
 
   Reading read() throws SQLException {
     Map<String, Long> calls = new TreeMap<>();
+    long touched = 0;
     // The driver would otherwise name itself with a statement, which would be counted.
     String quiet = (url.contains("?") ? "&" : "?") + "assumeMinServerVersion=13";
     try (Connection connection = DriverManager.getConnection(url + quiet);
@@ -48,10 +59,11 @@ final class StoreMeter {
       try (ResultSet rows = statement.executeQuery(CALLS)) {
         while (rows.next()) {
           calls.merge(label(rows.getString(1)), rows.getLong(2), Long::sum);
+          touched += rows.getLong(3);
         }
       }
     }
-    return new Reading(System.nanoTime(), calls);
+    return new Reading(System.nanoTime(), calls, touched);
   }
 
   Window since(Reading start) throws SQLException {

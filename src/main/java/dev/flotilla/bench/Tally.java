@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,7 +33,7 @@ final class Tally implements Consumer<Sample> {
       long wrongAnswers,
       List<String> wrongExamples) {}
 
-  private final long timeoutNanos;
+  private final Duration timeout;
   private final Map<Sample.Kind, Waits> waits = new EnumMap<>(Sample.Kind.class);
   private final Waits sendDelay = new Waits();
   private final LongAdder queries = new LongAdder();
@@ -44,7 +43,7 @@ final class Tally implements Consumer<Sample> {
   private volatile long beginNanos = System.nanoTime() + Long.MAX_VALUE / 2;
 
   Tally(Duration timeout) {
-    this.timeoutNanos = timeout.toNanos();
+    this.timeout = timeout;
     for (Sample.Kind kind : Sample.Kind.values()) {
       waits.put(kind, new Waits());
     }
@@ -54,7 +53,6 @@ final class Tally implements Consumer<Sample> {
     beginNanos = System.nanoTime();
   }
 
-  /** A request with no right answer has waited at least the timeout, so failing never helps. */
   @Override
   public void accept(Sample sample) {
     if (sample.verdict() instanceof Verdict.Wrong(String reason)) {
@@ -63,15 +61,14 @@ final class Tally implements Consumer<Sample> {
     if (sample.dueNanos() - beginNanos < 0) {
       return;
     }
-    long waited = sample.waitNanos();
     boolean right = sample.verdict() instanceof Verdict.Right;
     Waits histogram = requireNonNull(waits.get(sample.kind()));
-    histogram.add(right ? waited : Math.max(waited, timeoutNanos));
+    histogram.add(sample.chargedNanos(timeout));
     if (right && sample.kind().isQuery()) {
       queries.increment();
     }
     if (sample.verdict() instanceof Verdict.Failed failed) {
-      errors.add(label(sample.kind()) + ": " + failed.code());
+      errors.add(sample.kind().label() + ": " + failed.code());
     }
   }
 
@@ -89,7 +86,7 @@ final class Tally implements Consumer<Sample> {
 
   synchronized Summary summary() {
     Map<String, Waits.Summary> byKind = new LinkedHashMap<>();
-    waits.forEach((kind, histogram) -> byKind.put(label(kind), histogram.summary()));
+    waits.forEach((kind, histogram) -> byKind.put(kind.label(), histogram.summary()));
     Map<String, Integer> byCode = new TreeMap<>();
     errors.forEachEntry(byCode::put);
     return new Summary(
@@ -99,9 +96,5 @@ final class Tally implements Consumer<Sample> {
         byCode,
         wrongAnswers,
         List.copyOf(wrongExamples));
-  }
-
-  private static String label(Sample.Kind kind) {
-    return kind.name().toLowerCase(Locale.ROOT);
   }
 }

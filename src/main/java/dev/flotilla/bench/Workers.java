@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
+import dev.flotilla.client.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,11 @@ final class Workers implements AutoCloseable {
   private final Duration timeout;
 
   Workers(List<ClusterFile.Edge> edges, int count, Duration timeout) {
-    this(edges, start(count, Math.max(1, CONNECTIONS / count / edges.size())), timeout);
+    this(edges, count, Math.max(1, CONNECTIONS / count / edges.size()), timeout);
+  }
+
+  Workers(List<ClusterFile.Edge> edges, int count, int connectionsPerEdge, Duration timeout) {
+    this(edges, start(count, connectionsPerEdge), timeout);
   }
 
   private Workers(List<ClusterFile.Edge> edges, List<Http> threads, Duration timeout) {
@@ -47,8 +52,12 @@ final class Workers implements AutoCloseable {
 
   /** The same threads, kept away from one site's edges. */
   Workers avoiding(String site) {
-    return new Workers(
-        edges.stream().filter(edge -> !edge.site().equals(site)).toList(), threads, timeout);
+    return only(edge -> !edge.site().equals(site));
+  }
+
+  /** The same threads, with some of the edges. */
+  Workers only(Predicate<ClusterFile.Edge> wanted) {
+    return new Workers(edges.stream().filter(wanted).toList(), threads, timeout);
   }
 
   int count() {
@@ -130,6 +139,11 @@ final class Workers implements AutoCloseable {
           return pause(task, RETRY_PAUSE_MILLIS)
               .thenCompose(_ -> retry(task, attempt, again, endNanos));
         });
+  }
+
+  /** Repeats a call that is safe to repeat until it has a definite answer. */
+  <T> CompletableFuture<Reply<T>> insist(int task, Supplier<CompletableFuture<Reply<T>>> call) {
+    return retry(task, call, reply -> Verdict.ofStatus(reply) instanceof Verdict.Failed);
   }
 
   /** Completes later, on the task's thread. */

@@ -36,6 +36,15 @@ public final class AdminClient {
         HttpMethod.POST, "/organizations", body, json -> json.required("api_token").asText());
   }
 
+  /** Gives another API token of an account's. */
+  public CompletableFuture<Reply<String>> mintApiToken(String org) {
+    return call(
+        HttpMethod.POST,
+        "/organizations/" + segment(org) + "/auth/tokens",
+        null,
+        json -> json.required("api_token").asText());
+  }
+
   /** Gives the account. A null limit lifts it. */
   public CompletableFuture<Reply<JsonNode>> setStorageLimit(String org, @Nullable Long bytes) {
     ObjectNode body = Json.object().put("storage_limit_bytes", bytes);

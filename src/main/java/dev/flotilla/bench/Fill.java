@@ -1,0 +1,111 @@
+package dev.flotilla.bench;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.flotilla.client.AccountClient;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code flotilla bench fill}. */
+@Command(
+    name = "fill",
+    description = {
+      "Bring one site's share of a fleet's --databases into being, at most --rate a second in the"
+          + " whole fleet.",
+      "Run again, it goes on where it stopped."
+    })
+final class Fill extends SiteCommand {
+  private static final int CONFLICT = 409;
+  private static final int SAVE_EVERY = 2_000;
+
+  @Option(names = "--in-flight", description = "Databases that this site is making at a time.")
+  int inFlight = 256;
+
+  private final BlockingQueue<Inventory.Item> made = new LinkedBlockingQueue<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  @Override
+  int run(Site site) throws InterruptedException, SQLException {
+    Workers workers = site.workers().only(this::isOwn);
+    BitSet done = site.inventory().numbers();
+    int wanted = databases(site);
+    RateLimiter pace = RateLimiter.create(workload.rate * site.share());
+    Semaphore places = new Semaphore(inFlight);
+    for (int next = done.nextClearBit(0);
+        next < wanted && failure.get() == null;
+        next = done.nextClearBit(next + 1)) {
+      int number = next;
+      places.acquire();
+      pace.acquire();
+      CompletableFuture.supplyAsync(
+              () -> make(workers, site.mix(), number), workers.thread(number).loop())
+          .thenCompose(Function.identity())
+          .thenAccept(made::add)
+          .whenComplete((_, thrown) -> {
+            failure.compareAndSet(null, thrown);
+            places.release();
+          });
+      if (made.size() >= SAVE_EVERY) {
+        save(site, done);
+      }
+    }
+    places.acquire(inFlight);
+    save(site, done);
+    if (failure.get() instanceof Throwable thrown) {
+      throw new IllegalStateException("the fill stopped: " + thrown.getMessage(), thrown);
+    }
+    return 0;
+  }
+
+  private void save(Site site, BitSet done) throws SQLException {
+    List<Inventory.Item> items = new ArrayList<>();
+    made.drainTo(items);
+    site.inventory().add(items);
+    items.forEach(item -> done.set(item.number()));
+    terminal.progress(
+        "%d: %d of %d"
+            .formatted(Instant.now().getEpochSecond(), done.cardinality(), databases(site)));
+  }
+
+  private static CompletableFuture<Inventory.Item> make(Workers workers, Mix mix, int number) {
+    AccountClient account = mix.account(number).at(workers.edge(number, number));
+    String name = mix.name(number);
+    return workers
+        .insist(number, () -> account.createDatabase(name, Account.GROUP, ""))
+        .thenCompose(reply -> {
+          boolean existed = reply.status() == CONFLICT;
+          CompletableFuture<Inventory.Item> found =
+              existed
+                  ? find(workers, account, name, number)
+                  : completedFuture(
+                      new Inventory.Item(
+                          number, reply.value().database().id(), reply.value().token()));
+          return found.thenCompose(item ->
+              Population.setUp(workers, number, mix.database(item), Mix.ballast(number), existed)
+                  .thenApply(_ -> item));
+        });
+  }
+
+  /** An earlier try, or an earlier process, made the database. */
+  private static CompletableFuture<Inventory.Item> find(
+      Workers workers, AccountClient account, String name, int number) {
+    return workers
+        .insist(number, () -> account.getDatabase(name))
+        .thenCombine(
+            workers.insist(number, () -> account.mintDatabaseToken(name, AccountClient.Grant.FULL)),
+            (database, token) -> new Inventory.Item(number, database.value().id(), token.value()));
+  }
+}
