@@ -54,8 +54,8 @@ final class Fill extends SiteCommand {
               () -> make(workers, site.mix(), number), workers.thread(number).loop())
           .thenCompose(Function.identity())
           .thenAccept(made::add)
-          .whenComplete((_, thrown) -> {
-            failure.compareAndSet(null, thrown);
+          .whenComplete((_, cause) -> {
+            failure.compareAndSet(null, cause);
             places.release();
           });
       if (made.size() >= SAVE_EVERY) {
@@ -64,7 +64,8 @@ final class Fill extends SiteCommand {
     }
     places.acquire(inFlight);
     save(site, done);
-    if (failure.get() instanceof Throwable thrown) {
+    Throwable thrown = failure.get();
+    if (thrown != null) {
       throw new IllegalStateException("the fill stopped: " + thrown.getMessage(), thrown);
     }
     return 0;
