@@ -118,6 +118,33 @@ describe("at scale", () => {
     }
   });
 
+  it("a process beside each site fills and loads the fleet, and their records add up", async () => {
+    const sites = ["site-1", "site-2", "site-3"];
+    const record = (site: string) => `${cluster.dir}/${site}.jsonl`;
+    const atEachSite = (command: (site: string) => string) =>
+      Promise.all(
+        sites.map((site) =>
+          flotilla(
+            ...`bench ${command(site)} --site ${site} --accounts 2 --threads 1`.split(" "),
+            ...["--dir", cluster.dir, "--inventory", `${cluster.dir}/${site}.db`],
+          ),
+        ),
+      );
+    await atEachSite(() => "fill --databases 30");
+    await atEachSite(() => "fill --databases 90");
+    const start = Math.round(Date.now() / 1000) + 20;
+    await atEachSite(
+      (site) => `site --databases 60 --start ${start} --stages 4:150:5 --record ${record(site)}`,
+    );
+
+    const [names = [], values = []] = (await flotilla("bench", "merge", ...sites.map(record)))
+      .split("\n")
+      .map((line) => line.split(","));
+    for (const column of ["answered", "create", "usage_lag_p99"]) {
+      assert.ok(Number(values[names.indexOf(column)]) > 0, column);
+    }
+  });
+
   it("twice the peak load brings no wrong answer", async () => {
     const { peak, at_twice } = await scenario<{ peak: number; at_twice: { traffic: Traffic } }>(
       "overload --databases 30 --queries 1000 --seconds 1",

@@ -142,7 +142,7 @@ final class Moving extends Scenario {
               Sql.of("CREATE TABLE IF NOT EXISTS ballast(bytes)"),
               Sql.of("INSERT INTO ballast VALUES (randomblob(?))", bytes));
       DatabaseClient once = client.withKey("ballast-" + added);
-      var answer = stage.population().insist(HOTTEST, () -> once.transaction(write)).join().value();
+      var answer = stage.workers().insist(HOTTEST, () -> once.transaction(write)).join().value();
       checkState(answer.failure().isEmpty(), "cannot fill the database: %s", answer.failure());
       database.account.setUpWrites().increment();
     }
@@ -155,12 +155,12 @@ final class Moving extends Scenario {
     AdminClient admin = population.home(HOTTEST).admin(stage.cluster().adminToken());
     String org = database.account.slug();
     AdminClient.Move move =
-        population.insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
+        stage.workers().insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
     int target = shards.get((shards.indexOf(move.shard()) + 1) % shards.size());
-    move = population.insist(HOTTEST, () -> admin.move(org, database.name, target)).join().value();
+    move = stage.workers().insist(HOTTEST, () -> admin.move(org, database.name, target)).join().value();
     while (move.movingTo() != null) {
       Thread.sleep(POLL);
-      move = population.insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
+      move = stage.workers().insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
     }
     return move.shard() == target;
   }

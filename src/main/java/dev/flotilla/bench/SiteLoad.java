@@ -63,6 +63,7 @@ final class SiteLoad extends SiteCommand {
       Timeline timeline = new Timeline(file, workload.timeout());
       Population active = new Population(home, workload, site.mix().accounts(), takeActive(site));
       UsageProbe probe = new UsageProbe(site.workers(), balancer, probed(site, home), timeline);
+      Thread.sleep(Audit.USAGE_LAG); // Usage must first have counted what a fill has just written.
       Map<String, Long> before = new Audit(home, active, timeline::wrong).counted();
 
       Duration wait = Duration.between(Instant.now(), Instant.ofEpochSecond(startSecond));
