@@ -84,8 +84,9 @@ final class Merge implements Callable<Integer> {
     return judge(run) ? 0 : 1;
   }
 
-  private static Map<String, Double> row(long second, double length, Totals totals) {
+  private static Map<String, Double> row(long second, long seconds, Totals totals) {
     Map<String, Double> row = new LinkedHashMap<>();
+    double length = (double) seconds;
     row.put("second", (double) second);
     for (String count : List.of(Slice.OFFERED, Slice.ANSWERED, "create", "delete", Slice.WOKEN)) {
       row.put(count, totals.count(count) / length);
