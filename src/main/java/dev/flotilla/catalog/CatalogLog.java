@@ -35,6 +35,9 @@ public final class CatalogLog {
   private static final int FORMAT = 1;
   private static final byte[] NOTHING = {};
 
+  /** Tallies are stored only this seldom. A start counts the entries since then again. */
+  private static final int MAX_UNTALLIED_ENTRIES = 32_000;
+
   private final Loop loop;
   private final Store store;
   private final Space space;
@@ -55,6 +58,9 @@ public final class CatalogLog {
     this.tallies = new Tallies(store, space);
     this.map = new CatalogMap(context, space, tail);
     this.publishedAtNanos = loop.nanoTime();
+    if (header.getUntallied() != 0) {
+      scan(header.getUntallied() - 1, published().getSequence(), Integer.MAX_VALUE).forEach(tallies::count);
+    }
     scan(header.getPublished().getSequence(), Long.MAX_VALUE - 1, Integer.MAX_VALUE)
         .forEach(tail::add);
   }
@@ -247,6 +253,9 @@ public final class CatalogLog {
       }
       map.forget(sweep, entry, batch);
     }
+    if (through >= header.getUntallied()) {
+      saveTallies(batch);
+    }
     header.setHorizon(sweep.advance(horizon(), through));
     write(batch);
   }
@@ -276,9 +285,19 @@ public final class CatalogLog {
       header.setPublished(Positions.of(entries.getLast()));
       header.setPublishedClockMillis(entries.getLast().getClockMillis());
       publishedAtNanos = loop.nanoTime();
-      tallies.save(batch);
+      if (header.getUntallied() == 0) {
+        header.setUntallied(entries.getFirst().getSequence());
+      }
+      if (published().getSequence() - header.getUntallied() >= MAX_UNTALLIED_ENTRIES) {
+        saveTallies(batch);
+      }
     }
     return entries;
+  }
+
+  private void saveTallies(Batch batch) {
+    tallies.save(batch);
+    header.clearUntallied();
   }
 
   private void write(Batch batch) {

@@ -20,6 +20,10 @@ public final class FeedCalls {
   public static final Method<Append, Appended> APPEND =
       new Method<>(251, "feed.append", Lane.REPLICATION, Append.parser(), Appended.parser());
 
+  /** One-way. A replica hands on what the sequencer has sent it. */
+  public static final Method<Append, Empty> PASS_ON =
+      new Method<>(254, "feed.pass_on", Lane.REPLICATION, Append.parser(), Empty.parser());
+
   public static final Method<Read, Segment> READ =
       new Method<>(252, "feed.read", Lane.REPLICATION, Read.parser(), Segment.parser());
 

@@ -29,6 +29,11 @@ public final class FeedReader {
   private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  /** Another source has other gaps, so a copy that turned to it would begin again. */
+  private static final int RETRIES_IN_COPY = 4;
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
   private record Source(Node node, Method<Read, Segment> method) {}
 
   private final NodeContext context;
@@ -94,26 +99,32 @@ public final class FeedReader {
   private CompletableFuture<Void> readIfAhead(Source source, Standing standing) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     if (isAhead(standing)) {
-      readPage(source, done);
+      readPage(source, 0, done);
     } else {
       done.complete(null);
     }
     return done;
   }
 
-  private void readPage(Source source, CompletableFuture<Void> done) {
+  private void readPage(Source source, int failures, CompletableFuture<Void> done) {
     Read read = Read.newBuilder().setCursor(log.published()).setHorizon(log.horizon()).build();
     Callbacks.on(
         context.loop(),
         context.network().call(source.node().name(), source.method(), read, TIMEOUT),
         segment -> {
           if (!closed && take(source, read, segment) && segment.getMore()) {
-            readPage(source, done);
+            readPage(source, 0, done);
           } else {
             done.complete(null);
           }
         },
-        _ -> done.complete(null));
+        _ -> {
+          if (!closed && !log.isWhole() && failures < RETRIES_IN_COPY) {
+            context.loop().schedule(RETRY_PAUSE, () -> readPage(source, failures + 1, done));
+          } else {
+            done.complete(null);
+          }
+        });
   }
 
   private boolean take(Source source, Read read, Segment segment) {

@@ -80,5 +80,6 @@ public final class Tallies {
 
   void clear() {
     byShard.clear();
+    unsaved.clear();
   }
 }

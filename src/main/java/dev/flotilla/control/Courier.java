@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.flotilla.routing.Gateways;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.routing.Gateways;
 import dev.flotilla.routing.MapDirectory;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Delivers published entries to their shards, and knows which shards answer. */
 final class Courier {
   private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
-  private static final int PROBES_PER_PERIOD = 100;
+  private static final int PROBES_PER_PERIOD = 40;
 
   /** After this long a shard gets no new databases, unless no better one is left. */
   private static final Duration SLOW = Duration.ofMillis(400);
@@ -40,7 +40,8 @@ final class Courier {
   Courier(Term term) {
     this.term = term;
     this.map = term.log.map();
-    this.client = new ShardClient(term.context, Gateways.fromCentre(term.context), new MapDirectory(map));
+    this.client =
+        new ShardClient(term.context, Gateways.fromCentre(term.context), new MapDirectory(map));
   }
 
   /**

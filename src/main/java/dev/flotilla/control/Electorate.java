@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Electorate {
   private static final Logger LOG = LoggerFactory.getLogger(Electorate.class);
-  private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** With fewer voters, the loss of one stops all changes. */
   private static final int ENOUGH = 3;

@@ -4,16 +4,28 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.Positions;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
 /** The sequencer's pipeline of entries to one routing replica. */
 final class FeedStream {
+  /** How the replica gets its entries. See {@link FeedTree}. */
+  enum Feeding {
+    AT_ONCE,
+    IN_BATCHES,
+    /** The stream then only keeps in touch. */
+    BY_PEER
+  }
+
+  /** Between heartbeats to a replica that publishing does not wait for. */
+  private static final Duration SLOW_HEARTBEAT = Duration.ofMillis(250);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ENTRIES = 500;
 
@@ -23,7 +35,16 @@ final class FeedStream {
   private final Term term;
   private final CatalogLog log;
   private final String replica;
+  private final Stretches stretches;
   private final Runnable onProgress;
+
+  /** When each unanswered message left. */
+  private final Queue<Long> inFlight = new ArrayDeque<>();
+
+  private Feeding feeding = Feeding.AT_ONCE;
+  private List<String> passOnTo = List.of();
+  private long sentNanos;
+  private long roundTripNanos = TIMEOUT.toNanos();
 
   private long stored;
   private long round;
@@ -31,7 +52,6 @@ final class FeedStream {
   private long sentRound;
   private long held;
   private long confirmedRound;
-  private int inFlight;
 
   /** Counts rewinds, so that refusals of what was sent before one do not cause another. */
   private int generation;
@@ -42,13 +62,37 @@ final class FeedStream {
   private boolean answering = true;
   private boolean copying;
 
-  FeedStream(Term term, String replica, long stored, Runnable onProgress) {
+  FeedStream(Term term, String replica, long stored, Stretches stretches, Runnable onProgress) {
+    this.stretches = stretches;
     this.term = term;
     this.log = term.log;
     this.replica = replica;
     this.onProgress = onProgress;
     this.stored = stored;
     this.sent = stored;
+  }
+
+  String replica() {
+    return replica;
+  }
+
+  Feeding feeding() {
+    return feeding;
+  }
+
+  /** How long an answer takes, or the one that it owes has taken if that is longer. */
+  long delayNanos() {
+    return Math.max(roundTripNanos, inFlight.isEmpty() ? 0 : term.nanoTime() - inFlight.element());
+  }
+
+  void feed(Feeding how, List<String> peers) {
+    if (feeding == Feeding.BY_PEER && how != Feeding.BY_PEER) {
+      generation++;
+      flowing = answering;
+      sent = log.published().getSequence();
+    }
+    feeding = how;
+    passOnTo = peers;
   }
 
   /** The last entry that is on the disk of the replica, as it said while it counted. */
@@ -71,45 +115,68 @@ final class FeedStream {
   }
 
   void heartbeat() {
-    if (inFlight == 0) {
+    boolean due =
+        feeding == Feeding.AT_ONCE || term.nanoTime() - sentNanos >= SLOW_HEARTBEAT.toNanos();
+    if (!due || !inFlight.isEmpty()) {
+      return;
+    }
+    if (feeding == Feeding.BY_PEER) {
+      call(Append.newBuilder());
+    } else {
       send(0);
     }
   }
 
   private void pump() {
-    while (flowing && inFlight < MAX_IN_FLIGHT && (sent < stored || sentRound < round)) {
+    while (flowing
+        && feeding != Feeding.BY_PEER
+        && inFlight.size() < MAX_IN_FLIGHT
+        && (sent < stored || sentRound < round)) {
       send(MAX_ENTRIES);
     }
   }
 
   private void send(int limit) {
     long published = log.published().getSequence();
-    Append.Builder append = Append.newBuilder().setEpoch(term.epoch).setPublished(published);
+    Append.Builder append = Append.newBuilder().setPublished(published);
     Position previous = Positions.isPast(log.horizon(), sent) ? log.position(sent) : null;
     if (previous == null || copying) {
       append.setTooFarBehind(true);
       flowing = false;
     } else {
-      List<Entry> entries = log.entries(sent, stored, limit);
-      append.setPrevious(previous).addAllEntries(entries);
-      sent += entries.size();
-      if (entries.size() == MAX_ENTRIES) {
+      long through = Math.min(stored, sent + limit);
+      append.setPrevious(previous).setStretch(stretches.between(sent, through));
+      if (through - sent == MAX_ENTRIES) {
         term.trimmer.hold();
       }
+      sent = through;
+      // What a replica is sent while it catches up would only make its peers think themselves fed.
+      if (sent == stored) {
+        append.addAllPassOnTo(passOnTo);
+      }
     }
+    call(append);
+  }
+
+  private void call(Append.Builder append) {
     sentRound = round;
-    inFlight++;
-    Sent message = new Sent(sent, round, generation);
+    sentNanos = term.nanoTime();
+    inFlight.add(sentNanos);
+    Sent message = new Sent(round, generation, feeding != Feeding.BY_PEER);
     term.after(
-        term.context.network().call(replica, FeedCalls.APPEND, append.build(), TIMEOUT),
+        term.context
+            .network()
+            .call(replica, FeedCalls.APPEND, append.setEpoch(term.epoch).build(), TIMEOUT),
         appended -> onAnswer(message, appended),
         _ -> onSilence());
   }
 
-  private record Sent(long through, long round, int generation) {}
+  private record Sent(long round, int generation, boolean feeds) {}
 
   private void onAnswer(Sent message, Appended appended) {
-    inFlight--;
+    long tookNanos = term.nanoTime() - inFlight.remove();
+    // It falls at once and rises slowly, so that one late answer does not change the tree.
+    roundTripNanos = Math.min(tookNanos, roundTripNanos + (tookNanos - roundTripNanos) / 16);
     Standing standing = appended.getStanding();
     if (standing.getPromised() > term.epoch) {
       term.end(Code.NOT_LEADER.because(replica + " has promised a later epoch"));
@@ -119,13 +186,17 @@ final class FeedStream {
     copying = !standing.getWhole();
     if (appended.getAccepted()) {
       flowing = true;
-    } else if (message.generation() == generation) {
+    } else if (message.feeds() && message.generation() == generation) {
       generation++;
       sent = Math.min(standing.getPublished(), stored);
       flowing = !copying && Positions.isPast(log.horizon(), sent);
     }
     if (standing.getCounts()) {
-      held = Math.max(held, appended.getAccepted() ? message.through() : 0);
+      // A log that ends in this epoch agrees with the sequencer's, whoever brought the entries.
+      Position last = standing.getLast();
+      held =
+          Math.max(
+              held, last.getEpoch() == term.epoch && standing.getWhole() ? last.getSequence() : 0);
       confirmedRound = Math.max(confirmedRound, message.round());
       onProgress.run();
     }
@@ -134,7 +205,7 @@ final class FeedStream {
 
   /** The next heartbeat finds out what the replica has missed. */
   private void onSilence() {
-    inFlight--;
+    inFlight.remove();
     answering = false;
     flowing = false;
     sent = stored;

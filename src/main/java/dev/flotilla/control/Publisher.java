@@ -1,5 +1,8 @@
 package dev.flotilla.control;
 
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.control.FeedStream.Feeding;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
@@ -13,9 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
-/** Streams stored entries to every routing replica, and publishes those that enough have. */
+/** Streams stored entries to the routing replicas, and publishes those that enough have. */
 final class Publisher {
   private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(100);
+
+  private static final Duration BATCH_PERIOD = Duration.ofMillis(25);
 
   /** With no quorum for this long, the sequencer makes way for one that may have it. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -23,6 +28,8 @@ final class Publisher {
   private final Term term;
   private final Map<String, FeedStream> streams = new LinkedHashMap<>();
   private final Consumer<List<Entry>> onPublished;
+  private final Stretches stretches;
+  private final SharedRun<Void> batches;
 
   /** As in Raft, copies are counted only for entries of this epoch. */
   private final long opening;
@@ -37,7 +44,8 @@ final class Publisher {
 
   Publisher(Term term, Consumer<List<Entry>> onPublished) {
     this.term = term;
-
+    this.stretches = new Stretches(term.log);
+    this.batches = new SharedRun<>(term.context.loop(), BATCH_PERIOD, this::sendBatch);
     this.onPublished = onPublished;
     this.stored = term.log.last().getSequence();
     this.opening = stored + 1;
@@ -48,7 +56,7 @@ final class Publisher {
 
   void onStored(long sequence) {
     stored = sequence;
-    streams.values().forEach(stream -> stream.advance(stored, round));
+    advance();
   }
 
   /** Completes once it is certain that no later epoch had published anything before this call. */
@@ -81,18 +89,38 @@ final class Publisher {
     streams.keySet().retainAll(Set.copyOf(replicas));
     for (String replica : replicas) {
       streams.computeIfAbsent(
-          replica, _ -> new FeedStream(term, replica, stored, this::onProgress));
+          replica, _ -> new FeedStream(term, replica, stored, stretches, this::onProgress));
     }
   }
 
   private void startRound() {
     roundScheduled = false;
     round++;
-    streams.values().forEach(stream -> stream.advance(stored, round));
+    advance();
+  }
+
+  private void advance() {
+    for (FeedStream stream : streams.values()) {
+      if (stream.feeding() == Feeding.AT_ONCE) {
+        stream.advance(stored, round);
+      } else {
+        batches.join();
+      }
+    }
+  }
+
+  private CompletableFuture<Void> sendBatch() {
+    if (!term.isOver()) {
+      streams.values().forEach(stream -> stream.advance(stored, round));
+    }
+    return completedFuture(null);
   }
 
   private void heartbeat() {
     followFleet();
+    FeedTree.arrange(streams.values(), quorums(), term.context.topology());
+    // A stream that has changed its place may be behind.
+    sendBatch();
     streams.values().forEach(FeedStream::heartbeat);
     if (hasQuorum()) {
       quorumSeenNanos = term.nanoTime();

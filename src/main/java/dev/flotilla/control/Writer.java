@@ -1,5 +1,7 @@
 package dev.flotilla.control;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -11,9 +13,13 @@ import java.util.function.LongConsumer;
 /** Writes the sequencer's new entries to the central store, in batches. */
 final class Writer {
   /**
-   * Each batch costs an fsync at the store and at every site, so small ones keep this far apart.
+   * Each batch costs a message and an fsync at every replica that publishing waits for, so small
+   * ones keep this far apart for each of those.
    */
-  private static final Duration PAUSE = Duration.ofMillis(2);
+  private static final Duration PAUSE_PER_REPLICA = Duration.ofNanos(750_000);
+
+  /** Statements that follow each other without waiting for the loop, which may be busy. */
+  private static final int MAX_STATEMENTS = 4;
 
   /** An idle sequencer looks at the store this often, to find trouble before a create does. */
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
@@ -35,7 +41,7 @@ final class Writer {
     this.onStored = onStored;
     this.stored = log.last().getSequence();
     this.maybeStored = stored;
-    this.startedNanos = term.nanoTime() - PAUSE.toNanos();
+    this.startedNanos = term.nanoTime() - pauseNanos();
     term.every(PROBE_PERIOD, this::probe);
   }
 
@@ -54,7 +60,7 @@ final class Writer {
       return;
     }
     busy = true;
-    long leftNanos = hasFullBatch() ? 0 : startedNanos + PAUSE.toNanos() - term.nanoTime();
+    long leftNanos = hasFullBatch() ? 0 : startedNanos + pauseNanos() - term.nanoTime();
     term.after(Duration.ofNanos(Math.max(0, leftNanos)), this::write);
   }
 
@@ -64,16 +70,33 @@ final class Writer {
         && stored - log.published().getSequence() >= MAX_UNPUBLISHED_ENTRIES;
   }
 
+  private long pauseNanos() {
+    return PAUSE_PER_REPLICA.toNanos() * log.map().fleet().quorums().all().getLast().getWrite();
+  }
+
   private void write() {
     long after = stored;
-    List<Entry> batch =
-        CatalogStore.oneOperation(log.entries(after, Long.MAX_VALUE, CatalogStore.MAX_ROWS));
-    maybeStored = batch.getLast().getSequence();
+    List<Entry> entries = log.entries(after, Long.MAX_VALUE, MAX_STATEMENTS * CatalogStore.MAX_ROWS);
+    List<List<Entry>> batches = new ArrayList<>();
+    do {
+      batches.add(CatalogStore.oneOperation(entries));
+      entries = entries.subList(batches.getLast().size(), entries.size());
+    } while (entries.size() >= CatalogStore.MAX_ROWS);
+    maybeStored = batches.getLast().getLast().getSequence();
     startedNanos = term.nanoTime();
     term.after(
-        term.store.call(1, store -> store.append(term.epoch, after, batch)),
+        term.store.call(batches.size(), store -> append(store, after, batches)),
         _ -> onWritten(),
-        this::onFailure);
+        failure -> onFailure(failure, batches.size() == 1));
+  }
+
+  private CompletableFuture<Void> append(CatalogStore store, long after, List<List<Entry>> batches) {
+    List<Entry> first = batches.getFirst();
+    List<List<Entry>> rest = batches.subList(1, batches.size());
+    CompletableFuture<Void> written = store.append(term.epoch, after, first);
+    return rest.isEmpty()
+        ? written
+        : written.thenCompose(_ -> append(store, first.getLast().getSequence(), rest));
   }
 
   private void onWritten() {
@@ -83,8 +106,8 @@ final class Writer {
     wake();
   }
 
-  private void onFailure(Failure failure) {
-    if (!failure.mayHaveApplied()) {
+  private void onFailure(Failure failure, boolean onlyStatement) {
+    if (onlyStatement && !failure.mayHaveApplied()) {
       maybeStored = stored;
     }
     term.end(failure);

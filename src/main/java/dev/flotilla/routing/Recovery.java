@@ -1,5 +1,6 @@
 package dev.flotilla.routing;
 
+import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
@@ -24,15 +25,19 @@ import java.util.function.Predicate;
  * </ol>
  *
  * <p>When too few peers count, as in a new fleet or after a power cut everywhere, it waits for all
- * of them. That is safe while fewer than W sites have really lost data.
+ * of them. That is safe while fewer than W sites have really lost data. In a large fleet some
+ * replica is always away, so after a while it goes on without a few. They then count among the
+ * lost, and never take up half of that margin.
  *
  * <p>A newcomer fences nobody. A replica is nominated in one published entry before another makes
  * it a voter, so if the best log has not nominated it, nothing that it said before can ever count.
  */
 final class Recovery {
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(10);
 
   private final NodeContext context;
+  private final long startNanos;
   private final CatalogLog log;
   private final Rounds rounds;
   private final Voter voter;
@@ -40,6 +45,7 @@ final class Recovery {
 
   Recovery(NodeContext context, CatalogLog log, Rounds rounds, Voter voter, FeedReader reader) {
     this.context = context;
+    this.startNanos = context.loop().nanoTime();
     this.log = log;
     this.rounds = rounds;
     this.voter = voter;
@@ -65,10 +71,11 @@ final class Recovery {
   private void survey(long fence, Consumer<Survey> next) {
     Callbacks.on(
         context.loop(),
-        Survey.take(context, rounds.peers(), fence, this::isEnough, reader::offer)
+        Survey.take(context, rounds.peers(), fence, survey -> isEnough(survey, false), reader::offer)
             .thenCompose(survey -> reader.drained().thenApply(_ -> survey)),
         survey -> {
-          if (rounds.hasReached(survey.best()) && isEnough(survey)) {
+          boolean overdue = context.loop().nanoTime() - startNanos > WAIT_FOR_ALL.toNanos();
+          if (rounds.hasReached(survey.best()) && isEnough(survey, overdue)) {
             next.accept(survey);
           } else {
             retry();
@@ -77,12 +84,16 @@ final class Recovery {
         _ -> retry());
   }
 
-  private boolean isEnough(Survey survey) {
+  private boolean isEnough(Survey survey, boolean overdue) {
     Predicate<String> heard = it -> it.equals(context.name()) || survey.standings().containsKey(it);
     return log.map().fleet().quorums().all().stream()
         .allMatch(quorum ->
             Quorums.count(quorum, survey::counts) >= Quorums.read(quorum)
-                || quorum.getVotersList().stream().allMatch(heard));
+                || Quorums.count(quorum, heard.negate()) <= (overdue ? mayBeAbsent(quorum) : 0));
+  }
+
+  private static int mayBeAbsent(Quorum quorum) {
+    return Math.max(0, quorum.getWrite() / 2 - 1);
   }
 
   private void retry() {

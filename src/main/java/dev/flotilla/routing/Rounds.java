@@ -2,6 +2,7 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.wire.feed.Standing;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Positions;
@@ -26,8 +27,9 @@ final class Rounds {
   /** A replica that needs longer to catch up gives what it has, and reads on. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private final NodeContext context;
+  private static final Duration FEED_LAG = Duration.ofMillis(50);
 
+  private final NodeContext context;
   private final CatalogLog log;
   private final Voter voter;
   private final FeedReader reader;
@@ -36,7 +38,6 @@ final class Rounds {
 
   Rounds(NodeContext context, CatalogLog log, Voter voter, FeedReader reader) {
     this.context = context;
-
     this.log = log;
     this.voter = voter;
     this.reader = reader;
@@ -74,10 +75,10 @@ final class Rounds {
             alone ? List.of() : peers(),
             /* fence= */ 0,
             survey -> isEnough(before, survey, counted),
-            reader::offer)
+            this::offerUnlessFedSoon)
         .thenCompose(survey -> {
           Position best = Positions.later(own, survey.best());
-          return reach(best)
+          return reach(best, survey)
               .thenCompose(_ -> {
                 // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
                 boolean reached = best.getEpoch() > 0 && hasReached(best);
@@ -89,6 +90,15 @@ final class Rounds {
         });
   }
 
+  /** While entries flow some peer is always a little ahead, and reading from it would be waste. */
+  private void offerUnlessFedSoon(Node peer, Standing standing) {
+    if (!voter.isFed()) {
+      reader.offer(peer, standing);
+    } else if (!hasReached(standing.getLast())) {
+      context.loop().schedule(FEED_LAG, () -> reader.offer(peer, standing));
+    }
+  }
+
   private static boolean isEnough(Quorums quorums, Survey survey, String counted) {
     return quorums.canRead(replica -> survey.counts(replica) || replica.equals(counted));
   }
@@ -97,11 +107,12 @@ final class Rounds {
     return log.map().fleet().quorums();
   }
 
-  private CompletableFuture<Void> reach(Position best) {
+  private CompletableFuture<Void> reach(Position best, Survey survey) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
     if (hasReached(best)) {
       reached.complete(null);
     } else {
+      survey.standings().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
       Loop.Timer timer = context.loop().schedule(PATIENCE, () -> reached.complete(null));
       reader.drained().thenRun(() -> reached.complete(null)).thenRun(timer::cancel);
     }

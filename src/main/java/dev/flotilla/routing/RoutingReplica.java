@@ -101,6 +101,7 @@ public final class RoutingReplica {
     Network network = context.network();
     network.serve(FeedCalls.INQUIRE, (_, inquiry) -> voter.inquire(inquiry));
     network.serve(FeedCalls.APPEND, voter::append);
+    network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
     network.serve(FeedCalls.READ, (_, read) -> completedFuture(source.readWithTail(read)));
     Mender mender = new Mender(context, Space.ROUTING, log);
     network.listen(FeedCalls.SCRUB, (_, sample) -> mender.compare(sample));

@@ -2,7 +2,11 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
@@ -86,14 +90,40 @@ final class Voter {
         if (heardNanos - acceptedNanos > PEERS_FIRST.toNanos()) {
           reader.offerSequencer(context.topology().node(from), append.getPublished());
         }
-      } else if (append.hasPrevious() && log.isWhole()) {
-        accepted = log.accept(append.getPrevious(), append.getEntriesList(), append.getPublished());
+      } else if (append.hasPrevious()) {
+        passOn(append);
+        accepted = accept(append);
       }
     }
-    if (accepted) {
-      acceptedNanos = heardNanos;
-    }
     return onceDurable(Appended.newBuilder().setAccepted(accepted).setStanding(standing()).build());
+  }
+
+  /** Takes what the sequencer has sent by way of a peer, and reads any gap from that peer. */
+  void takeFromPeer(String peer, Append append) {
+    if (append.getEpoch() < promised()) {
+      return;
+    }
+    raisePromise(append.getEpoch());
+    if (!accept(append) && log.isWhole() && context.topology().isInService(peer)) {
+      Standing.Builder offer = Standing.newBuilder().setWhole(true).setLast(append.getPrevious());
+      reader.offer(context.topology().node(peer), offer.build());
+    }
+  }
+
+  private void passOn(Append append) {
+    Append onward = append.toBuilder().clearPassOnTo().build();
+    for (String peer : append.getPassOnToList()) {
+      context.network().send(peer, FeedCalls.PASS_ON, onward);
+    }
+  }
+
+  private boolean accept(Append append) {
+    List<Entry> entries = Records.parse(Stretch.parser(), append.getStretch()).getEntriesList();
+    boolean accepted = log.isWhole() && log.accept(append.getPrevious(), entries, append.getPublished());
+    if (accepted) {
+      acceptedNanos = context.loop().nanoTime();
+    }
+    return accepted;
   }
 
   Standing.Builder standing() {

@@ -7,6 +7,8 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
@@ -52,7 +54,7 @@ final class Tuning implements AutoCloseable {
   ColumnFamilyOptions family(Space space) {
     return switch (space) {
       case LOG -> common(64 * MIB);
-      case ROUTING, CONTROL -> withMemtableBloom(common(16 * MIB));
+      case ROUTING, CONTROL -> catalog();
       case AUDIT -> common(4 * MIB);
       case STATE ->
           withMemtableBloom(common(64 * MIB))
@@ -66,8 +68,31 @@ final class Tuning implements AutoCloseable {
     return common(16 * MIB);
   }
 
+  /**
+   * A catalog is written far more than it is read, and every flush spans all of its keys. So runs
+   * of like size are merged, and not each into a level ten times as large.
+   */
+  private ColumnFamilyOptions catalog() {
+    Properties withoutSetters = new Properties();
+    // Entries come in order, so each is inserted where the last one with its tag went.
+    withoutSetters.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
+    return withMemtableBloom(
+            common(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters), 16 * MIB))
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(10)
+        .setCompactionOptionsUniversal(
+            own(new CompactionOptionsUniversal())
+                .setMinMergeWidth(4)
+                .setSizeRatio(30)
+                .setMaxSizeAmplificationPercent(150));
+  }
+
   private ColumnFamilyOptions common(long memtableBytes) {
-    return own(new ColumnFamilyOptions())
+    return common(new ColumnFamilyOptions(), memtableBytes);
+  }
+
+  private ColumnFamilyOptions common(ColumnFamilyOptions start, long memtableBytes) {
+    return own(start)
         .setWriteBufferSize(memtableBytes)
         // A stall would stop the loop, so bursts are given room.
         .setMaxWriteBufferNumber(5)

@@ -30,17 +30,22 @@ public final class Relay {
   /** A copy that has had no word for this long sends its readers to another relay. */
   private static final Duration STALE = Duration.ofMillis(1_500);
 
+  /** A relay that nobody has asked for this long leaves the ledger in peace. */
+  private static final Duration UNUSED = Duration.ofSeconds(2);
+
   private record Waiting(Report report, CompletableFuture<Empty> answer) {}
 
   private final NodeContext context;
   private final Loop loop;
   private final ShardClient shards;
   private final Map<Integer, Line> lines = new TreeMap<>();
+  private long usedUntilNanos;
 
   public Relay(NodeContext context, ShardClient shards) {
     this.context = context;
     this.loop = context.loop();
     this.shards = shards;
+    this.usedUntilNanos = loop.nanoTime();
   }
 
   public void start() {
@@ -55,7 +60,14 @@ public final class Relay {
     return lines.computeIfAbsent(ledgerShard, Line::new);
   }
 
+  private boolean isUsed() {
+    return usedUntilNanos - loop.nanoTime() > 0;
+  }
+
   private void askLedger() {
+    if (!isUsed()) {
+      return;
+    }
     for (Placement placement : shards.directory().known()) {
       if (!Shards.isLedger(placement.getShard())) {
         break;
@@ -65,7 +77,12 @@ public final class Relay {
   }
 
   private QuotaNews news(QuotaVersions known) {
-    QuotaNews.Builder news = QuotaNews.newBuilder().setStale(lines.isEmpty());
+    if (!isUsed()) {
+      // A copy that is only now being woken gets its chance, or readers would never settle on it.
+      lines.values().forEach(line -> line.heardNanos = loop.nanoTime());
+    }
+    usedUntilNanos = loop.nanoTime() + UNUSED.toNanos();
+    QuotaNews.Builder news = QuotaNews.newBuilder().setStale(shards.directory().known().isEmpty());
     lines.forEach((shard, line) -> {
       long version = known.getVersionsOrDefault(shard, 0);
       if (line.overLimit.version() > version) {

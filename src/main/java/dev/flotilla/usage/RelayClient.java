@@ -1,7 +1,9 @@
 package dev.flotilla.usage;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -10,6 +12,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Method;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +26,7 @@ final class RelayClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration DETOUR = Duration.ofSeconds(10);
+  private static final int SAME_SITE = 1;
 
   private final NodeContext context;
   private int passedOver;
@@ -36,7 +41,7 @@ final class RelayClient {
     if (passedOver > 0 && context.loop().nanoTime() - detourEndNanos >= 0) {
       passedOver = 0;
     }
-    List<Node> relays = context.topology().nearest(Role.ROUTING, context.self());
+    List<Node> relays = nearestFirst();
     return call(relays, relays.size(), method, request);
   }
 
@@ -45,6 +50,16 @@ final class RelayClient {
     if (passedOver++ == 0) {
       detourEndNanos = context.loop().nanoTime() + DETOUR.toNanos();
     }
+  }
+
+  /** Each site counts on from itself, so that a fleet's detours do not all end at one relay. */
+  private List<Node> nearestFirst() {
+    Node self = context.self();
+    List<Node> relays = new ArrayList<>(context.topology().with(Role.ROUTING));
+    Collections.rotate(
+        relays, -Math.max(0, Iterables.indexOf(relays, it -> it.site().equals(self.site()))));
+    relays.sort(comparingInt(relay -> Math.max(SAME_SITE, self.distanceTo(relay))));
+    return relays;
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(

@@ -16,7 +16,7 @@ import dev.flotilla.wire.catalog.Checkpoint;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Stretch;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -96,16 +96,17 @@ public final class ReplicaBenchmark {
   private void feed(long entries, int perSecond, Supplier<Entry.Builder> changes) {
     RateLimiter pace = RateLimiter.create(perSecond);
     for (long end = sequence + entries; sequence < end; ) {
-      Append.Builder append = Append.newBuilder().setPublished(sequence);
+      long published = sequence;
+      Stretch.Builder stretch = Stretch.newBuilder();
       for (int i = 0; i < BATCH_ENTRIES; i++) {
-        append.addEntries(number(sequence % 24_000 == 0 ? checkpoint() : changes.get()));
+        stretch.addEntries(number(sequence % 24_000 == 0 ? checkpoint() : changes.get()));
       }
-      byte[] frame = append.build().toByteArray();
+      byte[] frame = stretch.build().toByteArray();
       pace.acquire(BATCH_ENTRIES);
       onLoop(() -> {
-        Append received = Records.parse(Append.parser(), frame);
+        Stretch received = Records.parse(Stretch.parser(), frame);
         context.store().sync();
-        return log.accept(log.last(), received.getEntriesList(), received.getPublished());
+        return log.accept(log.last(), received.getEntriesList(), published);
       });
     }
   }

@@ -40,7 +40,7 @@ class CentralFaultsTest {
   void aNewSequencerFinishesAHalfMadeCreate() {
     world
         .network()
-        .dropIf(message -> message.body() instanceof Append it && it.getEntriesCount() > 0);
+        .dropIf(message -> message.body() instanceof Append it && !it.getStretch().isEmpty());
     CreateDatabase.Builder create = rig.creating("app").setIdempotencyKey("k");
     CompletableFuture<Database> cutOff = rig.send(create);
     world.runFor(Duration.ofMillis(50));

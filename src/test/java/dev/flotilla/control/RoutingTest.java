@@ -104,7 +104,7 @@ class RoutingTest {
         .network()
         .dropIf(message ->
             message.body() instanceof Append it
-                && it.getEntriesCount() > 0
+                && !it.getStretch().isEmpty()
                 && starved.contains(message.to()));
     CompletableFuture<Database> create = rig.send(rig.creating("app"));
     world.runFor(Duration.ofMillis(100));

@@ -47,7 +47,7 @@ class QuotaWatcherTest {
     assertThat(messages)
         .filteredOn(message -> message.from().equals("host"))
         .hasSizeBetween(49, 50);
-    assertThat(messages).filteredOn(message -> message.to().equals("ledger")).hasSize(2 * 50);
+    assertThat(messages).filteredOn(message -> message.to().equals("ledger")).hasSize(50);
   }
 
   @Test
@@ -73,12 +73,14 @@ class QuotaWatcherTest {
 
   @Test
   void aRelayThatMissedAChangeAndItsUndoingStillTellsOfIt() {
-    world.network().cut("relay-2", "ledger");
+    world.network().cut("host", "relay-1");
+    world.runFor(ofSeconds(3));
+    world.network().heal();
+    world.runFor(ofSeconds(15));
     rig.setLimit(7, null);
     world.runUntil(() -> !watcher.isOverLimit(7));
     world.machine("relay-1").crash();
     rig.setLimit(7, 100L);
-    world.network().heal();
 
     assertThat(world.runUntil(() -> watcher.isOverLimit(7), ofSeconds(3))).isTrue();
   }

@@ -40,6 +40,7 @@ final class Demand {
   private final World world;
   private final List<Claims.Api> accounts = new ArrayList<>();
   private final List<Home> written = new ArrayList<>();
+  private List<Machine> edges;
   private long names;
   private boolean running;
 
@@ -47,14 +48,15 @@ final class Demand {
   Demand(Fleet fleet, int accountCount, int databases) {
     this.fleet = fleet;
     this.world = fleet.world();
+    this.edges = fleet.edges();
     for (int i = 0; i < accountCount; i++) {
       String slug = "account" + i;
-      at(fleet.anyEdge(), edge -> edge.management().accounts().create(slug, OptionalLong.empty()))
+      at(any(edges), edge -> edge.management().accounts().create(slug, OptionalLong.empty()))
           .thenAccept(it -> accounts.add(new Claims.Api(it.getId(), slug, it.getLedgerShard())));
     }
     world.runUntil(() -> accounts.size() == accountCount);
     for (int i = 0; i < databases; i++) {
-      Machine edge = fleet.anyEdge();
+      Machine edge = any(edges);
       world.after(
           Duration.ofNanos(i * 500_000L),
           () -> create(edge, any(accounts)).thenAccept(it -> written.add(new Home(edge, it))));
@@ -70,6 +72,11 @@ final class Demand {
     repeat(writesPerSecond, this::write);
   }
 
+  /** Makes no more creates at these edges. */
+  void avoid(List<String> nodes) {
+    edges = edges.stream().filter(edge -> !nodes.contains(edge.name())).toList();
+  }
+
   void stop() {
     running = false;
   }
@@ -83,7 +90,7 @@ final class Demand {
   }
 
   private void createAndDelete() {
-    Machine machine = fleet.anyEdge();
+    Machine machine = any(edges);
     Claims.Api account = any(accounts);
     create(machine, account)
         .thenAccept(
