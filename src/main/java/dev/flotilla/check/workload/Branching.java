@@ -29,6 +29,9 @@ final class Branching {
   private final Tenant tenant;
   private final Transactions transactions;
 
+  /** By then the lasting databases had their tables, on any leader's clock. */
+  private final long tablesMade = Micros.now() + Micros.SECOND;
+
   Branching(Edges edges, Tenant tenant, Transactions transactions) {
     this.edges = edges;
     this.tenant = tenant;
@@ -87,7 +90,7 @@ final class Branching {
     if (random.nextInt(RESTORE_ODDS) > 0) {
       return Micros.NEVER;
     }
-    long earliest = tenant.historyFrom(source);
+    long earliest = Math.max(tablesMade, tenant.historyFrom(source));
     long now = Micros.now();
     return earliest < now ? Math.max(earliest, now - random.nextLong(RESTORE_REACH)) : Micros.NEVER;
   }
