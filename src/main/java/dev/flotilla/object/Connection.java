@@ -49,6 +49,12 @@ final class Connection implements Backing {
   }
 
   @Override
+  public byte[] header() {
+    byte[] known = pages.knownHeader(snapshot.getVersion());
+    return known.length > 0 ? known : read(1);
+  }
+
+  @Override
   public void endRead() {
     pin(Stream.NO_SNAPSHOT);
   }

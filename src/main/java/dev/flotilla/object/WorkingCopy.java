@@ -1,13 +1,13 @@
 package dev.flotilla.object;
 
 import dev.flotilla.consensus.Replica;
+import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Revision;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,13 +26,7 @@ final class WorkingCopy {
   private static final int PART_BYTES = Replica.MAX_COMMAND_BYTES / 2;
   private static final byte[] ZEROS = new byte[Page.BYTES];
 
-  /**
-   * Where page 1 counts commits: the change counter, and the counter that its size is valid for.
-   */
-  private static final int[] COUNTER_OFFSETS = {24, 92};
-
-  /** The cache's name for page 1 with its true counters. */
-  private static final int STAMPED_FIRST_PAGE = 0;
+  private static final byte[] UNKNOWN = {};
 
   private record Unstored(long version, Map<Integer, Page> pages) {}
 
@@ -45,6 +39,9 @@ final class WorkingCopy {
 
   private Revision head;
   private long storedVersion;
+
+  /** The head's. SQLite looks at it in every transaction. */
+  private byte[] header = UNKNOWN;
 
   WorkingCopy(PageReader reader, Revision head, PageCache cache) {
     this.reader = reader;
@@ -63,12 +60,16 @@ final class WorkingCopy {
     if (number != 1) {
       return stored(number, version).bytes();
     }
-    Page stamped = cache.get(owner, STAMPED_FIRST_PAGE);
-    if (stamped == null || stamped.version() != version) {
-      stamped = new Page(version, addToCounters(stored(1, version).bytes(), version), 0, false);
-      cache.put(owner, STAMPED_FIRST_PAGE, stamped);
+    byte[] first = Header.addToCounters(stored(1, version).bytes(), version);
+    if (version == head.getVersion()) {
+      header = Arrays.copyOf(first, Header.END);
     }
-    return stamped.bytes();
+    return first;
+  }
+
+  /** The start of page 1, or nothing if the page would have to be read. */
+  byte[] knownHeader(long version) {
+    return version == head.getVersion() ? header : UNKNOWN;
   }
 
   private Page stored(int number, long version) {
@@ -103,7 +104,8 @@ final class WorkingCopy {
       byte[] bytes = toStore(number, written.getOrDefault(number, ZEROS), version);
       changes.add(rewrite(number, null, bytes, pages));
     }
-    int freePages = pageCount == 0 ? 0 : freePages(pages);
+    byte[] first = pageCount == 0 ? ZEROS : written.get(1);
+    int freePages = Header.freePages(first != null ? first : read(1, head.getVersion()));
 
     // Nothing has changed up to here, so a damaged page has left the copy as it was.
     Commit.Builder commit = Commit.newBuilder().setLayer(reader.layer()).setFamily(reader.family());
@@ -113,6 +115,7 @@ final class WorkingCopy {
         .setPageCount(pageCount)
         .setPagesInUse(pageCount - freePages);
     head = Volumes.stamp(commit, head, nowMillis).getRevision();
+    header = written.containsKey(1) ? Arrays.copyOf(written.get(1), Header.END) : UNKNOWN;
     unstored.addLast(new Unstored(version, pages));
     pages.forEach((number, page) -> cache.put(owner, number, page));
     return split(commit, changes, rows);
@@ -142,15 +145,7 @@ final class WorkingCopy {
    * version, which stays the same, so most commits store no page 1.
    */
   private static byte[] toStore(int number, byte[] page, long version) {
-    return number == 1 ? addToCounters(page, -version) : page;
-  }
-
-  private static byte[] addToCounters(byte[] firstPage, long amount) {
-    ByteBuffer page = ByteBuffer.wrap(firstPage.clone());
-    for (int offset : COUNTER_OFFSETS) {
-      page.putInt(offset, page.getInt(offset) + (int) amount);
-    }
-    return page.array();
+    return number == 1 ? Header.addToCounters(page, -version) : page;
   }
 
   private PageChange rewrite(
@@ -158,11 +153,6 @@ final class WorkingCopy {
     Page.Rewrite rewrite = Page.rewrite(number, before, head.getVersion() + 1, bytes);
     into.put(number, rewrite.page());
     return rewrite.change();
-  }
-
-  private int freePages(Map<Integer, Page> changed) {
-    Page first = changed.get(1);
-    return Page.freePages((first != null ? first : stored(1, head.getVersion())).bytes());
   }
 
   private static List<Commit> split(Commit.Builder part, List<PageChange> changes, long rows) {

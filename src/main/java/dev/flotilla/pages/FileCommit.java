@@ -32,7 +32,7 @@ public final class FileCommit {
     for (int offset = 0; offset < pages.size(); offset += Page.BYTES) {
       byte[] bytes = pages.substring(offset, offset + Page.BYTES).toByteArray();
       if (nextPage == 1) {
-        revision.setPagesInUse(revision.getPageCount() - Page.freePages(bytes));
+        revision.setPagesInUse(revision.getPageCount() - Header.freePages(bytes));
       }
       part.addPages(Page.rewrite(nextPage++, null, revision.getVersion(), bytes).change());
     }

@@ -2,7 +2,6 @@ package dev.flotilla.pages;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.wire.pages.PageChange;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +39,6 @@ public record Page(long version, byte[] bytes, int chainCost, boolean inherited)
     }
     byte[] image = PageCodec.image(number, bytes);
     return new Rewrite(new Page(version, bytes, 0, false), change(number, image, first));
-  }
-
-  /** The number of free pages, from SQLite's header on page 1. */
-  public static int freePages(byte[] firstPage) {
-    return ByteBuffer.wrap(firstPage).getInt(36);
   }
 
   static int costOf(byte[] delta) {

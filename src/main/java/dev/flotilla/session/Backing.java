@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import dev.flotilla.pages.Page;
 import java.util.SortedMap;
 
 /**
@@ -7,7 +8,7 @@ import java.util.SortedMap;
  * that is running the session. Pages are numbered from 1, and their arrays are never changed.
  */
 public interface Backing {
-  int PAGE_BYTES = 4096;
+  int PAGE_BYTES = Page.BYTES;
 
   /** The answer to a request for the write lock. */
   enum Lock {
@@ -26,6 +27,11 @@ public interface Backing {
 
   /** A page of the snapshot. An unchecked exception fails the statement with an I/O error. */
   byte[] read(int page);
+
+  /** The snapshot's page 1, at least as far as the end of SQLite's header. */
+  default byte[] header() {
+    return read(1);
+  }
 
   void endRead();
 

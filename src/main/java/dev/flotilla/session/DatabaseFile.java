@@ -6,6 +6,7 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import dev.flotilla.pages.Header;
 import dev.flotilla.sqlite.VfsFile;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -134,8 +135,13 @@ final class DatabaseFile implements VfsFile {
       gate.beforeRead();
       pagesTransferred++;
     }
-    MemorySegment.copy(page(number), (int) (offset % PAGE_BYTES), into, JAVA_BYTE, 0, bytes);
+    byte[] page = offset + bytes <= Header.END ? header() : page(number);
+    MemorySegment.copy(page, (int) (offset % PAGE_BYTES), into, JAVA_BYTE, 0, bytes);
     return bytes;
+  }
+
+  private byte[] header() {
+    return staged.containsKey(1) || backing.pageCount() == 0 ? page(1) : backing.header();
   }
 
   private byte[] page(int number) {
@@ -244,12 +250,12 @@ final class DatabaseFile implements VfsFile {
       return false;
     }
     int before =
-        backing.pageCount() == 0 ? 0 : backing.pageCount() - Header.freePages(backing.read(1));
+        backing.pageCount() == 0 ? 0 : backing.pageCount() - Header.freePages(backing.header());
     return bytesInUse() > (long) before * PAGE_BYTES;
   }
 
   long bytesInUse() {
-    return (long) (pageCount - Header.freePages(page(1))) * PAGE_BYTES;
+    return (long) (pageCount - Header.freePages(header())) * PAGE_BYTES;
   }
 
   /** The schema's version in this transaction's snapshot, or else in the latest commit. */
@@ -259,7 +265,7 @@ final class DatabaseFile implements VfsFile {
       backing.beginRead();
     }
     try {
-      return backing.pageCount() == 0 ? 0 : Header.schemaCookie(backing.read(1));
+      return backing.pageCount() == 0 ? 0 : Header.schemaCookie(backing.header());
     } catch (RuntimeException e) {
       throw SqlFailure.unreadable(e);
     } finally {

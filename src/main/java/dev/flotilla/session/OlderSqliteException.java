@@ -1,5 +1,7 @@
 package dev.flotilla.session;
 
+import dev.flotilla.pages.Header;
+
 /**
  * A newer SQLite has written the database. This one might misread its schema, or write what breaks
  * its indexes, so it runs nothing there.
@@ -18,7 +20,7 @@ public final class OlderSqliteException extends RuntimeException {
   static void check(Backing backing, int ownVersion) {
     backing.beginRead();
     try {
-      int writer = backing.pageCount() == 0 ? 0 : Header.writerVersion(backing.read(1));
+      int writer = backing.pageCount() == 0 ? 0 : Header.writerVersion(backing.header());
       if (writer > ownVersion) {
         throw new OlderSqliteException(writer, ownVersion);
       }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.flotilla.pages.Header;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,11 +36,11 @@ final class SchemaHash {
 
   /** Of the snapshot that {@code backing} holds. */
   static Optional<HashCode> of(Backing backing) {
-    if (backing.pageCount() == 0 || Header.textEncoding(backing.read(1)) != UTF_8) {
+    if (backing.pageCount() == 0 || Header.textEncoding(backing.header()) != UTF_8) {
       return Optional.empty();
     }
     Hasher hasher = Hashing.sha256().newHasher();
-    Header.putSettings(backing.read(1), hasher);
+    Header.putSettings(backing.header(), hasher);
     Deque<Integer> unread = new ArrayDeque<>(List.of(1));
     for (int pages = 0; !unread.isEmpty(); pages++) {
       int number = unread.remove();

@@ -1,13 +1,13 @@
-package dev.flotilla.session;
+package dev.flotilla.pages;
 
 import com.google.common.hash.Hasher;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The fields that matter here of the header with which SQLite begins page 1. */
-final class Header {
+public final class Header {
   /** SQLite keeps its page cache between transactions while the 16 bytes from here are the same. */
-  static final int CHANGE_COUNTER = 24;
+  public static final int CHANGE_COUNTER = 24;
 
   private static final int PAGE_COUNT = 28;
   private static final int FREE_PAGES = 36;
@@ -15,43 +15,50 @@ final class Header {
   private static final int TEXT_ENCODING = 56;
   private static final int LAST_WRITER = 92;
   private static final int WRITER_VERSION = 96;
-  static final int END = 100;
+  public static final int END = 100;
 
   private Header() {}
 
-  static int freePages(byte[] page) {
+  public static int freePages(byte[] page) {
     return ByteBuffer.wrap(page).getInt(FREE_PAGES);
   }
 
-  static int schemaCookie(byte[] page) {
+  public static int schemaCookie(byte[] page) {
     return ByteBuffer.wrap(page).getInt(SCHEMA_COOKIE);
   }
 
-  static int writerVersion(byte[] page) {
+  public static int writerVersion(byte[] page) {
     return ByteBuffer.wrap(page).getInt(WRITER_VERSION);
   }
 
-  static int textEncoding(byte[] page) {
+  public static int textEncoding(byte[] page) {
     return ByteBuffer.wrap(page).getInt(TEXT_ENCODING);
   }
 
+  /** A copy of page 1, with both counts of its commits raised by {@code amount}. */
+  public static byte[] addToCounters(byte[] page, long amount) {
+    ByteBuffer copy = ByteBuffer.wrap(page.clone());
+    copy.putInt(CHANGE_COUNTER, copy.getInt(CHANGE_COUNTER) + (int) amount);
+    return copy.putInt(LAST_WRITER, copy.getInt(LAST_WRITER) + (int) amount).array();
+  }
+
   /** Hashes all of the header but what changes with the data. */
-  static void putSettings(byte[] page, Hasher hasher) {
+  public static void putSettings(byte[] page, Hasher hasher) {
     hasher
         .putBytes(page, 0, CHANGE_COUNTER)
         .putBytes(page, SCHEMA_COOKIE, LAST_WRITER - SCHEMA_COOKIE);
   }
 
   /** Whether this is the page that merely locking an empty database creates. */
-  static boolean isBlank(byte[] page) {
+  public static boolean isBlank(byte[] page) {
     return same(page, new byte[LAST_WRITER], SCHEMA_COOKIE, LAST_WRITER);
   }
 
   /** Whether two versions of the page differ only in what every commit stamps on it. */
-  static boolean sameContent(byte[] a, byte[] b) {
+  public static boolean sameContent(byte[] a, byte[] b) {
     return same(a, b, 0, CHANGE_COUNTER)
         && same(a, b, PAGE_COUNT, LAST_WRITER)
-        && same(a, b, END, Backing.PAGE_BYTES);
+        && same(a, b, END, Page.BYTES);
   }
 
   private static boolean same(byte[] a, byte[] b, int from, int to) {

@@ -1,0 +1,58 @@
+package dev.flotilla.object;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.pages.Page;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PageCacheTest {
+  private final PageCache cache = new PageCache(64 * Page.BYTES);
+  private final Random random = new Random(1);
+
+  @Test
+  void givesTheLastVersionOfAPageOrNothing() {
+    List<Long> owners = List.of(cache.newOwner(), cache.newOwner(), cache.newOwner());
+    Map<List<Long>, Page> last = new HashMap<>();
+    int hits = 0;
+    for (int version = 0; version < 5_000; version++) {
+      long owner = owners.get(random.nextInt(owners.size()));
+      int number = random.nextInt(1, 50);
+      List<Long> name = List.of(owner, (long) number);
+      Page found = cache.get(owner, number);
+      if (found != null) {
+        assertThat(fields(found)).isEqualTo(fields(last.get(name)));
+        hits++;
+      }
+      last.put(name, page(version));
+      cache.put(owner, number, last.get(name));
+    }
+    assertThat(hits).isBetween(1_500, 3_000);
+  }
+
+  @Test
+  void aPageInUseOutlastsAScan() {
+    long busy = cache.newOwner();
+    long scanned = cache.newOwner();
+    cache.put(busy, 1, page(1));
+    for (int number = 1; number < 1_000; number++) {
+      assertThat(cache.get(busy, 1)).isNotNull();
+      cache.put(scanned, number, page(1));
+    }
+  }
+
+  private static List<Object> fields(Page page) {
+    return List.of(
+        page.version(), ByteBuffer.wrap(page.bytes()), page.chainCost(), page.inherited());
+  }
+
+  private Page page(long version) {
+    byte[] bytes = new byte[Page.BYTES];
+    random.nextBytes(bytes);
+    return new Page(version, bytes, random.nextInt(Page.BYTES), random.nextBoolean());
+  }
+}
