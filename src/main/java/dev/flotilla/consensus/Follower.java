@@ -16,6 +16,8 @@ import java.util.Optional;
 
 /** Copies the leader's log. A learner is a follower that the membership gives no vote. */
 final class Follower implements Role {
+  private static final int APPLY_RUN = 16;
+
   private final Raft raft;
   private final Log log;
   private String leader;
@@ -82,6 +84,14 @@ final class Follower implements Role {
               .formatted(floor.getIndex(), floor.getTerm()));
     }
     return Optional.of("has no leader");
+  }
+
+  /**
+   * Nobody waits for a follower to apply, and an entry costs less while the processor's caches hold
+   * the code that applied the last. So entries gather, until the next heartbeat at most.
+   */
+  boolean isGatheringEntries() {
+    return log.applied() >= earlierCommit && log.commit() - log.applied() < APPLY_RUN;
   }
 
   /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */

@@ -133,7 +133,9 @@ final class Member implements Replica {
   }
 
   boolean hasBacklog() {
-    return machine != null && raft.log.applied() < raft.log.commit();
+    return machine != null
+        && raft.log.applied() < raft.log.commit()
+        && !(raft.role() instanceof Follower follower && follower.isGatheringEntries());
   }
 
   /** This copy's hash at a scrub entry, with no bytes while it is still to come. */

@@ -53,7 +53,7 @@ final class Tuning implements AutoCloseable {
 
   ColumnFamilyOptions family(Space space) {
     return switch (space) {
-      case LOG -> common(64 * MIB);
+      case LOG -> common(inOrderAfter(1 + Integer.BYTES), 64 * MIB);
       case ROUTING, CONTROL -> catalog();
       case AUDIT -> common(4 * MIB);
       case STATE ->
@@ -73,11 +73,7 @@ final class Tuning implements AutoCloseable {
    * of like size are merged, and not each into a level ten times as large.
    */
   private ColumnFamilyOptions catalog() {
-    Properties withoutSetters = new Properties();
-    // Entries come in order, so each is inserted where the last one with its tag went.
-    withoutSetters.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
-    return withMemtableBloom(
-            common(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters), 16 * MIB))
+    return withMemtableBloom(common(inOrderAfter(1), 16 * MIB))
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(10)
         .setCompactionOptionsUniversal(
@@ -85,6 +81,14 @@ final class Tuning implements AutoCloseable {
                 .setMinMergeWidth(4)
                 .setSizeRatio(30)
                 .setMaxSizeAmplificationPercent(150));
+  }
+
+  /** Keys that start alike come in order, so each is inserted where the last one went. */
+  private static ColumnFamilyOptions inOrderAfter(int prefixBytes) {
+    Properties withoutSetters = new Properties();
+    withoutSetters.setProperty(
+        "memtable_insert_with_hint_prefix_extractor", "fixed:" + prefixBytes);
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters);
   }
 
   private ColumnFamilyOptions common(long memtableBytes) {
