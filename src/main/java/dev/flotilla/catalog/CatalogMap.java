@@ -39,6 +39,7 @@ public final class CatalogMap {
   private final Tail tail;
   private final TreeMap<Integer, Entry> placements = new TreeMap<>();
   private final FleetMap fleet;
+  private long placementsVersion;
   private long delivered;
 
   CatalogMap(NodeContext context, Space space, Tail tail) {
@@ -168,6 +169,11 @@ public final class CatalogMap {
     return Collections.unmodifiableSortedMap(placements);
   }
 
+  /** The sequence number of the last published entry that placed a shard. */
+  public long placementsVersion() {
+    return placementsVersion;
+  }
+
   public List<Placement> placements() {
     return placements.values().stream().map(Entry::getPlacement).toList();
   }
@@ -212,6 +218,7 @@ public final class CatalogMap {
 
   void clear() {
     placements.clear();
+    placementsVersion = 0;
     fleet.clear();
     delivered = 0;
   }
@@ -220,6 +227,7 @@ public final class CatalogMap {
     fleet.remember(entry);
     if (entry.hasPlacement()) {
       placements.put(entry.getPlacement().getShard(), entry);
+      placementsVersion = Math.max(placementsVersion, entry.getSequence());
     } else if (entry.hasCheckpoint()) {
       delivered = entry.getCheckpoint().getDelivered();
     }

@@ -46,6 +46,10 @@ record Api(EdgeClient edge, String path, String token) {
     return send(HttpMethod.POST, Map.of(), body).value();
   }
 
+  JsonNode put(JsonNode body) {
+    return send(HttpMethod.PUT, Map.of(), body).value();
+  }
+
   JsonNode patch(JsonNode body) {
     return send(HttpMethod.PATCH, Map.of(), body).value();
   }

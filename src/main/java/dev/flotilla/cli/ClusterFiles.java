@@ -15,17 +15,20 @@ final class ClusterFiles {
   private ClusterFiles() {}
 
   static ClusterFile.Node node(NodeEntry node, long pid, String dataDir, List<String> command) {
-    List<String> roles =
-        node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
+
     return new ClusterFile.Node(
-        node.name(), node.site(), roles, pid, dataDir, node.metricsUrl(), command);
+        node.name(), node.site(), roles(node), pid, dataDir, node.metricsUrl(), command);
+  }
+
+  static List<String> roles(NodeEntry node) {
+    return node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
   }
 
   static ClusterFile write(Path folder, FleetFile fleet, List<ClusterFile.Node> nodes)
       throws IOException {
     List<ClusterFile.Edge> edges =
         fleet.nodes().stream()
-            .filter(node -> node.has(Role.EDGE))
+            .filter(node -> node.has(Role.EDGE) && !node.drains())
             .map(node -> new ClusterFile.Edge(node.site(), fleet.edgeUrl(node)))
             .toList();
     ClusterFile cluster = new ClusterFile(fleet.secrets().adminToken(), edges, nodes);

@@ -1,31 +1,36 @@
 package dev.flotilla.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
 
-import dev.flotilla.client.ClusterFile;
-import dev.flotilla.fleet.Role;
-import dev.flotilla.node.Authority;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
-import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "fleet",
-    description = "Prepare a fleet that runs on separate machines.",
+    description = "Prepare or change a fleet that runs on separate machines.",
     footerHeading = Main.EXAMPLES,
-    footer = "  flotilla fleet init topology.json --dir production")
+    footer = {
+      "  flotilla fleet init topology.json --dir production",
+      "  flotilla fleet apply topology.json --dir production"
+    })
 final class FleetCommand {
-  private static final String CONFIG_DIR = "/etc/flotilla";
-  private static final String DATA_DIR = "/var/lib/flotilla";
-
   @Command(
       name = "init",
       description = {
@@ -42,29 +47,16 @@ final class FleetCommand {
               description = "Where to write. Keep it safe: it holds every secret.")
           Path dir)
       throws IOException {
-    Path fleetFile = dir.resolve(FleetFile.NAME);
-    FleetFile earlier = Files.exists(fleetFile) ? FleetFile.read(fleetFile) : null;
-    FleetFile fleet = FleetFile.fromTopology(topology, earlier);
+    FleetFolder folder = new FleetFolder(dir);
+    FleetFile earlier = folder.read();
+    FleetFile fleet = FleetFolder.revise(earlier, topology);
     checkArgument(
-        earlier == null || earlier.topology().nodes().equals(fleet.topology().nodes()),
-        "the nodes' names, order, sites, regions and roles cannot change; %s has the fleet's",
-        fleetFile);
-    checkArgument(
-        fleet.catalogUrl() != null || fleet.topology().with(Role.CONTROL).size() == 1,
-        "several control nodes cannot share the embedded catalog; set catalog_url");
-    PrivateFiles.createFolder(dir);
-    fleet.write(fleetFile);
-
-    Authority authority = new Authority(fleet, dir);
-    List<ClusterFile.Node> nodes = new ArrayList<>();
-    for (NodeEntry node : fleet.nodes()) {
-      Path bundle = PrivateFiles.createFolder(dir.resolve("nodes").resolve(node.name()));
-      fleet.write(bundle.resolve(FleetFile.NAME));
-      authority.issue(node, bundle);
-      String dataDir = DATA_DIR + "/" + node.name();
-      nodes.add(ClusterFiles.node(node, /* pid= */ 0, dataDir, command(node.name())));
-    }
-    ClusterFiles.write(dir, fleet, nodes);
+        earlier == null
+            || (shape(earlier).equals(shape(fleet)) && leavers(earlier).equals(leavers(fleet))),
+        "`fleet init` cannot change the nodes of the fleet in %s; use `fleet apply` while it runs",
+        dir);
+    checkArgument(earlier != null || leavers(fleet).isEmpty(), "a new fleet has no node to drain");
+    folder.write(fleet);
     System.out.printf(
         """
         Prepared %d nodes. Copy each %s/nodes/NAME to %s/NAME on its machine, and run there:
@@ -73,12 +65,83 @@ final class FleetCommand {
 
         Then, from here: SSL_CERT_FILE=%2$s/ca.crt flotilla status --dir %2$s
         """,
-        nodes.size(), dir, CONFIG_DIR, String.join(" ", command("NAME")));
+        fleet.nodes().size(),
+        dir,
+        FleetFolder.CONFIG_DIR,
+        String.join(" ", FleetFolder.command("NAME")));
   }
 
-  private static List<String> command(String node) {
-    String fleet = CONFIG_DIR + "/" + node + "/" + FleetFile.NAME;
-    return List.of(
-        "flotilla", "node", "--fleet", fleet, "--name", node, "--dir", DATA_DIR + "/" + node);
+  @Command(
+      name = "apply",
+      description = {
+        "Make a running fleet match its edited topology file, and write the nodes' folders.",
+        "A new node is added, and one with \"drain\": true hands its work to the others.",
+        "Delete a node from the file once `flotilla status` shows it as drained."
+      })
+  void apply(
+      @Parameters(paramLabel = "TOPOLOGY", description = "A JSON file of nodes and settings.")
+          Path topology,
+      @Mixin Target target)
+      throws IOException {
+    FleetFolder folder = new FleetFolder(target.dir());
+    FleetFile earlier = folder.read();
+    checkArgument(earlier != null, "%s holds no fleet; make one with `fleet init`", folder.dir());
+    FleetFile fleet = FleetFolder.revise(earlier, topology);
+    checkArgument(
+        fleet.nodesUseTls() == earlier.nodesUseTls(),
+        "the running nodes could not talk to the new ones; set node_tls to %s",
+        earlier.nodesUseTls());
+
+    List<JsonNode> changed = change(target.admin(), earlier, fleet);
+    folder.write(fleet);
+
+    StringBuilder text = new StringBuilder(changed.isEmpty() ? "No node has changed.\n" : "");
+    for (JsonNode node : changed) {
+      text.append("%s is %s.%n".formatted(node.path("name").asText(), node.path("state").asText()));
+    }
+    text.append(
+        "Start each new node from its folder in %s/nodes, and follow with `flotilla status`."
+            .formatted(folder.dir()));
+    target.print(Api.object().putPOJO("nodes", changed), text);
+  }
+
+  /** Each step can be repeated. Drains come last, since they may need the newcomers. */
+  private static List<JsonNode> change(Api admin, FleetFile earlier, FleetFile fleet) {
+    Map<String, Boolean> running = new TreeMap<>();
+    for (JsonNode node : admin.at("status").get().path("nodes")) {
+      running.put(node.path("name").asText(), node.path("state").asText().equals("active"));
+    }
+    Set<String> gone = new TreeSet<>(running.keySet());
+    earlier.nodes().forEach(node -> gone.add(node.name()));
+    fleet.nodes().forEach(node -> gone.remove(node.name()));
+
+    List<JsonNode> changed = new ArrayList<>();
+    gone.forEach(name -> changed.add(admin.at("nodes", name).delete()));
+    Set<NodeEntry> known = Set.copyOf(earlier.nodes());
+    for (NodeEntry node : fleet.nodes().stream().sorted(comparing(NodeEntry::drains)).toList()) {
+      if (!known.contains(node) || !Objects.equals(running.get(node.name()), !node.drains())) {
+        changed.add(admin.at("nodes", node.name()).put(body(node, fleet.revision())));
+      }
+    }
+    return changed;
+  }
+
+  private static JsonNode body(NodeEntry node, long revision) {
+    return Api.object()
+        .put("site", node.site())
+        .put("region", node.region())
+        .putPOJO("roles", ClusterFiles.roles(node))
+        .put("host", node.host())
+        .put("port", node.port())
+        .put("revision", revision)
+        .put("drain", node.drains());
+  }
+
+  private static Set<Topology.Node> shape(FleetFile fleet) {
+    return Set.copyOf(fleet.topology().nodes());
+  }
+
+  private static Set<String> leavers(FleetFile fleet) {
+    return fleet.nodes().stream().filter(NodeEntry::drains).map(NodeEntry::name).collect(toSet());
   }
 }

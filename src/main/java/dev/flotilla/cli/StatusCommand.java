@@ -22,22 +22,40 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     JsonNode status = target.admin().at("status").get();
-    target.print(status, nodes(status) + "\n\n" + shards(status) + "\n\n" + verdict(status));
+    target.print(
+        status,
+        nodes(status) + "\n\n" + shards(status) + "\n\n" + changes(status) + verdict(status));
     return status.path("stuck").isEmpty() ? 0 : STUCK;
   }
 
   private static Table nodes(JsonNode status) {
     Table table = new Table().row("NODE", "SITE", "ROLES", "FEED LAG", "STATE");
     for (JsonNode node : status.path("nodes")) {
-      String up = node.path("name").equals(status.path("sequencer")) ? "up, sequencer" : "up";
+
       table.row(
           node.path("name").asText(),
           node.path("site").asText(),
           Table.list(node.path("roles")),
           node.path("feed_lag").asText("-"),
-          node.path("reachable").asBoolean() ? up : "DOWN");
+          state(node, node.path("name").equals(status.path("sequencer"))));
     }
     return table;
+  }
+
+  private static String state(JsonNode node, boolean isSequencer) {
+    String health = node.path("reachable").asBoolean() ? "up" : "DOWN";
+    String duty = isSequencer ? ", sequencer" : "";
+    return switch (node.path("state").asText()) {
+      case "drained" -> "drained, safe to stop";
+      case "draining" -> health + duty + ", draining";
+      default -> health + duty;
+    };
+  }
+
+  private static String changes(JsonNode status) {
+    return status.path("changes").isEmpty()
+        ? ""
+        : list("Under way:", status.path("changes")) + "\n\n";
   }
 
   private static Table shards(JsonNode status) {
@@ -73,9 +91,14 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String verdict(JsonNode status) {
-    StringBuilder text =
-        new StringBuilder(status.path("stuck").isEmpty() ? "Nothing is stuck." : "Stuck:");
-    status.path("stuck").forEach(reason -> text.append("\n  - ").append(reason.asText()));
+    return status.path("stuck").isEmpty()
+        ? "Nothing is stuck."
+        : list("Stuck:", status.path("stuck"));
+  }
+
+  private static String list(String heading, JsonNode sentences) {
+    StringBuilder text = new StringBuilder(heading);
+    sentences.forEach(sentence -> text.append("\n  - ").append(sentence.asText()));
     return text.toString();
   }
 }

@@ -68,6 +68,10 @@ final class Target {
   private @Nullable EdgeClient edge;
   private @Nullable Organization organization;
 
+  Path dir() {
+    return dir.path();
+  }
+
   boolean isJson() {
     return json;
   }

@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.LogEntry;
@@ -80,8 +81,8 @@ final class Leader implements Role {
   }
 
   /** Sets the voters to move to, unless an earlier change is still uncommitted. */
-  void retarget(List<String> target, String preferredLeader) {
-    Membership wanted = Memberships.retargeted(log.membership(), target, preferredLeader);
+  void retarget(ChangeMembers wish) {
+    Membership wanted = Memberships.retargeted(log.membership(), wish);
     if (mayChangeMembers() && !wanted.equals(log.membership())) {
       changeMembers(wanted);
     }

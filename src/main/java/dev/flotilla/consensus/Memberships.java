@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Membership;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,11 +42,16 @@ final class Memberships {
     return witnesses;
   }
 
-  static Membership retargeted(Membership now, List<String> target, String preferredLeader) {
+  static Membership retargeted(Membership now, ChangeMembers wish) {
+    if (wish.getVersion() < now.getTargetVersion()) {
+      return now;
+    }
+    List<String> target = wish.getMembersList();
     return now.toBuilder()
         .clearTarget()
         .addAllTarget(target)
-        .setPreferredLeader(preferredLeader)
+        .setTargetVersion(wish.getVersion())
+        .setPreferredLeader(wish.getPreferredLeader())
         .setNominee(target.contains(now.getNominee()) ? now.getNominee() : "")
         .build();
   }

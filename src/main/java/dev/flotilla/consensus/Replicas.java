@@ -243,7 +243,7 @@ public final class Replicas {
     if (!preferred.isEmpty() && !wanted.contains(preferred)) {
       return failedFuture(Code.BAD_REQUEST.because("the preferred leader is not a member"));
     }
-    leader.retarget(request.getMembersList(), preferred);
+    leader.retarget(request);
     turns.wake(member);
     Membership committed = member.raft.log.committedMembership();
     Members answer =
@@ -252,6 +252,7 @@ public final class Replicas {
             .setSettled(
                 committed.equals(member.raft.log.membership())
                     && Memberships.isSettled(committed)
+                    && committed.getTargetVersion() == request.getVersion()
                     && wanted.equals(Set.copyOf(committed.getVotersList())))
             .build();
     return member.confirmLeadership().thenApply(_ -> answer);

@@ -10,6 +10,7 @@ import dev.flotilla.catalog.FeedSource;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -25,7 +26,6 @@ import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -42,8 +42,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class Control {
-  /** Longer than a reboot takes. */
-  public static final Duration DEFAULT_LOST_AFTER = Duration.ofMinutes(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
 
@@ -55,18 +53,12 @@ public final class Control {
   private final Trimmer trimmer;
   private final StoreQueue store;
   private final int operationsPerSecond;
-  private final Duration lostAfter;
+  private final Policy policy;
   private @Nullable Standby standby;
   private @Nullable Office office;
 
-  public Control(NodeContext context, CatalogStore store, int operationsPerSecond) {
-    this(context, store, operationsPerSecond, DEFAULT_LOST_AFTER);
-  }
-
-  /** A host that has been silent for {@code lostAfter} has its replicas made anew elsewhere. */
-  public Control(
-      NodeContext context, CatalogStore store, int operationsPerSecond, Duration lostAfter) {
-    this.lostAfter = lostAfter;
+  public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
+    this.policy = policy;
     this.context = context;
     this.log = new CatalogLog(context, Space.CONTROL);
     this.trimmer = new Trimmer(context.loop(), log);
@@ -98,6 +90,8 @@ public final class Control {
     serve(MoveCalls.START, _ -> OPERATOR, office -> office.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, office -> office.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
+    serve(FleetCalls.PUT_NODE, _ -> OPERATOR, office -> office.steward.nodes::put);
+    serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, office -> office.steward.nodes::remove);
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(log, trimmer);
     context
@@ -142,7 +136,7 @@ public final class Control {
     Sequencer sequencer = new Sequencer(term);
     sequencer.open(() -> {
       LOG.info("Now the sequencer of epoch {}", term.epoch);
-      office = new Office(term, sequencer, operationsPerSecond, lostAfter);
+      office = new Office(term, sequencer, operationsPerSecond, policy);
       office.start(storeHorizon);
     });
   }

@@ -1,168 +1,189 @@
 package dev.flotilla.control;
 
-import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingInt;
-
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.catalog.Callbacks;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.protocol.ReplicaCalls;
-import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.status.NodeStatus;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the members that are lost for good, a few shards at a time.
- *
- * <p>The wanted members are published before the shard hears of them, so whichever sequencer comes
- * next finishes the same change. The shard itself adds the newcomer as a learner first.
+ * Moves replicas off the hosts that are lost or draining, and then evens out the others. The {@link
+ * Balancer} says where to. This class says when, and how many at a time.
  */
 final class Healer {
   private static final Logger LOG = LoggerFactory.getLogger(Healer.class);
-  private static final Duration PERIOD = Duration.ofSeconds(2);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_CHANGES = 2;
+  private static final int COPIES_INTO_A_HOST = 2;
+
+  /** One shard for so many hosts may be moving for the sake of balance alone. */
+  private static final int HOSTS_PER_IMPROVEMENT = 10;
 
   private final Term term;
-  private final Sequencer sequencer;
-  private final Duration lostAfter;
+  private final Courier courier;
+  private final Census census;
+  private final Policy policy;
+  private final Relocations relocations;
+  private long nextBalanceNanos;
 
-  /** Since when each member has missed every roll call. */
-  private final Map<String, Long> absentSinceNanos = new TreeMap<>();
-
-  private boolean tooManyAbsent;
-
-  Healer(Term term, Sequencer sequencer, Duration lostAfter) {
+  Healer(Term term, Sequencer sequencer, Census census, Policy policy) {
     this.term = term;
-    this.sequencer = sequencer;
-    this.lostAfter = lostAfter;
+    this.courier = sequencer.courier();
+    this.census = census;
+    this.policy = policy;
+    this.relocations = new Relocations(term, sequencer);
+    this.nextBalanceNanos = term.nanoTime() + policy.patience().toNanos();
   }
 
   void start() {
-    term.after(PERIOD, () -> term.after(Roll.call(term.context), this::heal));
+    relocations.start();
   }
 
   void describe(NodeStatus.Builder status) {
-    for (String host : absentSinceNanos.keySet()) {
-      if (isLost(host)) {
-        status.addStuck(
-            tooManyAbsent
-                ? host + " is lost, but so many hosts are silent that none is being replaced"
-                : host
-                    + " is lost; each of its shards needs a leader and a spare host to replace it");
+    List<Placement> placements = term.log.map().placements();
+    placements.stream()
+        .flatMap(placement -> Spread.target(placement).stream())
+        .distinct()
+        .filter(host -> term.context.topology().isActive(host) && census.isLost(host))
+        .forEach(host ->
+            status.addStuck(
+                census.tooManyAreSilent()
+                    ? host + " is lost, but so many hosts are silent that none is being replaced"
+                    : host
+                        + " is lost; each of its shards needs a leader and a spare host to replace"
+                        + " it"));
+    for (Placement placement : placements) {
+      if (Relocations.isUnderWay(placement)) {
+        status.addChanges(
+            "shard %d is moving to %s"
+                .formatted(placement.getShard(), String.join(", ", Spread.target(placement))));
       }
     }
   }
 
-  private void heal(Roll roll) {
-    List<Entry> placed = List.copyOf(term.log.map().placementEntries().values());
-    noteAbsences(roll, placed);
-    Spread spread = new Spread(roll.hosts(), term.log.map().placements());
-    List<CompletableFuture<Void>> steps = new ArrayList<>();
-    // Changes that are under way come first, so that they count against the limit.
-    for (Entry entry : placed.stream().sorted(comparing(Healer::isIdle)).toList()) {
-      Placement placement = entry.getPlacement();
-      if (steps.size() < MAX_CHANGES && !sequencer.courier().isStuck(placement.getShard())) {
-        List<String> wanted = withOneReplaced(target(placement), spread, roll);
-        if (!wanted.equals(target(placement))) {
-          LOG.warn("Moving shard {} to {}, since a member is lost", placement.getShard(), wanted);
-          steps.add(
-              publish(
-                  entry, placement.toBuilder().clearWantedMembers().addAllWantedMembers(wanted)));
-        } else if (!isIdle(entry)) {
-          steps.add(drive(entry, roll));
+  /** Call it after a roll call. It completes once the changes that it began are published. */
+  CompletableFuture<Void> review() {
+    Review review = new Review();
+    if (!review.leaving.isEmpty()) {
+      review.repair();
+    }
+    if (review.begun.isEmpty() && term.nanoTime() - nextBalanceNanos >= 0) {
+      review.improve();
+      if (review.begun.isEmpty() && review.underWay == 0) {
+        nextBalanceNanos = term.nanoTime() + policy.patience().toNanos();
+      }
+    }
+    return Callbacks.all(review.begun);
+  }
+
+  /** One look at all the shards. */
+  private final class Review {
+    final Topology topology = term.context.topology();
+    final List<Placement> placements = term.log.map().placements();
+    final Set<String> leaving = new HashSet<>();
+    final Multiset<String> copies = HashMultiset.create();
+    final List<CompletableFuture<Void>> begun = new ArrayList<>();
+    int underWay;
+
+    Review() {
+      boolean trustSilence = !census.tooManyAreSilent();
+      for (Placement placement : placements) {
+        for (String member : Spread.target(placement)) {
+          if (!topology.isActive(member) || (trustSilence && census.isLost(member))) {
+            leaving.add(member);
+          }
+        }
+        if (Relocations.isUnderWay(placement) && !courier.isStuck(placement.getShard())) {
+          underWay++;
+          copies.addAll(newcomers(placement.getMembersList(), Spread.target(placement)));
         }
       }
     }
-    term.after(CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new)), _ -> start());
-  }
 
-  private void noteAbsences(Roll roll, List<Entry> placed) {
-    List<String> absent =
-        placed.stream()
-            .flatMap(entry -> target(entry.getPlacement()).stream())
-            .distinct()
-            .filter(member -> !roll.answered(member))
-            .toList();
-    absentSinceNanos.keySet().retainAll(absent);
-    absent.forEach(member -> absentSinceNanos.putIfAbsent(member, term.nanoTime()));
-    // Then the fault is more likely in the central region's own links.
-    tooManyAbsent = 3 * roll.answering().size() < 2 * roll.hosts().size();
-  }
-
-  private boolean isLost(String member) {
-    Long since = absentSinceNanos.get(member);
-    return since != null && term.nanoTime() - since >= lostAfter.toNanos();
-  }
-
-  private List<String> withOneReplaced(List<String> members, Spread spread, Roll roll) {
-    String lost = members.stream().filter(this::isLost).findFirst().orElse(null);
-    if (lost == null || tooManyAbsent) {
-      return members;
+    void repair() {
+      Spread spread = spread(census::isPresent);
+      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
+      for (Placement placement : placements) {
+        String home = placement.getHomeSite();
+        balancer
+            .repair(members(placement), home, node -> leaving.contains(node.name()))
+            .ifPresent(next ->
+                begin(
+                    placement, next, homes.contains(home) ? home : next.getFirst().site(), spread));
+      }
     }
-    List<Node> staying = roll.answering().stream().filter(n -> members.contains(n.name())).toList();
-    Node spare =
-        staying.isEmpty() ? null : spread.replacement(staying, roll.answering()).orElse(null);
-    return members.stream()
-        .map(it -> spare != null && it.equals(lost) ? spare.name() : it)
-        .toList();
-  }
 
-  /** Repeats the wish to the shard, and publishes the new members once it has come true. */
-  private CompletableFuture<Void> drive(Entry entry, Roll roll) {
-    Placement placement = entry.getPlacement();
-    List<String> wanted = placement.getWantedMembersList();
-    String preferred =
-        roll.hosts().stream()
-            .filter(
-                host -> wanted.contains(host.name()) && host.site().equals(placement.getHomeSite()))
-            .map(Node::name)
-            .min(comparingInt(wanted::indexOf))
-            .orElse("");
-    ChangeMembers change =
-        ChangeMembers.newBuilder()
-            .setShard(placement.getShard())
-            .addAllMembers(wanted)
-            .setPreferredLeader(preferred)
-            .build();
-    Placement.Builder done =
-        placement.toBuilder().clearMembers().addAllMembers(wanted).clearWantedMembers();
-    CompletableFuture<Void> step = new CompletableFuture<>();
-    term.after(
-        sequencer
-            .courier()
-            .client()
-            .call(change.getShard(), ReplicaCalls.CHANGE_MEMBERS, change, TIMEOUT),
-        members -> {
-          if (members.getSettled()) {
-            publish(entry, done).thenRun(() -> step.complete(null));
+    void improve() {
+      Spread spread = spread(census::isSteady);
+      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
+      int most = Math.max(2, topology.with(Role.HOST).size() / HOSTS_PER_IMPROVEMENT);
+      for (Placement placement : placements) {
+        if (underWay < most && isCalm(placement)) {
+          List<Node> members = members(placement);
+          String home = placement.getHomeSite();
+          if (homes.contains(home)) {
+            balancer
+                .improve(members, home, weight(placement))
+                .ifPresent(next -> begin(placement, next, home, spread));
           } else {
-            step.complete(null);
+            begin(placement, members, members.getFirst().site(), spread);
           }
-        },
-        _ -> step.complete(null));
-    return step;
+        }
+      }
+    }
+
+    private boolean isCalm(Placement placement) {
+      return !Relocations.isUnderWay(placement)
+          && placement.getMembersList().stream()
+              .allMatch(member -> topology.isActive(member) && census.isSteady(member));
+    }
+
+    private void begin(Placement placement, List<Node> next, String home, Spread spread) {
+      int shard = placement.getShard();
+      List<String> wanted = next.stream().map(Node::name).toList();
+      List<String> newcomers = newcomers(Spread.target(placement), wanted);
+      if (relocations.mayBegin(shard)
+          && !courier.isStuck(shard)
+          && newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST)) {
+        LOG.info("Moving shard {} from {} to {}", shard, Spread.target(placement), wanted);
+        spread.remove(members(placement), weight(placement));
+        spread.add(next, weight(placement));
+        copies.addAll(newcomers);
+        underWay++;
+        begun.add(relocations.begin(placement, wanted, home));
+      }
+    }
+
+    private Spread spread(Predicate<String> candidate) {
+      Spread spread = new Spread();
+      placements.forEach(placement -> spread.add(members(placement), weight(placement)));
+      topology.active(Role.HOST).stream()
+          .filter(host -> candidate.test(host.name()))
+          .forEach(spread::offer);
+      return spread;
+    }
+
+    private List<Node> members(Placement placement) {
+      return Spread.target(placement).stream().map(topology::node).toList();
+    }
+
+    private long weight(Placement placement) {
+      return census.weight(placement.getShard());
+    }
   }
 
-  private CompletableFuture<Void> publish(Entry earlier, Placement.Builder placement) {
-    return sequencer.settling(
-        sequencer.append(Sequencer.replacing(earlier).setPlacement(placement)));
-  }
-
-  private static boolean isIdle(Entry entry) {
-    return entry.getPlacement().getWantedMembersCount() == 0;
-  }
-
-  private static List<String> target(Placement placement) {
-    return placement.getWantedMembersCount() == 0
-        ? placement.getMembersList()
-        : placement.getWantedMembersList();
+  private static List<String> newcomers(List<String> before, List<String> after) {
+    return after.stream().filter(host -> !before.contains(host)).toList();
   }
 }

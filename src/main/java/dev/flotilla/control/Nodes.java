@@ -1,14 +1,37 @@
 package dev.flotilla.control;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.Empty;
 import dev.flotilla.catalog.FleetMap;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.NodeRecord.State;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
-/** Decides the changes to the fleet's nodes. */
+/**
+ * Decides the changes to the fleet's nodes. The operator moves a node along all but one of these
+ * arrows, and {@link Drains} along the one to {@code DRAINED}. From any state it can be made active
+ * again.
+ *
+ * <pre>
+ * ACTIVE --> DRAINING --> DRAINED --> REMOVED
+ * </pre>
+ */
 final class Nodes {
   private final Term term;
   private final Sequencer sequencer;
   private final FleetMap map;
+
+  /** Each decision waits for the one before it to be published. */
+  private CompletableFuture<Void> published = completedFuture(null);
 
   Nodes(Term term, Sequencer sequencer) {
     this.term = term;
@@ -27,8 +50,107 @@ final class Nodes {
     }
   }
 
+  void put(Request<NodeRecord> request, NodeRecord asked) {
+    if (!published.isDone()) {
+      request.decideAfter(published, () -> put(request, asked));
+      return;
+    }
+    NodeRecord known = record(asked.getName());
+    NodeRecord.Builder next = asked.toBuilder();
+    if (known.getState() == State.DRAINED && asked.getState() == State.DRAINING) {
+      next.setState(State.DRAINED);
+    }
+    boolean sameAddress =
+        known.getHost().equals(asked.getHost()) && known.getPort() == asked.getPort();
+    next.setRevision(
+        sameAddress ? known.getRevision() : Math.max(asked.getRevision(), known.getRevision() + 1));
+    Optional<String> objection = objection(known, next.build());
+    if (objection.isPresent()) {
+      request.refuse(null, Code.CONFLICT.because(objection.get()));
+    } else {
+      Entry entry = append(next);
+      request.onceSettled(entry, () -> request.answer().complete(entry.getNode()));
+    }
+  }
+
+  void remove(Request<Empty> request, NodeRecord asked) {
+    String name = asked.getName();
+    NodeRecord known = record(name);
+    Entry latest = map.node(name);
+    if (latest == null) {
+      request.refuse(null, Code.NOT_FOUND.because("the fleet has no node named " + name));
+    } else if (isInService(known)) {
+      String advice = " is not drained; drain it, and remove it once the status says that it is";
+      request.refuse(latest, Code.CONFLICT.because(name + advice));
+    } else {
+      request.onceSettled(
+          append(known.toBuilder().setState(State.REMOVED)),
+          () -> request.answer().complete(Empty.getDefaultInstance()));
+    }
+  }
+
+  /** It does nothing if the operator has just called the drain off. */
+  void finishDrain(String name) {
+    NodeRecord known = record(name);
+    if (known.getState() == State.DRAINING) {
+      append(known.toBuilder().setState(State.DRAINED));
+    }
+  }
+
+  private Optional<String> objection(NodeRecord known, NodeRecord next) {
+    Node node = Node.of(next);
+    if (known.getState() == State.REMOVED && next.getState() != State.ACTIVE) {
+      return Optional.of(node.name() + " is not in the fleet, so it cannot be drained");
+    }
+    if (known.getState() != State.REMOVED && !Node.of(known).equals(node)) {
+      return Optional.of(
+          "the site, region and roles of %s cannot change; add a node of another name, and drain it"
+              .formatted(node.name()));
+    }
+    List<NodeRecord> others =
+        map.nodesSince(0).stream()
+            .filter(it -> isInService(it) && !it.getName().equals(node.name()))
+            .toList();
+    for (NodeRecord other : others) {
+      if (other.getSite().equals(node.site()) && !other.getRegion().equals(node.region())) {
+        return Optional.of("site %s is in the region %s".formatted(node.site(), other.getRegion()));
+      }
+    }
+    return next.getState() == State.DRAINING ? shortOfRole(node, others) : Optional.empty();
+  }
+
+  private static Optional<String> shortOfRole(Node leaver, List<NodeRecord> others) {
+    for (Role role : EnumSet.copyOf(leaver.roles())) {
+      int needed = role == Role.HOST ? Spread.MEMBERS : 1;
+      long staying =
+          others.stream()
+              .filter(it -> it.getState() == State.ACTIVE && Node.of(it).has(role))
+              .count();
+      if (staying < needed) {
+        return Optional.of(
+            "draining %s would leave %d active with the role %s, and %d must stay; add one first"
+                .formatted(leaver.name(), staying, Ascii.toLowerCase(role.name()), needed));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isInService(NodeRecord node) {
+    return node.getState() == State.ACTIVE || node.getState() == State.DRAINING;
+  }
+
+  /** A node that the fleet never had counts as removed. */
+  private NodeRecord record(String name) {
+    Entry latest = map.node(name);
+    return latest == null
+        ? NodeRecord.newBuilder().setState(State.REMOVED).build()
+        : latest.getNode();
+  }
+
   private Entry append(NodeRecord.Builder node) {
     node.setSequence(sequencer.nextSequence());
-    return sequencer.append(Sequencer.replacing(map.node(node.getName())).setNode(node));
+    Entry entry = sequencer.append(Sequencer.replacing(map.node(node.getName())).setNode(node));
+    published = sequencer.settling(entry);
+    return entry;
   }
 }

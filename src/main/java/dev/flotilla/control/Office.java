@@ -2,7 +2,6 @@ package dev.flotilla.control;
 
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
-import java.time.Duration;
 
 /** What a node runs while it is the active sequencer. */
 final class Office {
@@ -11,16 +10,16 @@ final class Office {
   final Databases databases;
   final Moves moves;
   final Repairs repairs;
-  final Nodes nodes;
+  final Steward steward;
   private final Term term;
   private final Sequencer sequencer;
-  private final Placer placer;
-  private final Healer healer;
+
   private final Scrubber scrubber;
 
   /** The sequencer must have opened its epoch. */
-  Office(Term term, Sequencer sequencer, int operationsPerSecond, Duration lostAfter) {
-    ShardChooser chooser = new ShardChooser(term, sequencer.courier());
+  Office(Term term, Sequencer sequencer, int operationsPerSecond, Policy policy) {
+    Census census = new Census(term, policy);
+    ShardChooser chooser = new ShardChooser(term, sequencer.courier(), census, policy);
     this.term = term;
     this.sequencer = sequencer;
     this.admission = new Admission(term, sequencer, operationsPerSecond);
@@ -28,18 +27,14 @@ final class Office {
     this.moves = new Moves(term, sequencer);
     this.databases = new Databases(term, sequencer, chooser, moves);
     this.repairs = new Repairs(term, sequencer);
-    this.nodes = new Nodes(term, sequencer);
-    this.placer = new Placer(term, sequencer);
-    this.healer = new Healer(term, sequencer, lostAfter);
+
+    this.steward = new Steward(term, sequencer, census, policy, moves::move);
     this.scrubber = new Scrubber(term);
   }
 
   void start(Horizon storeHorizon) {
     sequencer.courier().start(databases::deleteUnborn);
-    nodes.start();
-    new Electorate(term, sequencer).start();
-    placer.start();
-    healer.start();
+    steward.start();
     scrubber.start();
     new StoreTrimmer(term, sequencer.writer(), storeHorizon).start();
   }
@@ -49,8 +44,7 @@ final class Office {
     if (term.store.isSlow()) {
       status.addStuck("changes are refused, because the central store does not answer");
     }
-    placer.describe(status);
-    healer.describe(status);
+    steward.describe(status);
     scrubber.describe(status);
     sequencer.courier().describe(status);
   }

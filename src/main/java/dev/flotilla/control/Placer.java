@@ -1,7 +1,9 @@
 package dev.flotilla.control;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.catalog.Callbacks;
+import dev.flotilla.control.Shortage.Wanted;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
@@ -12,13 +14,16 @@ import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Founding;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.ShardNumbers;
+import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Founds the shards that the fleet lacks.
@@ -28,91 +33,88 @@ import java.util.function.Predicate;
  * entries, only once every founder has it on disk.
  */
 final class Placer {
-  private static final Duration PERIOD = Duration.ofMillis(500);
+
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(3);
-  private static final int DATA_SHARDS_PER_HOST = 4;
-  private static final int MAX_LEDGER_SHARDS = 8;
 
-  /** A checkpoint lists every shard, and must fit in one write to the store. */
-  private static final int MAX_SHARDS = 6_000;
-
-  /** So that their entry fits in one write too. */
+  /** So that their entry fits in one write to the store. */
   private static final int MAX_FOUNDINGS = 100;
 
   private static final ShardNumbers UNUSED =
       ShardNumbers.newBuilder().setNextLedger(1).setNextData(Shards.FIRST_DATA_SHARD).build();
 
-  private record Wanted(Node home, boolean ledger) {}
-
   private final Term term;
   private final Sequencer sequencer;
   private final Network network;
-  private final List<Node> hosts;
+  private final Census census;
+  private final Policy policy;
+  private final Shortage shortage;
   private long plannedNanos;
 
-  Placer(Term term, Sequencer sequencer) {
+  Placer(Term term, Sequencer sequencer, Census census, Policy policy) {
     this.term = term;
     this.sequencer = sequencer;
     this.plannedNanos = term.nanoTime();
     this.network = term.context.network();
-    this.hosts = term.context.topology().with(Role.HOST);
+    this.census = census;
+    this.policy = policy;
+    this.shortage = new Shortage(census, policy);
   }
 
-  void start() {
-    term.after(PERIOD, this::inquire);
+  /** Whether it has work, and so needs frequent roll calls. */
+  boolean isBusy() {
+    return !underWay(numbers()).isEmpty() || (room() > 0 && !wanted().isEmpty());
+  }
+
+  /** The founders of the shards that are not placed yet. */
+  Stream<String> founders() {
+    return underWay(numbers()).stream()
+        .flatMap(founding -> founding.getFoundersList().stream())
+        .map(Founder::getNode);
   }
 
   void describe(NodeStatus.Builder status) {
     int missing = wanted().size();
     if (missing > 0) {
-      status.addStuck(missing + " shards are not founded yet, which needs all their hosts up");
+      String reason =
+          room() > 0 ? "which needs all their hosts up" : "as the fleet has as many as it can hold";
+      status.addStuck(missing + " shards are not founded yet, " + reason);
     }
   }
 
-  /** A ledger shard for each of the first sites, and a few data shards for each host. */
-  private List<Wanted> wanted() {
-    List<Placement> placements = term.log.map().placements();
-    Multiset<String> ledgers = HashMultiset.create();
-    Multiset<String> data = HashMultiset.create();
-    for (Placement placement : placements) {
-      (Shards.isLedger(placement.getShard()) ? ledgers : data).add(placement.getHomeSite());
-    }
-    List<Wanted> wanted = new ArrayList<>();
-    for (Node host : hosts) {
-      if (ledgers.size() < MAX_LEDGER_SHARDS && !ledgers.contains(host.site())) {
-        ledgers.add(host.site());
-        wanted.add(new Wanted(host, true));
-      }
-    }
-    for (int turn = 0; turn < DATA_SHARDS_PER_HOST; turn++) {
-      for (Node host : hosts) {
-        if (!data.remove(host.site())) {
-          wanted.add(new Wanted(host, false));
-        }
-      }
-    }
-    return wanted.stream().limit(Math.max(0, MAX_SHARDS - placements.size())).toList();
-  }
-
-  private void inquire() {
-    if (!wanted().isEmpty()) {
-      term.after(Roll.call(term.context), this::step);
-    }
-  }
-
-  private void step(Roll roll) {
-    Entry earlier = term.log.map().shardNumbers();
-    ShardNumbers numbers = earlier == null ? UNUSED : earlier.getShardNumbers();
+  /** Call it after a roll call. It completes once it has done what it can for now. */
+  CompletableFuture<Void> step() {
+    ShardNumbers numbers = numbers();
     List<Founding> underWay = underWay(numbers);
-    ShardNumbers next = underWay.isEmpty() ? plan(numbers, roll) : giveUpHopeless(numbers, roll);
+    List<Wanted> wanted = underWay.isEmpty() && room() > 0 ? wanted() : List.of();
+    ShardNumbers next = wanted.isEmpty() ? giveUpHopeless(numbers) : plan(numbers, wanted);
     if (next.equals(numbers)) {
-      found(underWay);
-    } else {
-      plannedNanos = term.nanoTime();
-      Entry entry = sequencer.append(Sequencer.replacing(earlier).setShardNumbers(next));
-      term.after(sequencer.settling(entry), _ -> found(underWay(next)));
+      return found(underWay);
     }
+    plannedNanos = term.nanoTime();
+    Entry entry =
+        sequencer.append(Sequencer.replacing(term.log.map().shardNumbers()).setShardNumbers(next));
+    return sequencer.settling(entry).thenCompose(_ -> found(underWay(next)));
+  }
+
+  private List<Wanted> wanted() {
+    return shortage.wanted(hosts(), term.log.map().placements());
+  }
+
+  private List<Node> hosts() {
+    List<Node> active = term.context.topology().active(Role.HOST);
+    return census.tooManyAreSilent()
+        ? active
+        : active.stream().filter(host -> !census.isLost(host.name())).toList();
+  }
+
+  private int room() {
+    return Shortage.MAX_SHARDS - term.log.map().placementEntries().size();
+  }
+
+  private ShardNumbers numbers() {
+    Entry entry = term.log.map().shardNumbers();
+    return entry == null ? UNUSED : entry.getShardNumbers();
   }
 
   private List<Founding> underWay(ShardNumbers numbers) {
@@ -121,24 +123,59 @@ final class Placer {
         .toList();
   }
 
-  private ShardNumbers plan(ShardNumbers numbers, Roll roll) {
+  private ShardNumbers plan(ShardNumbers numbers, List<Wanted> wanted) {
+    List<Node> hosts = hosts();
+    Spread ideal = new Spread();
+    hosts.forEach(ideal::offer);
+    Spread spread = new Spread();
+    for (Placement placement : term.log.map().placements()) {
+      List<String> members = Spread.target(placement);
+      spread.add(
+          members.stream().map(term.context.topology()::node).toList(),
+          census.weight(placement.getShard()));
+    }
+    wanted.forEach(each -> spread.addLeader(each.leader(), policy.replicaBytes()));
+    hosts.stream().filter(host -> census.isPresent(host.name())).forEach(spread::offer);
+
     ShardNumbers.Builder next = numbers.toBuilder().clearFoundings();
-    Spread spread = new Spread(hosts, term.log.map().placements());
-    for (Wanted wanted : wanted()) {
-      if (next.getFoundingsCount() < MAX_FOUNDINGS
-          && roll.answered(wanted.home().name())
-          && (!wanted.ledger() || Shards.isLedger(next.getNextLedger()))) {
-        spread
-            .found(wanted.home(), roll.answering())
-            .map(members -> members.stream().map(roll::founder).toList())
-            .ifPresent(founders ->
-                next.addFoundings(
-                    Founding.newBuilder()
-                        .setShard(takeNumber(next, wanted.ledger()))
-                        .addAllFounders(founders)));
+    for (Wanted each : wanted) {
+      if (next.getFoundingsCount() < Math.min(MAX_FOUNDINGS, room())
+          && census.isPresent(each.leader().name())
+          && (!each.ledger() || Shards.isLedger(next.getNextLedger()))) {
+        members(each.leader(), spread, ideal)
+            .ifPresent(members ->
+                next.addFoundingsBuilder()
+                    .setShard(takeNumber(next, each.ledger()))
+                    .addAllFounders(members.stream().map(this::founder).toList()));
       }
     }
-    return next.build();
+    return next.getFoundingsCount() == 0 ? numbers : next.build();
+  }
+
+  /** Empty if the hosts that answer allow only a worse spread than the {@code ideal}. */
+  private Optional<List<Node>> members(Node leader, Spread spread, Spread ideal) {
+    String region = leader.region();
+    List<Node> members = new ArrayList<>(List.of(leader));
+    while (members.size() < Spread.MEMBERS) {
+      Node best = ideal.follower(region, members).orElse(null);
+      Node next = spread.follower(region, members).orElse(null);
+      if (best == null && members.size() == term.context.topology().active(Role.HOST).size()) {
+        break;
+      }
+      if (best == null
+          || next == null
+          || Spread.cost(region, members, next) > Spread.cost(region, members, best)) {
+        return Optional.empty();
+      }
+      members.add(next);
+    }
+    members.stream().skip(1).forEach(it -> spread.addFollower(leader, it, policy.replicaBytes()));
+    return Optional.of(members);
+  }
+
+  private Founder founder(Node host) {
+    long incarnation = requireNonNull(census.summary(host.name())).getIncarnation();
+    return Founder.newBuilder().setNode(host.name()).setIncarnation(incarnation).build();
   }
 
   private static int takeNumber(ShardNumbers.Builder numbers, boolean ledger) {
@@ -148,9 +185,13 @@ final class Placer {
   }
 
   /** A founder must still have the disk that it had, and must not stay away for long. */
-  private ShardNumbers giveUpHopeless(ShardNumbers numbers, Roll roll) {
+  private ShardNumbers giveUpHopeless(ShardNumbers numbers) {
     boolean overdue = term.nanoTime() - plannedNanos > PATIENCE.toNanos();
-    Predicate<Founder> gone = it -> roll.answered(it.getNode()) ? !roll.hasDiskOf(it) : overdue;
+    Predicate<Founder> gone =
+        founder -> {
+          HostSummary now = census.summary(founder.getNode());
+          return now == null ? overdue : now.getIncarnation() != founder.getIncarnation();
+        };
     List<Founding> hopeful = new ArrayList<>(underWay(numbers));
     List<Founding> givenUp =
         hopeful.stream().filter(it -> it.getFoundersList().stream().anyMatch(gone)).toList();
@@ -165,8 +206,8 @@ final class Placer {
         .build();
   }
 
-  private void found(List<Founding> foundings) {
-    term.after(all(foundings.stream().map(this::found).toList()), _ -> start(), _ -> start());
+  private CompletableFuture<Void> found(List<Founding> foundings) {
+    return Callbacks.all(foundings.stream().map(this::found).toList()).exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> found(Founding founding) {
@@ -179,7 +220,7 @@ final class Placer {
             .build();
     CompletableFuture<Entry> placed = new CompletableFuture<>();
     term.after(
-        all(
+        Callbacks.all(
             members.stream()
                 .map(member -> network.call(member, ShardCalls.FOUND, found, FOUNDING_TIMEOUT))
                 .toList()),
@@ -193,9 +234,5 @@ final class Placer {
     Placement.Builder placement =
         Placement.newBuilder().setShard(shard).addAllMembers(members).setHomeSite(home);
     return sequencer.append(Entry.newBuilder().setPlacement(placement));
-  }
-
-  private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -18,24 +18,30 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Picks the shard for a new database or account. */
 final class ShardChooser {
   private final Term term;
   private final Courier courier;
+  private final Census census;
+  private final Policy policy;
   private final Map<String, List<String>> sitesNearestFirst = new HashMap<>();
   private final ListMultimap<String, Integer> dataShardsBySite = ArrayListMultimap.create();
   private final List<Integer> ledgerShards = new ArrayList<>();
-  private int shardsSeen;
+  private long version;
 
-  ShardChooser(Term term, Courier courier) {
+  ShardChooser(Term term, Courier courier, Census census, Policy policy) {
+    this.census = census;
+    this.policy = policy;
     this.term = term;
     this.courier = courier;
   }
 
   /**
    * A branch is born beside its source. Any other database goes to its group's site, or else to the
-   * nearest site that has a shard that answers.
+   * nearest site that has a shard that answers and has room. A group whose site has been drained
+   * falls back on the sites nearest to that.
    */
   int forDatabase(CreateDatabase create, Group group) {
     refresh();
@@ -47,12 +53,13 @@ final class ShardChooser {
       return shard;
     }
     String pinned = group.getLocation();
-    if (!pinned.isEmpty()) {
+    if (dataShardsBySite.containsKey(pinned)) {
       return choose(
           List.of(dataShardsBySite.get(pinned)), "no shard of " + pinned + " has a leader");
     }
     List<String> sites =
-        sitesNearestFirst.computeIfAbsent(create.getNearSite(), this::sitesNearestTo);
+        sitesNearestFirst.computeIfAbsent(
+            pinned.isEmpty() ? create.getNearSite() : pinned, this::sitesNearestTo);
     return choose(Lists.transform(sites, dataShardsBySite::get), "no shard has a leader");
   }
 
@@ -63,7 +70,9 @@ final class ShardChooser {
 
   private int choose(List<List<Integer>> tiers, String otherwise) {
     List<IntPredicate> standards =
-        List.of(shard -> !courier.isSlow(shard), shard -> !courier.isStuck(shard));
+        List.of(
+            shard -> !courier.isSlow(shard) && census.bytes(shard) < policy.fullBytes(),
+            shard -> !courier.isStuck(shard));
     for (IntPredicate usable : standards) {
       for (List<Integer> tier : tiers) {
         OptionalInt one = any(tier, usable);
@@ -99,20 +108,25 @@ final class ShardChooser {
   private List<String> sitesNearestTo(String site) {
     Topology topology = term.context.topology();
     Node from =
-        topology.nodes().stream()
-            .filter(node -> node.site().equals(site))
+        topology.records().stream()
+            .filter(node -> node.getSite().equals(site))
             .findFirst()
+            .map(Node::of)
             .orElse(term.context.self());
-    return topology.nearest(Role.HOST, from).stream().map(Node::site).distinct().toList();
+    return Stream.concat(
+            topology.nearest(Role.HOST, from).stream().map(Node::site),
+            dataShardsBySite.keySet().stream().sorted())
+        .distinct()
+        .toList();
   }
 
-  /** Shards are only ever added, and keep their home site. */
   private void refresh() {
-    if (shardsSeen == term.log.map().placementEntries().size()) {
+    if (version == term.log.map().placementsVersion()) {
       return;
     }
+    version = term.log.map().placementsVersion();
     List<Placement> placements = term.log.map().placements();
-    shardsSeen = placements.size();
+    sitesNearestFirst.clear();
     ledgerShards.clear();
     dataShardsBySite.clear();
     for (Placement placement : placements) {

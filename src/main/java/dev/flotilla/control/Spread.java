@@ -1,66 +1,162 @@
 package dev.flotilla.control;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.Placement;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses a shard's members: three sites of one region where there are three, otherwise three
- * nodes, otherwise every host. Among equals it takes the host that holds the fewest replicas.
+ * How shards lie on the hosts, and which of some candidates is best for one more replica. A shard's
+ * first member is its leader. Its members belong in three sites of one region where there are
+ * three, and otherwise on three nodes. A choice takes time in proportion to the sites, not the
+ * hosts.
  */
 final class Spread {
-  private static final int MEMBERS = 3;
+  static final int MEMBERS = 3;
 
-  private final List<Node> hosts;
-  private final Multiset<String> replicas = HashMultiset.create();
+  private static final class Host {
+    final Node node;
+    final Set<Node> partners = new LinkedHashSet<>();
+    long weight;
+    int leaders;
 
-  Spread(List<Node> hosts, List<Placement> placements) {
-    this.hosts = hosts;
-    placements.forEach(placement -> replicas.addAll(placement.getMembersList()));
-  }
-
-  /**
-   * The members of a new shard, {@code home} first. Empty if the hosts that answer allow only a
-   * worse spread than the fleet does, because a shard's members outlast an outage.
-   */
-  Optional<List<Node>> found(Node home, List<Node> answering) {
-    List<Node> members = new ArrayList<>(List.of(home));
-    while (members.size() < Math.min(MEMBERS, hosts.size())) {
-      Node next = best(members, answering).orElse(null);
-      if (next == null || cost(members, next) > cost(members, best(members, hosts).orElse(next))) {
-        return Optional.empty();
-      }
-      members.add(next);
+    Host(Node node) {
+      this.node = node;
     }
-    members.forEach(member -> replicas.add(member.name()));
-    return Optional.of(members);
   }
 
-  /** The best of the hosts that answer to join {@code members}. Any is better than none. */
-  Optional<Node> replacement(List<Node> members, List<Node> answering) {
-    Optional<Node> best = best(members, answering);
-    best.ifPresent(node -> replicas.add(node.name()));
-    return best;
+  /** A site's candidates, in two orders. */
+  private record Site(TreeSet<Host> byWeight, TreeSet<Host> byLeaders) {
+    Site() {
+      this(
+          new TreeSet<>(comparingLong((Host it) -> it.weight).thenComparing(it -> it.node.name())),
+          new TreeSet<>(comparingInt((Host it) -> it.leaders).thenComparing(it -> it.node.name())));
+    }
   }
 
-  private Optional<Node> best(List<Node> members, List<Node> candidates) {
-    return candidates.stream()
-        .filter(node -> !members.contains(node))
-        .min(
-            comparingInt((Node node) -> cost(members, node))
-                .thenComparingInt(node -> replicas.count(node.name())));
+  private final Map<String, Host> hosts = new HashMap<>();
+  private final Map<String, Site> sites = new LinkedHashMap<>();
+  private final ListMultimap<String, Site> regions = ArrayListMultimap.create();
+
+  /** The members that a shard has, or is about to have. */
+  static List<String> target(Placement placement) {
+    return placement.getWantedMembersCount() == 0
+        ? placement.getMembersList()
+        : placement.getWantedMembersList();
   }
 
   /** Leaving the region slows every write, and sharing a site only risks availability. */
-  private static int cost(List<Node> members, Node node) {
-    boolean leavesRegion = !node.region().equals(members.getFirst().region());
-    long sharingSite = members.stream().filter(other -> other.site().equals(node.site())).count();
-    return (leavesRegion ? MEMBERS : 0) + (int) sharingSite;
+  static int cost(String region, List<Node> others, Node node) {
+    int cost = node.region().equals(region) ? 0 : MEMBERS;
+    for (Node other : others) {
+      cost += other.site().equals(node.site()) ? 1 : 0;
+    }
+    return cost;
+  }
+
+  /** Lets a host be chosen. It is quickest after the shards have been counted. */
+  void offer(Node candidate) {
+    Site site = sites.get(candidate.site());
+    if (site == null) {
+      site = new Site();
+      sites.put(candidate.site(), site);
+      regions.put(candidate.region(), site);
+    }
+    site.byWeight.add(host(candidate));
+    site.byLeaders.add(host(candidate));
+  }
+
+  void add(List<Node> members, long weight) {
+    addLeader(members.getFirst(), weight);
+    members.stream().skip(1).forEach(it -> addFollower(members.getFirst(), it, weight));
+  }
+
+  void addLeader(Node leader, long weight) {
+    change(leader, weight, 1);
+  }
+
+  void addFollower(Node leader, Node follower, long weight) {
+    change(follower, weight, 0);
+    host(leader).partners.add(follower);
+    host(follower).partners.add(leader);
+  }
+
+  void remove(List<Node> members, long weight) {
+    members.forEach(it -> change(it, -weight, it.equals(members.getFirst()) ? -1 : 0));
+  }
+
+  long weight(Node host) {
+    return host(host).weight;
+  }
+
+  int leaders(Node host) {
+    return host(host).leaders;
+  }
+
+  /** The candidate of a site that leads the fewest shards. */
+  Optional<Node> leader(String site) {
+    return Optional.ofNullable(sites.get(site)).map(it -> it.byLeaders.first().node);
+  }
+
+  /**
+   * The candidate that is best placed to join {@code others}, and the lightest of those. Among
+   * equals it takes one that the first of them already talks to, which saves heartbeats.
+   */
+  Optional<Node> follower(String region, List<Node> others) {
+    Comparator<Node> order =
+        comparingInt((Node node) -> cost(region, others, node)).thenComparingLong(this::weight);
+    Stream<Node> partners =
+        others.stream()
+            .limit(1)
+            .flatMap(first -> host(first).partners.stream())
+            .filter(node -> node.region().equals(region))
+            .filter(node -> siteOffering(host(node)) != null && !others.contains(node));
+    return Stream.concat(partners, lightest(regions.get(region), others))
+        .min(order)
+        .or(() -> lightest(sites.values(), others).min(order));
+  }
+
+  private static Stream<Node> lightest(Collection<Site> sites, List<Node> except) {
+    return sites.stream()
+        .flatMap(site ->
+            site.byWeight.stream().map(it -> it.node).filter(it -> !except.contains(it)).limit(1));
+  }
+
+  private void change(Node node, long weight, int leaders) {
+    Host host = host(node);
+    Site site = siteOffering(host);
+    if (site != null) {
+      site.byWeight.remove(host);
+      site.byLeaders.remove(host);
+    }
+    host.weight += weight;
+    host.leaders += leaders;
+    if (site != null) {
+      offer(node);
+    }
+  }
+
+  private @Nullable Site siteOffering(Host host) {
+    Site site = sites.get(host.node.site());
+    return site != null && site.byWeight.contains(host) ? site : null;
+  }
+
+  private Host host(Node node) {
+    return hosts.computeIfAbsent(node.name(), _ -> new Host(node));
   }
 }

@@ -29,6 +29,9 @@ final class Standby {
   /** How many more surveys each node waits than the one before it, so that they seldom collide. */
   private static final int SURVEYS_PER_RANK = 2;
 
+  /** A sequencer that resigns knows at once of the vacancy, and the others only after a second. */
+  private static final int RANKS_WHILE_DRAINING = 5;
+
   private final NodeContext context;
 
   private final CatalogLog log;
@@ -86,7 +89,7 @@ final class Standby {
   private int surveysToWait() {
     List<Node> active = context.topology().active(Role.CONTROL);
     int rank = active.indexOf(context.self());
-    return SURVEYS_PER_RANK * (rank >= 0 ? rank : active.size() + 1);
+    return SURVEYS_PER_RANK * (rank >= 0 ? rank : active.size() + RANKS_WHILE_DRAINING);
   }
 
   private void consider(Survey survey) {

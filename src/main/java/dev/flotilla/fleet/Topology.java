@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * the {@link NodeContext} each time, and keep no topology in a field.
  */
 public final class Topology {
+  /** What a node, a site or a region may be called. */
+  public static final String NAME = "[a-z0-9][a-z0-9-]{0,63}";
+
   /** One process. */
   public record Node(String name, String site, String region, Set<Role> roles) {
     public Node {
@@ -129,7 +132,8 @@ public final class Topology {
     return with(role).stream().sorted(Comparator.comparingInt(from::distanceTo)).toList();
   }
 
+  /** The sites where an active node has {@code role}. */
   public List<String> sitesWith(Role role) {
-    return with(role).stream().map(Node::site).distinct().toList();
+    return active(role).stream().map(Node::site).distinct().toList();
   }
 }

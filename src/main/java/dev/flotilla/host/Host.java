@@ -1,7 +1,5 @@
 package dev.flotilla.host;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Replica;
@@ -25,14 +23,16 @@ import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
-import dev.flotilla.wire.shard.Incarnation;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -108,11 +108,7 @@ public final class Host {
   }
 
   private void serve(Network network) {
-    network.serve(
-        ShardCalls.INCARNATION,
-        (_, _) ->
-            completedFuture(
-                Incarnation.newBuilder().setValue(context.store().incarnation()).build()));
+    RollCalls.serve(context, this::loads);
     network.serve(
         ShardCalls.FOUND,
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
@@ -181,6 +177,16 @@ public final class Host {
           }
           return cursor.build();
         });
+  }
+
+  private List<ShardLoad> loads() {
+    List<ShardLoad> loads = new ArrayList<>();
+    for (Shard shard : shards.values()) {
+      if (shard instanceof DataShard data && data.replica().isLeading()) {
+        loads.add(data.load());
+      }
+    }
+    return loads;
   }
 
   private void rebuild(int shard) {

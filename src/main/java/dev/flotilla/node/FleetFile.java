@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.flotilla.control.Control;
+import dev.flotilla.control.Policy;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,15 +28,18 @@ import org.jspecify.annotations.Nullable;
  * each field.
  *
  * @param id tells this fleet's data from another's, so it never changes
+ * @param revision rises each time that the fleet's folders are written
  * @param limits those that differ from {@link Limits#DEFAULT}, by their names in snake case
  */
 public record FleetFile(
     @JsonProperty(required = true) int format,
     @JsonProperty(required = true) String id,
     @JsonProperty(required = true) Secrets secrets,
+    Long revision,
     @Nullable String catalogUrl,
     Integer catalogOperationsPerSecond,
     Integer hostLostAfterSeconds,
+    Long shardBytes,
     Long objectMemoryBytes,
     @Nullable String sqliteLibrary,
     @Nullable String domain,
@@ -90,11 +94,14 @@ public record FleetFile(
     checkArgument(!id.isBlank(), "id is empty");
     catalogOperationsPerSecond = requireNonNullElse(catalogOperationsPerSecond, 3_000);
     hostLostAfterSeconds =
-        requireNonNullElse(hostLostAfterSeconds, (int) Control.DEFAULT_LOST_AFTER.toSeconds());
+        requireNonNullElse(hostLostAfterSeconds, (int) Policy.DEFAULT.lostAfter().toSeconds());
+    revision = requireNonNullElse(revision, 0L);
+    shardBytes = requireNonNullElse(shardBytes, Policy.DEFAULT.shardBytes());
     objectMemoryBytes = requireNonNullElse(objectMemoryBytes, 768L << 20);
     limits = new TreeMap<>(requireNonNullElse(limits, Map.of()));
     checkArgument(catalogOperationsPerSecond > 0, "catalog_operations_per_second must be above 0");
     checkArgument(hostLostAfterSeconds > 0, "host_lost_after_seconds must be above 0");
+    checkArgument(shardBytes >= 1 << 20, "shard_bytes must be at least 1 MiB");
     checkArgument(objectMemoryBytes > 0, "object_memory_bytes must be above 0");
     checkArgument(
         catalogUrl == null || catalogUrl.matches("jdbc:(postgresql|sqlite):.+"),
@@ -171,7 +178,13 @@ public record FleetFile(
   }
 
   public Topology topology() {
-    return topologyOf(nodes);
+    return topologyOf(nodes, revision);
+  }
+
+  public Policy policy() {
+    return Policy.DEFAULT
+        .withLostAfter(Duration.ofSeconds(hostLostAfterSeconds))
+        .withShardBytes(shardBytes);
   }
 
   public Limits effectiveLimits() {
@@ -189,7 +202,7 @@ public record FleetFile(
   }
 
   private static void checkNodes(List<NodeEntry> nodes, boolean embeddedCatalog) {
-    Topology topology = topologyOf(nodes);
+    Topology topology = topologyOf(nodes, 0);
     for (Role role : Role.values()) {
       String name = role.name().toLowerCase(Locale.ROOT);
       checkArgument(!topology.with(role).isEmpty(), "no node has the role %s", name);
@@ -216,8 +229,9 @@ public record FleetFile(
         "control nodes on different machines cannot share the embedded catalog; set catalog_url");
   }
 
-  private static Topology topologyOf(List<NodeEntry> nodes) {
-    return Topology.of(nodes.stream().map(node -> node.toRecord().build()).toList());
+  private static Topology topologyOf(List<NodeEntry> nodes, long revision) {
+    return Topology.of(
+        nodes.stream().map(node -> node.toRecord().setRevision(revision).build()).toList());
   }
 
   private static String randomHex(int bytes) {

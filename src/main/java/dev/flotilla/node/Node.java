@@ -183,7 +183,7 @@ public final class Node {
         Tuning.DEFAULT,
         () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded)),
         fleet.catalogOperationsPerSecond(),
-        Duration.ofSeconds(fleet.hostLostAfterSeconds()),
+        fleet.policy(),
         new EdgeSettings(
             fleet.secrets().adminToken(),
             fleet.secrets().tokens(),

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param port for other nodes
  * @param httpPort an edge's API
  * @param publicUrl an edge's URL in answers, if that is not the one that the caller used
+ * @param drain it is to leave. Nodes learn that from the catalog, and ignore it in their files.
  */
 public record NodeEntry(
     @JsonProperty(required = true) String name,
@@ -35,7 +36,8 @@ public record NodeEntry(
     @JsonProperty(required = true) int port,
     @JsonProperty(required = true) int metricsPort,
     @Nullable Integer httpPort,
-    @Nullable String publicUrl) {
+    @Nullable String publicUrl,
+    @Nullable Boolean drain) {
 
   public static final String LOOPBACK = "127.0.0.1";
 
@@ -43,7 +45,7 @@ public record NodeEntry(
     host = requireNonNullElse(host, LOOPBACK);
     for (String label : List.of(name, site, region)) {
       checkArgument(
-          label.matches("[a-z0-9][a-z0-9-]{0,63}"),
+          label.matches(Topology.NAME),
           "\"%s\" is not a name of lower-case letters, digits and dashes, at most 64 of them",
           label);
     }
@@ -64,6 +66,24 @@ public record NodeEntry(
     for (int each : ports(port, metricsPort, httpPort)) {
       checkArgument(each > 0 && each < 65_536, "%s is not a port, from 1 to 65535", each);
     }
+  }
+
+  public NodeEntry(
+      String name,
+      String site,
+      String region,
+      List<Role> roles,
+      String host,
+      @Nullable String bind,
+      int port,
+      int metricsPort,
+      @Nullable Integer httpPort,
+      @Nullable String publicUrl) {
+    this(name, site, region, roles, host, bind, port, metricsPort, httpPort, publicUrl, null);
+  }
+
+  public boolean drains() {
+    return requireNonNullElse(drain, false);
   }
 
   public boolean has(Role role) {

@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.CatalogStore;
 import dev.flotilla.control.Control;
+import dev.flotilla.control.Policy;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
@@ -19,7 +20,6 @@ import dev.flotilla.usage.QuotaWatcher;
 import dev.flotilla.usage.Relay;
 import dev.flotilla.usage.Reporter;
 import dev.flotilla.wire.status.NodeStatus;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +40,7 @@ public final class Roles {
       Tuning replication,
       Supplier<CatalogStore> catalog,
       int catalogOperationsPerSecond,
-      Duration hostLostAfter,
+      Policy placement,
       EdgeSettings edge) {}
 
   private final NodeContext context;
@@ -105,7 +105,7 @@ public final class Roles {
             context,
             services.catalog().get(),
             services.catalogOperationsPerSecond(),
-            services.hostLostAfter());
+            services.placement());
     control.start();
     describers.add(control::describe);
   }

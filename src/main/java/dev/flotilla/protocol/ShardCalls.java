@@ -9,7 +9,6 @@ import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.FindByName;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Found;
-import dev.flotilla.wire.shard.Incarnation;
 import dev.flotilla.wire.shard.ListObjects;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.ObjectPage;
@@ -22,8 +21,6 @@ import dev.flotilla.wire.shard.Settlement;
  * member fails with {@code NOT_LEADER}.
  */
 public final class ShardCalls {
-  public static final Method<Empty, Incarnation> INCARNATION =
-      new Method<>(300, "shard.incarnation", Lane.REQUEST, Empty.parser(), Incarnation.parser());
 
   /** Answered once the founder's state is on disk. It can be repeated. */
   public static final Method<Found, Empty> FOUND =

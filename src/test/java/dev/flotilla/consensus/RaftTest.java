@@ -9,6 +9,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
+import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
@@ -122,11 +123,11 @@ final class RaftTest {
   void changesMembersOnlyAfterACommitInItsTermAndOneChangeAtATime() {
     long stream = winElection();
     Leader leader = (Leader) raft.role();
-    leader.retarget(List.of("a", "b", "d"), "");
+    leader.retarget(ChangeMembers.newBuilder().addAllMembers(List.of("a", "b", "d")).build());
     assertThat(raft.log.membership().getTargetList()).isEqualTo(VOTERS);
     acknowledge(stream, 2);
-    leader.retarget(List.of("a", "b", "d"), "");
-    leader.retarget(List.of("a", "b", "e"), "");
+    leader.retarget(ChangeMembers.newBuilder().addAllMembers(List.of("a", "b", "d")).build());
+    leader.retarget(ChangeMembers.newBuilder().addAllMembers(List.of("a", "b", "e")).build());
     assertThat(raft.log.membership().getTargetList()).containsExactly("a", "b", "d");
   }
 

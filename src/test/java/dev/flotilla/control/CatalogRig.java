@@ -40,6 +40,7 @@ import java.util.function.Consumer;
 final class CatalogRig {
   static final String CLIENT = "client";
   static final Duration LOST_AFTER = Duration.ofSeconds(20);
+  static final Policy POLICY = Policy.DEFAULT.withLostAfter(LOST_AFTER);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   final World world;
@@ -76,7 +77,7 @@ final class CatalogRig {
 
   private void startRoles(NodeContext context) {
     if (context.self().has(Role.CONTROL)) {
-      Control control = new Control(context, store, operationsPerSecond, LOST_AFTER);
+      Control control = new Control(context, store, operationsPerSecond, POLICY);
       control.start();
       describers.put(context.name(), control::describe);
     }

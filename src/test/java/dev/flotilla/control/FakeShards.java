@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.Digests;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.RollCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -16,13 +17,13 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.routing.Heartbeat;
 import dev.flotilla.wire.routing.ShardDigest;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Found;
-import dev.flotilla.wire.shard.Incarnation;
 import dev.flotilla.wire.shard.ListObjects;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.ObjectPage;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -63,6 +65,9 @@ final class FakeShards {
 
   Predicate<String> refusesToFound = _ -> false;
 
+  /** What each host says of the shards that it leads. */
+  Function<String, List<ShardLoad>> loads = _ -> List.of();
+
   /** What each sequence number has meant. It must never mean anything else. */
   private final Map<Long, Entry> seen = new HashMap<>();
 
@@ -70,9 +75,7 @@ final class FakeShards {
 
   void serve(NodeContext context) {
     Network network = context.network();
-    Incarnation incarnation =
-        Incarnation.newBuilder().setValue(context.store().incarnation()).build();
-    network.serve(ShardCalls.INCARNATION, (_, _) -> completedFuture(incarnation));
+    RollCalls.serve(context, () -> loads.apply(context.name()));
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,

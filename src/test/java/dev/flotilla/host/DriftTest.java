@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.Control;
 import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.control.Policy;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.fleet.NodeContext;
@@ -128,7 +128,7 @@ class DriftTest implements ShardState.Listener {
         Tuning.DEFAULT,
         () -> catalog,
         3_000,
-        Control.DEFAULT_LOST_AFTER,
+        Policy.DEFAULT,
         new EdgeSettings("admin", List.of("secret"), "", ""));
   }
 

@@ -21,6 +21,7 @@ public final class Machine {
   private Endpoint endpoint;
   private NodeContext context;
   private boolean powered = true;
+  private boolean installed = true;
   private long resumedAtNanos;
   private long tasks;
 
@@ -62,7 +63,13 @@ public final class Machine {
   /** Runs {@code program} now, and again after every restart. */
   public void boot(Consumer<NodeContext> program) {
     this.program = program;
-    program.accept(context);
+    if (installed) {
+      program.accept(context);
+    }
+  }
+
+  public Topology fleetFile() {
+    return fleetFile;
   }
 
   /** The nodes that its fleet file lists, from the next restart on. At first it lists all. */
@@ -89,11 +96,29 @@ public final class Machine {
 
   /** Starts a new process on the disk, after killing any that runs. */
   public void restart() {
+    if (!installed) {
+      return;
+    }
     crash();
     powered = true;
     newProcess();
     world.network().onRestart(this);
     program.accept(context);
+  }
+
+  /** Takes the machine away. Until it is installed again, nothing can boot or restart it. */
+  public void uninstall() {
+    powerLoss();
+    installed = false;
+  }
+
+  public void install() {
+    installed = true;
+    restart();
+  }
+
+  public boolean isInstalled() {
+    return installed;
   }
 
   /** Freezes the process, as SIGSTOP does. Its clocks run on, and messages wait for it. */

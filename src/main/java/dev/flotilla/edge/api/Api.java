@@ -5,6 +5,7 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.transport.Network.Handler;
 
 /** Every URL that an edge serves. */
 public final class Api implements Service {
@@ -22,6 +23,7 @@ public final class Api implements Service {
     new SearchApi(edge.management()).addTo(routes);
     new OperatorApi(edge.management()).addTo(routes);
     new MoveApi(edge.management()).addTo(routes);
+    new NodeApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }

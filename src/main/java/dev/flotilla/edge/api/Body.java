@@ -7,6 +7,7 @@ import dev.flotilla.edge.http.Json;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -51,6 +52,17 @@ final class Body {
 
   Optional<Boolean> flag(String field) {
     return optional(field, JsonNode::isBoolean, "true or false").map(JsonNode::booleanValue);
+  }
+
+  List<String> strings(String field) {
+    return optional(
+            field,
+            it -> it.isArray() && it.valueStream().allMatch(JsonNode::isTextual),
+            "a list of strings")
+        .stream()
+        .flatMap(JsonNode::valueStream)
+        .map(JsonNode::textValue)
+        .toList();
   }
 
   Optional<Body> object(String field) {

@@ -7,6 +7,7 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
@@ -14,6 +15,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.audit.AuditQuery;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.routing.Placements;
@@ -39,10 +41,12 @@ public final class Fleet {
 
   private final NodeContext context;
   private final Reads reads;
+  private final SequencerClient sequencer;
   private final SharedRun<FleetStatus> surveys;
   private final SharedRun<Placements> probes;
 
-  Fleet(NodeContext context, Reads reads) {
+  Fleet(NodeContext context, Reads reads, SequencerClient sequencer) {
+    this.sequencer = sequencer;
     this.context = context;
     this.reads = reads;
     Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
@@ -56,13 +60,22 @@ public final class Fleet {
   /** The sites that can hold databases, each with its region. */
   public Map<String, String> locations() {
     Map<String, String> regions = new LinkedHashMap<>();
-    context.topology().with(Role.HOST).forEach(host -> regions.put(host.site(), host.region()));
+    context.topology().active(Role.HOST).forEach(host -> regions.put(host.site(), host.region()));
     return regions;
   }
 
   /** Asks every node. It does not fail: a node that does not answer is part of the report. */
   public CompletableFuture<FleetStatus> status() {
     return surveys.join();
+  }
+
+  /** Adds a node, gives it a new address, or starts or calls off its drain. */
+  public CompletableFuture<NodeRecord> putNode(NodeRecord node) {
+    return sequencer.call(FleetCalls.PUT_NODE, node);
+  }
+
+  public CompletableFuture<Empty> removeNode(String name) {
+    return sequencer.call(FleetCalls.REMOVE_NODE, NodeRecord.newBuilder().setName(name).build());
   }
 
   /** Fails unless a routing replica of some site has the catalog, and answers this edge. */

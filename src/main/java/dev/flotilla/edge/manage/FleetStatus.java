@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import com.google.common.base.Ascii;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready there is an active sequencer, shards of both kinds, and a leader for every shard
  * @param feedLag how many feed entries the furthest routing replica in reach is behind
  * @param stuck one sentence for each thing that is stuck, with the reason
+ * @param changes one sentence for each change of nodes or shards that is under way
  */
 public record FleetStatus(
     boolean ready,
@@ -30,6 +32,7 @@ public record FleetStatus(
     long feedSequence,
     long feedLag,
     List<String> stuck,
+    List<String> changes,
     LoadSummary load,
     List<SiteState> sites,
     List<NodeState> nodes,
@@ -38,12 +41,17 @@ public record FleetStatus(
   /** One site, with the load of those of its nodes that answered. */
   public record SiteState(String name, String region, LoadSummary load) {}
 
-  /** One node. Only routing replicas and the sequencer have a place in the feed. */
+  /**
+   * One node. Only routing replicas and the sequencer have a place in the feed.
+   *
+   * @param state "active", "draining", or "drained", when it is no longer asked and may be stopped
+   */
   public record NodeState(
       String name,
       String site,
       String region,
       List<String> roles,
+      String state,
       boolean reachable,
       @Nullable Long feedSequence,
       @Nullable Long feedLag,
@@ -77,11 +85,12 @@ public record FleetStatus(
     List<NodeState> nodes = new ArrayList<>();
     List<String> stuck = new ArrayList<>();
     Map<Integer, Map<String, ReplicaStatus>> replicas = new HashMap<>();
+    List<String> changes = List.of();
     String sequencer = null;
     long epoch = -1;
     for (Topology.Node node : topology.nodes()) {
       NodeStatus report = reports.get(node.name());
-      nodes.add(nodeState(node, report, head));
+      nodes.add(nodeState(topology, node, report, head));
       if (report == null) {
         stuck.add(node.name() + ": does not answer");
         continue;
@@ -94,9 +103,13 @@ public record FleetStatus(
       }
       if (report.hasSequencerEpoch() && report.getSequencerEpoch() > epoch) {
         sequencer = node.name();
+        changes = report.getChangesList();
         epoch = report.getSequencerEpoch();
       }
     }
+    topology.records().stream()
+        .filter(record -> record.getState() == NodeRecord.State.DRAINED)
+        .forEach(record -> nodes.add(nodeState(topology, Topology.Node.of(record), null, head)));
     List<ShardState> shards =
         placements.stream()
             .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), Map.of())))
@@ -114,6 +127,7 @@ public record FleetStatus(
         head,
         lag,
         stuck,
+        changes,
         LoadSummary.of(reports.values()),
         sites(topology, reports),
         nodes,
@@ -155,13 +169,15 @@ public record FleetStatus(
     return obstacles;
   }
 
-  private static NodeState nodeState(Topology.Node node, @Nullable NodeStatus report, long head) {
+  private static NodeState nodeState(
+      Topology topology, Topology.Node node, @Nullable NodeStatus report, long head) {
     Long sequence = report != null && report.hasFeedSequence() ? report.getFeedSequence() : null;
     return new NodeState(
         node.name(),
         node.site(),
         node.region(),
         node.roles().stream().sorted().map(role -> Ascii.toLowerCase(role.name())).toList(),
+        Ascii.toLowerCase(topology.state(node.name()).name()),
         report != null,
         sequence,
         sequence == null ? null : head - sequence,

@@ -34,7 +34,7 @@ public final class Management {
     SequencerClient sequencer = new SequencerClient(context);
     this.adminToken = adminToken;
     this.tokens = tokens;
-    this.fleet = new Fleet(context, reads);
+    this.fleet = new Fleet(context, reads, sequencer);
     this.finder = new Finder(reads);
     this.accounts = new Accounts(sequencer, reads, tokens);
     this.groups = new Groups(sequencer, reads, tokens, fleet, groupCache);

@@ -54,6 +54,10 @@ enum Check {
   PROGRESS,
   /** The shards hold just the databases that the catalog lists. */
   NO_ORPHANS,
+  /** A node that is declared drained is a member of no shard. */
+  DRAINED_IS_IDLE,
+  /** With no fault and no load, shards soon stop moving. */
+  PLACER_RESTS,
   IDENTICAL_REPLICAS;
 
   /** A check that failed. */

@@ -4,6 +4,7 @@ import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
 import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.control.Policy;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
@@ -22,6 +23,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.status.NodeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +48,7 @@ final class Fleet implements AutoCloseable {
 
   private final World world;
   private final Scenario scenario;
+  private final Policy policy;
   private final MemoryCatalogStore store;
   private final List<Machine> edges;
   private final Map<String, Roles> roles = new LinkedHashMap<>();
@@ -53,11 +56,14 @@ final class Fleet implements AutoCloseable {
   private final Set<String> damaged = new HashSet<>();
   private long healthySince = Life.NEVER;
 
-  Fleet(World world, Scenario scenario) {
+  Fleet(World world, Scenario scenario, Policy policy) {
+    this.policy = policy;
     this.world = world;
     this.scenario = scenario;
     this.store = new MemoryCatalogStore(world);
-    this.edges = world.machines().stream().filter(each -> each.node().has(Role.EDGE)).toList();
+    this.edges =
+        new ArrayList<>(
+            world.machines().stream().filter(each -> each.node().has(Role.EDGE)).toList());
   }
 
   void boot() {
@@ -76,6 +82,12 @@ final class Fleet implements AutoCloseable {
     return store;
   }
 
+  /** The hosts that the fleet was founded with. */
+  int foundingHosts() {
+    return scenario.topology().with(Role.HOST).size();
+  }
+
+  /** The edges that callers use. A {@link Reshaper} changes the list. */
   List<Machine> edges() {
     return edges;
   }
@@ -168,7 +180,7 @@ final class Fleet implements AutoCloseable {
         scenario.tuning(),
         () -> store,
         scenario.catalogOperationsPerSecond(),
-        scenario.hostLostAfter(),
+        policy,
         EDGE);
   }
 

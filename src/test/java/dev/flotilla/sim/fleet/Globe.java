@@ -6,7 +6,7 @@ import static dev.flotilla.fleet.Role.HOST;
 import static dev.flotilla.fleet.Role.ROUTING;
 
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.Control;
+import dev.flotilla.control.Policy;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.sim.World;
@@ -33,12 +33,12 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite) {
             Tuning.DEFAULT,
             /* objectMemoryBytes= */ 1 << 30,
             /* catalogOperationsPerSecond= */ 3_000,
-            Control.DEFAULT_LOST_AFTER,
+            Policy.DEFAULT.lostAfter(),
             /* clockDrift= */ 0.0005,
             /* isLong= */ false);
     World world = new World(seed, scenario.topology());
     world.network().setLatency(this::latencyNanos);
-    Fleet fleet = new Fleet(world, scenario);
+    Fleet fleet = new Fleet(world, scenario, Policy.DEFAULT);
     fleet.boot();
     Duration step = Duration.ofSeconds(2);
     for (int i = 0; new Health(world, fleet.reports()).ailment().isPresent(); i++) {

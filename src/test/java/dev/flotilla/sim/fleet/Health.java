@@ -45,7 +45,9 @@ final class Health {
       return Optional.of(sequencers.size() + " sequencers are active");
     }
     for (var node : world.topology().with(Role.ROUTING)) {
-      if (reports.get(node.name()).getFeedSequence() != sequencers.getFirst().getFeedSequence()) {
+      if (world.machine(node.name()).isInstalled()
+          && reports.get(node.name()).getFeedSequence()
+              != sequencers.getFirst().getFeedSequence()) {
         return Optional.of(node.name() + " is not at the end of the feed");
       }
     }

@@ -154,7 +154,7 @@ final class RaftInvariants {
             .limit(2)
             .count();
     DURABLE_PROMISES.require(
-        copies == Math.min(2, hosts.size()), "%s is on %s disks", entry, copies);
+        copies >= Math.min(2, fleet.foundingHosts()), "%s is on %s disks", entry, copies);
   }
 
   private static int hash(Batch batch) {

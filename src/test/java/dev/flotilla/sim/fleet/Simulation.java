@@ -18,24 +18,28 @@ final class Simulation implements AutoCloseable {
   record Summary(long events, long nanos, long calls, long successes, int faults, long traceHash) {}
 
   private final Scenario scenario;
+  private final Reshaping reshaping;
   private final Fleet fleet;
   private final World world;
   private final RandomGenerator random;
   private final Client client;
   private final Workload workload;
   private final Nemesis nemesis;
+  private final Reshaper reshaper;
   private final Audit audit;
 
   private Simulation(long seed) {
     this.scenario = Scenario.draw(new SplittableRandom(~seed));
-    this.world = new World(seed, scenario.topology(), Scenario.LIMITS);
+    this.reshaping = Reshaping.draw(new SplittableRandom(seed).split(), scenario);
+    this.world = new World(seed, reshaping.everyNode(), Scenario.LIMITS);
     this.random = world.random();
-    this.fleet = new Fleet(world, scenario);
+    this.fleet = new Fleet(world, scenario, reshaping.policy());
     this.client = new Client(fleet);
     Management management = new Management(fleet, client);
     Transactions transactions = new Transactions(fleet, client);
     this.workload = new Workload(fleet, client, management, transactions, scenario.isLong());
     this.nemesis = new Nemesis(fleet, scenario.faults());
+    this.reshaper = new Reshaper(fleet, client, reshaping);
     this.audit = new Audit(fleet, management, transactions);
     RaftInvariants.watch(fleet);
     FeedInvariants.watch(world);
@@ -54,7 +58,7 @@ final class Simulation implements AutoCloseable {
   }
 
   private Summary run() {
-    LOG.debug("{}", scenario);
+    LOG.debug("{}, {}", scenario, reshaping);
     fleet.boot();
     // The other runs have faults from the first instant, while shards are being founded.
     if (scenario.sparesSites() || random.nextInt(5) > 0) {
@@ -82,12 +86,14 @@ final class Simulation implements AutoCloseable {
     }
     workload.start();
     nemesis.startStorm();
+    reshaper.start();
     if (scenario.isLong()) {
       Duration exile = Duration.ofSeconds(random.nextInt(30, 50));
       nemesis.exile(exile, scenario.sparesSites());
       world.runFor(exile);
     }
-    world.runFor(Duration.ofMillis(random.nextInt(4_000, 12_000)));
+    // A drain takes longer than most storms.
+    world.runFor(Duration.ofMillis(random.nextInt(4_000, reshaping.isEmpty() ? 12_000 : 30_000)));
     LOG.debug("Healing");
     nemesis.heal();
     world.runFor(Duration.ofMillis(random.nextInt(1_500)));
@@ -99,6 +105,7 @@ final class Simulation implements AutoCloseable {
   }
 
   private void recover() {
+    reshaper.finish();
     if (random.nextBoolean()) {
       nemesis.loseCentre();
       drain();

@@ -1,0 +1,142 @@
+package dev.flotilla.control;
+
+import com.google.common.collect.Multimaps;
+import dev.flotilla.catalog.Callbacks;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.placer.HostSummary;
+import dev.flotilla.wire.placer.RollCall;
+import dev.flotilla.wire.placer.SiteSummary;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the sequencer has heard of the hosts and their shards, from one roll call a site. */
+final class Census {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Since when a host has answered every roll call, or missed every one. */
+  private record Streak(boolean present, long sinceNanos) {}
+
+  private final Term term;
+  private final Policy policy;
+  private final SharedRun<Void> rolls;
+  private final Map<Integer, ShardLoad> loads = new HashMap<>();
+  private Map<String, HostSummary> summaries = Map.of();
+  private Map<String, Streak> streaks = Map.of();
+
+  Census(Term term, Policy policy) {
+    this.term = term;
+    this.policy = policy;
+    this.rolls = new SharedRun<>(term.context.loop(), Duration.ZERO, this::callRoll);
+  }
+
+  /** Completes after a roll call that starts after this call. It never fails. */
+  CompletableFuture<Void> take() {
+    return rolls.join();
+  }
+
+  /** What a host said in the last roll call, or null if it was silent. */
+  @Nullable HostSummary summary(String host) {
+    return summaries.get(host);
+  }
+
+  boolean isPresent(String host) {
+    return summaries.containsKey(host);
+  }
+
+  /** Whether it has been up for long enough to be given work that could wait. */
+  boolean isSteady(String host) {
+    return hasBeen(host, /* present= */ true, policy.patience());
+  }
+
+  boolean isLost(String host) {
+    return hasBeen(host, /* present= */ false, policy.lostAfter());
+  }
+
+  /** Then the fault is more likely in the central region's own links. */
+  boolean tooManyAreSilent() {
+    List<Node> hosts = term.context.topology().active(Role.HOST);
+    return 3 * hosts.stream().filter(host -> isPresent(host.name())).count() < 2L * hosts.size();
+  }
+
+  /** What a leader of the shard last said. It is all zeros if none has. */
+  ShardLoad load(int shard) {
+    return loads.getOrDefault(shard, ShardLoad.getDefaultInstance());
+  }
+
+  long bytes(int shard) {
+    return load(shard).getBytes();
+  }
+
+  /** What one replica of the shard counts for in the balance between hosts. */
+  long weight(int shard) {
+    return policy.replicaBytes() + bytes(shard);
+  }
+
+  private boolean hasBeen(String host, boolean present, Duration time) {
+    Streak streak = streaks.get(host);
+    return streak != null
+        && streak.present() == present
+        && term.nanoTime() - streak.sinceNanos() >= time.toNanos();
+  }
+
+  private CompletableFuture<Void> callRoll() {
+    List<Node> hosts = term.context.topology().with(Role.HOST);
+    Map<String, HostSummary> answers = new TreeMap<>();
+    List<CompletableFuture<Void>> sites =
+        Multimaps.index(hosts, Node::site).asMap().values().stream()
+            .map(site -> callSite(site.stream().map(Node::name).toList(), answers))
+            .toList();
+    return Callbacks.all(sites).thenRun(() -> note(hosts, answers));
+  }
+
+  /** A host that its site's speaker could not reach is asked directly, as all are if that fails. */
+  private CompletableFuture<Void> callSite(List<String> hosts, Map<String, HostSummary> answers) {
+    String speaker = hosts.stream().filter(this::isPresent).findFirst().orElse(hosts.getFirst());
+    return call(speaker, hosts, answers)
+        .thenCompose(_ ->
+            Callbacks.all(
+                hosts.stream()
+                    .filter(host -> !host.equals(speaker) && !answers.containsKey(host))
+                    .map(host -> call(host, List.of(), answers))
+                    .toList()));
+  }
+
+  private CompletableFuture<Void> call(
+      String host, List<String> others, Map<String, HostSummary> answers) {
+    RollCall call =
+        RollCall.newBuilder()
+            .addAllHosts(others)
+            .setShardBytes(policy.shardBytes())
+            .setHotRequestsPerSecond(policy.hotRequestsPerSecond())
+            .build();
+    return term.context
+        .network()
+        .call(host, FleetCalls.ROLL_CALL, call, TIMEOUT)
+        .exceptionally(_ -> SiteSummary.getDefaultInstance())
+        .thenAccept(site -> site.getHostsList().forEach(it -> answers.put(it.getHost(), it)));
+  }
+
+  private void note(List<Node> hosts, Map<String, HostSummary> answers) {
+    Map<String, Streak> next = new HashMap<>();
+    for (Node host : hosts) {
+      boolean present = answers.containsKey(host.name());
+      Streak streak = streaks.get(host.name());
+      boolean goesOn = streak != null && streak.present() == present;
+      next.put(host.name(), goesOn ? streak : new Streak(present, term.nanoTime()));
+    }
+    streaks = next;
+    summaries = answers;
+    for (HostSummary host : answers.values()) {
+      host.getShardsList().forEach(load -> loads.put(load.getShard(), load));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.flotilla.host;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.placer.HostSummary;
+import dev.flotilla.wire.placer.RollCall;
+import dev.flotilla.wire.placer.SiteSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers the placer for a whole site, so that the central region makes one call for each. */
+public final class RollCalls {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final NodeContext context;
+  private final Supplier<List<ShardLoad>> led;
+
+  private RollCalls(NodeContext context, Supplier<List<ShardLoad>> led) {
+    this.context = context;
+    this.led = led;
+  }
+
+  /** {@code led} gives the loads of the data shards that this host leads. */
+  public static void serve(NodeContext context, Supplier<List<ShardLoad>> led) {
+    RollCalls calls = new RollCalls(context, led);
+    context.network().serve(FleetCalls.ROLL_CALL, (_, call) -> calls.answer(call));
+  }
+
+  private CompletableFuture<SiteSummary> answer(RollCall call) {
+    SiteSummary.Builder site = SiteSummary.newBuilder().addHosts(own(call));
+    RollCall alone = call.toBuilder().clearHosts().build();
+    CompletableFuture<?>[] others =
+        call.getHostsList().stream()
+            .filter(host -> !host.equals(context.name()))
+            .map(host -> context.network().call(host, FleetCalls.ROLL_CALL, alone, TIMEOUT))
+            .map(answer -> answer.thenAccept(site::mergeFrom))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(others).handle((_, _) -> site.build());
+  }
+
+  private HostSummary.Builder own(RollCall call) {
+    HostSummary.Builder host =
+        HostSummary.newBuilder()
+            .setHost(context.name())
+            .setIncarnation(context.store().incarnation())
+            .addAllShards(led.get());
+    long requests = host.getShardsList().stream().mapToLong(ShardLoad::getRequestsPerSecond).sum();
+    for (ShardLoad.Builder shard : host.getShardsBuilderList()) {
+      if (requests < call.getHotRequestsPerSecond()) {
+        shard.clearHottest();
+      }
+      if (shard.getBytes() <= call.getShardBytes()) {
+        shard.clearLargest();
+      }
+    }
+    return host;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.flotilla.protocol;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.placer.RollCall;
+import dev.flotilla.wire.placer.SiteSummary;
+
+/** The calls that keep track of the fleet's nodes. */
+public final class FleetCalls {
+  /** The sequencer adds a node, gives it a new address, or starts or ends its drain. */
+  public static final Method<NodeRecord, NodeRecord> PUT_NODE =
+      new Method<>(140, "control.put_node", Lane.REQUEST, NodeRecord.parser(), NodeRecord.parser());
+
+  /** The sequencer forgets the node of this name, which must be drained. It can be repeated. */
+  public static final Method<NodeRecord, Empty> REMOVE_NODE =
+      new Method<>(141, "control.remove_node", Lane.REQUEST, NodeRecord.parser(), Empty.parser());
+
+  /** Any host answers for itself and for the others that the call names. */
+  public static final Method<RollCall, SiteSummary> ROLL_CALL =
+      new Method<>(390, "host.roll_call", Lane.REQUEST, RollCall.parser(), SiteSummary.parser());
+
+  private FleetCalls() {}
+}

@@ -1,0 +1,102 @@
+package dev.flotilla.sim.fleet;
+
+import dev.flotilla.control.Policy;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * How one seed's fleet is to change. It never ends up with fewer hosts or sites than the fault
+ * model needs.
+ */
+record Reshaping(Topology founders, List<Node> joiners, List<Node> leavers, Policy policy) {
+  /** One seed in three changes its fleet. */
+  static Reshaping draw(RandomGenerator random, Scenario scenario) {
+    Topology founders = scenario.topology();
+    if (random.nextInt(3) > 0) {
+      return none(scenario);
+    }
+    List<Node> joiners = drawJoiners(random, founders);
+    List<Node> staying = new ArrayList<>(founders.nodes());
+    staying.addAll(joiners);
+    List<Node> leavers = new ArrayList<>();
+    for (int tries = random.nextInt(7); tries > 0; tries--) {
+      Node node = founders.nodes().get(random.nextInt(founders.nodes().size()));
+      int reach = random.nextBoolean() ? 0 : 1;
+      List<Node> group = staying.stream().filter(it -> it.distanceTo(node) <= reach).toList();
+      if (isViable(staying.stream().filter(it -> !group.contains(it)).toList(), founders)) {
+        staying.removeAll(group);
+        leavers.addAll(group);
+      }
+    }
+    // The small figures make shards fill up, and hosts run hot, within one storm.
+    boolean cramped = random.nextInt(3) == 0;
+    Policy policy =
+        new Policy(
+            scenario.hostLostAfter(),
+            cramped ? 1L << random.nextInt(17, 21) : Policy.DEFAULT.shardBytes(),
+            cramped ? 2 : Policy.DEFAULT.hotRequestsPerSecond(),
+            Duration.ofSeconds(random.nextInt(1, 4)));
+    return new Reshaping(founders, joiners, leavers, policy);
+  }
+
+  static Reshaping none(Scenario scenario) {
+    Policy policy = Policy.DEFAULT.withLostAfter(scenario.hostLostAfter());
+    return new Reshaping(scenario.topology(), List.of(), List.of(), policy);
+  }
+
+  boolean isEmpty() {
+    return joiners.isEmpty();
+  }
+
+  Topology everyNode() {
+    return new Topology(Stream.concat(founders.nodes().stream(), joiners.stream()).toList());
+  }
+
+  @Override
+  public String toString() {
+    return "adding %s and draining %s, by %s"
+        .formatted(joiners, leavers.stream().map(Node::name).toList(), policy);
+  }
+
+  private static List<Node> drawJoiners(RandomGenerator random, Topology founders) {
+    List<Node> joiners = new ArrayList<>();
+    List<Node> hosts = founders.with(Role.HOST);
+    for (int i = random.nextInt(1, 5); i > 0; i--) {
+      Node neighbour = hosts.get(random.nextInt(hosts.size()));
+      Set<Role> roles =
+          switch (random.nextInt(6)) {
+            case 0 -> EnumSet.of(Role.HOST);
+            case 1 -> EnumSet.of(Role.EDGE, Role.ROUTING);
+            default -> EnumSet.of(Role.EDGE, Role.ROUTING, Role.HOST);
+          };
+      String name = "new-" + i;
+      joiners.add(
+          switch (random.nextInt(6)) {
+            case 0, 1 -> new Node(name, neighbour.site(), neighbour.region(), roles);
+            case 2 -> new Node(name, "site-" + name, "region-new", roles);
+            default -> new Node(name, "site-" + name, neighbour.region(), roles);
+          });
+    }
+    if (random.nextInt(3) == 0) {
+      joiners.add(new Node("new-control", "central", "central", EnumSet.of(Role.CONTROL)));
+    }
+    return joiners;
+  }
+
+  private static boolean isViable(List<Node> nodes, Topology founders) {
+    Topology rest = new Topology(nodes);
+    return rest.with(Role.HOST).size() >= 3
+        && !rest.with(Role.EDGE).isEmpty()
+        && !rest.with(Role.CONTROL).isEmpty()
+        && rest.sitesWith(Role.ROUTING).size()
+            >= Math.min(3, founders.sitesWith(Role.ROUTING).size());
+  }
+}
