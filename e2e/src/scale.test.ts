@@ -121,21 +121,23 @@ describe("at scale", () => {
   it("a process beside each site fills and loads the fleet, and their records add up", async () => {
     const sites = ["site-1", "site-2", "site-3"];
     const record = (site: string) => `${cluster.dir}/${site}.jsonl`;
-    const atEachSite = (command: (site: string) => string) =>
+    const atEachSite = (command: string, more: (site: string) => string[] = () => []) =>
       Promise.all(
         sites.map((site) =>
           flotilla(
-            ...`bench ${command(site)} --site ${site} --accounts 2 --threads 1`.split(" "),
+            ...`bench ${command} --site ${site} --accounts 2 --threads 1`.split(" "),
             ...["--dir", cluster.dir, "--inventory", `${cluster.dir}/${site}.db`],
+            ...more(site),
           ),
         ),
       );
-    await atEachSite(() => "fill --databases 30");
-    await atEachSite(() => "fill --databases 90");
-    const start = Math.round(Date.now() / 1000) + 20;
-    await atEachSite(
-      (site) => `site --databases 60 --start ${start} --stages 4:150:5 --record ${record(site)}`,
-    );
+    await atEachSite("fill --databases 30");
+    await atEachSite("fill --databases 90");
+    const start = Math.round(Date.now() / 1000) + 30;
+    await atEachSite(`site --databases 60 --start ${start} --stages 4:150:5`, (site) => [
+      "--record",
+      record(site),
+    ]);
 
     const [names = [], values = []] = (await flotilla("bench", "merge", ...sites.map(record)))
       .split("\n")
