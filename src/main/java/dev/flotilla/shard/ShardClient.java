@@ -1,17 +1,23 @@
 package dev.flotilla.shard;
 
-import dev.flotilla.transport.Caller;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Placement;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Calls the leaders of shards, which it finds by redirect among their members. It resends a request
@@ -21,7 +27,10 @@ public final class ShardClient {
   /** How long a call looks for a leader. It covers an election, with a split vote or two. */
   private static final Duration SEARCH = Duration.ofSeconds(5);
 
-  /** The pause after each pass over the members. */
+  /** A member that took this long to turn a call away was leading, so the search starts anew. */
+  private static final Duration HELD = Duration.ofSeconds(1);
+
+  /** The pause between passes over a shard's members. */
   private static final Duration PAUSE = Duration.ofMillis(40);
 
   /** Says where shards are. */
@@ -37,6 +46,9 @@ public final class ShardClient {
   private final Caller caller;
   private final Directory directory;
   private final Map<Integer, String> leaders = new HashMap<>();
+
+  /** By shard, the calls that have asked every member in vain. */
+  private final Map<Integer, Deque<Call<?, ?>>> waiting = new HashMap<>();
 
   public ShardClient(NodeContext context, Directory directory) {
     this(context, context.network(), directory);
@@ -59,13 +71,50 @@ public final class ShardClient {
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       int shard, Method<Q, A> method, Q request, Duration timeout) {
     Call<Q, A> call = new Call<>(shard, method, request, timeout);
-    String leader = leaders.get(shard);
-    if (leader != null) {
-      call.send(leader);
-    } else {
-      call.tryNextMember();
-    }
+    call.start();
     return call.result;
+  }
+
+  private void await(Call<?, ?> call) {
+    if (!waiting.containsKey(call.shard)) {
+      scoutLater(call.shard);
+    }
+    waiting.computeIfAbsent(call.shard, _ -> new ArrayDeque<>()).add(call);
+  }
+
+  private void scoutLater(int shard) {
+    context.loop().schedule(PAUSE, () -> scout(shard));
+  }
+
+  /**
+   * One call at a time looks for the leader on behalf of the rest. If each did, an election under
+   * load would cost more than the load, just when the members are busiest.
+   */
+  private void scout(int shard) {
+    Deque<Call<?, ?>> calls = requireNonNull(waiting.get(shard));
+    if (calls.isEmpty()) {
+      waiting.remove(shard);
+      return;
+    }
+    scoutLater(shard);
+    Call<?, ?> scout = calls.remove();
+    resume(shard, call -> call.isOutOfTime() || leaders.containsKey(shard));
+    scout.resume();
+  }
+
+  private void onLeaderFound(int shard, String node) {
+    if (!node.equals(leaders.put(shard, node))) {
+      resume(shard, _ -> true);
+    }
+  }
+
+  private void resume(int shard, Predicate<Call<?, ?>> which) {
+    Deque<Call<?, ?>> calls = waiting.get(shard);
+    if (calls != null) {
+      List<Call<?, ?>> resumed = calls.stream().filter(which).toList();
+      calls.removeAll(Set.copyOf(resumed));
+      resumed.forEach(Call::resume);
+    }
   }
 
   private final class Call<Q extends MessageLite, A extends MessageLite> {
@@ -73,8 +122,9 @@ public final class ShardClient {
     private final int shard;
     private final Method<Q, A> method;
     private final Q request;
-    private final long searchEndNanos;
     private final long deadlineNanos;
+    private long searchStartNanos;
+    private long sentNanos;
     private int membersTried;
     private boolean redirected;
 
@@ -82,17 +132,47 @@ public final class ShardClient {
       this.shard = shard;
       this.method = method;
       this.request = request;
-      long now = context.loop().nanoTime();
-      this.deadlineNanos = now + timeout.toNanos();
-      this.searchEndNanos = now + Math.min(SEARCH.toNanos(), timeout.minus(PAUSE).toNanos());
+      this.searchStartNanos = context.loop().nanoTime();
+      this.deadlineNanos = searchStartNanos + timeout.toNanos();
     }
 
-    void send(String node) {
-      Duration left = Duration.ofNanos(deadlineNanos - context.loop().nanoTime());
-      caller.call(node, method, request, left)
+    void start() {
+      String leader = leaders.get(shard);
+      if (leader != null) {
+        send(leader);
+      } else {
+        tryNextMember();
+      }
+    }
+
+    void resume() {
+      membersTried = 0;
+      redirected = false;
+      if (isOutOfTime()) {
+        giveUp();
+      } else {
+        start();
+      }
+    }
+
+    boolean isOutOfTime() {
+      long now = context.loop().nanoTime();
+      return now - searchStartNanos >= SEARCH.toNanos() || deadlineNanos - now <= PAUSE.toNanos();
+    }
+
+    private void giveUp() {
+      result.completeExceptionally(
+          Code.UNAVAILABLE.because("shard " + shard + " has no leader within reach"));
+    }
+
+    private void send(String node) {
+      sentNanos = context.loop().nanoTime();
+      Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
+      caller
+          .call(node, method, request, left)
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
-              leaders.put(shard, node);
+              onLeaderFound(shard, node);
               result.complete(answer);
             } else {
               onFailure(node, Failure.of(thrown));
@@ -104,14 +184,19 @@ public final class ShardClient {
       if (failure.code() != Code.NOT_LEADER && failure.code() != Code.UNREACHABLE) {
         if (failure.mayHaveApplied()) {
           leaders.remove(shard, node);
+        } else if (failure.code().httpStatus() < 500) {
+          onLeaderFound(shard, node);
         }
         result.completeExceptionally(failure);
         return;
       }
       leaders.remove(shard, node);
-      if (context.loop().nanoTime() - searchEndNanos >= 0) {
-        result.completeExceptionally(
-            Code.UNAVAILABLE.because("shard " + shard + " has no leader within reach"));
+      long now = context.loop().nanoTime();
+      if (failure.code() == Code.NOT_LEADER && now - sentNanos > HELD.toNanos()) {
+        searchStartNanos = now;
+      }
+      if (isOutOfTime()) {
+        giveUp();
       } else if (!redirected && !failure.hint().isEmpty() && !failure.hint().equals(node)) {
         // One redirect at a time, because during an election two members can name each other.
         redirected = true;
@@ -121,21 +206,17 @@ public final class ShardClient {
       }
     }
 
-    void tryNextMember() {
+    private void tryNextMember() {
       redirected = false;
       directory
           .placement(shard)
           .whenComplete((placement, thrown) -> {
             if (thrown != null) {
               result.completeExceptionally(Failure.of(thrown));
-              return;
-            }
-            int position = membersTried++ % placement.getMembersCount();
-            String member = placement.getMembers(position);
-            if (position == 0 && membersTried > 1) {
-              context.loop().schedule(PAUSE, () -> send(leaders.getOrDefault(shard, member)));
+            } else if (membersTried < placement.getMembersCount()) {
+              send(placement.getMembers(membersTried++));
             } else {
-              send(member);
+              await(this);
             }
           });
     }

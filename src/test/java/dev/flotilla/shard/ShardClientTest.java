@@ -1,0 +1,96 @@
+package dev.flotilla.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardClientTest implements ShardClient.Directory {
+  private static final Placement PLACEMENT =
+      Placement.newBuilder().addAllMembers(List.of("a", "b", "c")).build();
+
+  private final World world = new World(1, Topologies.of("edge", "a", "b", "c"));
+  private ShardClient client;
+  private String leader = "";
+  private CompletableFuture<Answer> reply = completedFuture(Answer.getDefaultInstance());
+  private int asked;
+
+  @BeforeEach
+  void boot() {
+    world.boot(context ->
+        context
+            .network()
+            .serve(
+                ShardCalls.QUERY,
+                (_, _) -> {
+                  asked++;
+                  return context.name().equals(leader)
+                      ? reply
+                      : failedFuture(Code.NOT_LEADER.because(""));
+                }));
+    client = new ShardClient(world.context("edge"), this);
+  }
+
+  @Test
+  void callsThatWaitForAnElectionDoNotEachKeepAsking() {
+    var calls = Stream.generate(this::call).limit(1_000).toList();
+    world.runFor(Duration.ofSeconds(2));
+    leader = "c";
+    world.runFor(Duration.ofMillis(200));
+
+    assertThat(calls).allSatisfy(call -> assertThat(call).isCompleted());
+    assertThat(asked).isLessThan(4_200);
+  }
+
+  @Test
+  void everyWaitingCallEndsWhenNoLeaderAppears() {
+    var calls = Stream.generate(this::call).limit(1_000).toList();
+    world.runFor(Duration.ofMillis(5_200));
+
+    assertThat(calls).allSatisfy(call -> assertThat(call).isCompletedExceptionally());
+    assertThat(world.awaitFailure(calls.getLast()).code()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aCallThatALeaderHeldForLongFollowsItsSuccessor() {
+    CompletableFuture<Answer> held = new CompletableFuture<>();
+    leader = "a";
+    reply = held;
+    CompletableFuture<Answer> call = call();
+    world.runFor(Duration.ofSeconds(9));
+
+    leader = "b";
+    reply = completedFuture(Answer.getDefaultInstance());
+    held.completeExceptionally(Code.NOT_LEADER.because("it has handed over"));
+    world.runFor(Duration.ofMillis(200));
+
+    assertThat(call).isCompleted();
+  }
+
+  private CompletableFuture<Answer> call() {
+    return client.call(1, ShardCalls.QUERY, Query.getDefaultInstance(), Duration.ofSeconds(30));
+  }
+
+  @Override
+  public CompletableFuture<Placement> placement(int shard) {
+    return completedFuture(PLACEMENT);
+  }
+
+  @Override
+  public List<Placement> known() {
+    return List.of(PLACEMENT);
+  }
+}
