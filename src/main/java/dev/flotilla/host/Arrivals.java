@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
@@ -15,6 +16,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.EndMove;
 import dev.flotilla.wire.move.Parcel;
 import dev.flotilla.wire.move.Progress;
+import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.move.Unpack;
@@ -152,11 +154,16 @@ final class Arrivals {
               .setDestination(database.getRoute())
               .setProgress(progress)
               .build();
-      shards
-          .call(source.getShard(), MoveCalls.PULL, pull, PULL_TIMEOUT)
+      // A new round may freeze the source, so this shard first shows that it can still commit.
+      CompletableFuture<Void> ready =
+          progress.getPart() == Part.BETWEEN_ROUNDS
+              ? stored.thenCompose(_ -> leadership.confirmLeadership())
+              : completedFuture(null);
+      ready
+          .thenCompose(_ -> shards.call(source.getShard(), MoveCalls.PULL, pull, PULL_TIMEOUT))
           .thenAcceptBoth(stored, (pulled, _) -> onPulled(pulled))
           .exceptionally(thrown -> {
-            pullLater("its shard answers: " + Failure.of(thrown).getMessage());
+            onRefused(Failure.of(thrown));
             return null;
           });
     }
@@ -188,13 +195,20 @@ final class Arrivals {
         return;
       }
       arrived = true;
-      context.metrics().counter("flotilla.moves.arrived").increment();
       if (last.getStreamsCount() > 0) {
         leadership.objectAt(database.getRoute()).adoptStreams(last.getStreamsList());
       }
       turnstile.open(sequence);
       report();
       startCopies();
+    }
+
+    private void onRefused(Failure failure) {
+      if (failure.code() == Code.CONFLICT) {
+        // The sequencer that barred the move may have died before it could record that.
+        deadlineNanos = context.loop().nanoTime();
+      }
+      pullLater("its shard answers: " + failure.getMessage());
     }
 
     private void pullLater(String why) {

@@ -13,6 +13,7 @@ import dev.flotilla.wire.move.Depart;
 import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.Progress;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ final class CutOver {
   private static final String TIED = "one of its streams has temporary tables or PRAGMA settings";
 
   private final Loop loop;
+  private final Timer held;
   private final DataShard shard;
   private final Leadership leadership;
   private final Turnstile turnstile;
@@ -49,6 +51,7 @@ final class CutOver {
 
   CutOver(NodeContext context, DataShard shard, Leadership leadership, Turnstile turnstile) {
     this.loop = context.loop();
+    this.held = context.metrics().timer("flotilla.moves.held");
     this.shard = shard;
     this.leadership = leadership;
     this.turnstile = turnstile;
@@ -73,8 +76,9 @@ final class CutOver {
       return completedFuture(TIED);
     }
     turnstile.close(sequence);
+    long closedNanos = loop.nanoTime();
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
-    drain(sequence, loop.nanoTime() + DRAIN.toNanos(), drained);
+    drain(sequence, closedNanos + DRAIN.toNanos(), drained);
     attempt =
         drained
             .thenCompose(quiet ->
@@ -82,6 +86,7 @@ final class CutOver {
                     ? freeze(depart)
                     : completedFuture(BUSY))
             .whenComplete((_, _) -> {
+              held.record(Duration.ofNanos(loop.nanoTime() - closedNanos));
               restsUntilNanos = loop.nanoTime() + REST.toNanos();
               turnstile.open(sequence);
             });

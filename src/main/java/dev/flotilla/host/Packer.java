@@ -75,7 +75,7 @@ final class Packer {
     if (ObjectRecords.isFrozen(record) && at.getThrough().equals(volume.getHead())) {
       parcel.setHandover(
           Handover.newBuilder()
-              .setVolume(Volume.newBuilder().setHead(volume.getHead()).setFloor(volume.getFloor()))
+              .setVolume(volume.toBuilder().clearIsBranch().clearStagedParts())
               .setWrites(record.getWrites())
               .setRowsWritten(record.getRowsWritten())
               .setRowsRead(record.getRowsRead()));

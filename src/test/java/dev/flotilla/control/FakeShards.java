@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.RollCalls;
+import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -17,6 +19,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
@@ -63,6 +66,8 @@ final class FakeShards {
   /** Entries that move the cursor and do nothing else, to plant drift. */
   Predicate<Entry> skipped = _ -> false;
 
+  Stage answerToBar = Stage.BARRED;
+
   Predicate<String> refusesToFound = _ -> false;
 
   /** What each host says of the shards that it leads. */
@@ -80,6 +85,9 @@ final class FakeShards {
     network.serve(
         ShardCalls.FOLLOW,
         (_, follow) -> completedFuture(follow(led(follow.getShard()), follow.getEntriesList())));
+    network.serve(
+        MoveCalls.BAR,
+        (_, bar) -> completedFuture(bar.getDeparture().toBuilder().setStage(answerToBar).build()));
     network.serve(ShardCalls.DESCRIBE, (_, route) -> completedFuture(describe(route)));
     network.serve(ShardCalls.LIST_OBJECTS, (_, list) -> completedFuture(list(list)));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, change) -> completedFuture(change(change)));
@@ -148,6 +156,9 @@ final class FakeShards {
         put(shard, born);
       }
       case DATABASE_CHANGED -> put(shard, entry.getDatabaseChanged());
+      case MOVE_STARTED ->
+          put(shard, entry.getMoveStarted().toBuilder().setRoute(Changes.joining(entry)).build());
+      case MOVE_ENDED -> shard.objects.remove(entry.getMoveEnded().getVacated().getSequence());
       case OBJECT_RESTORED -> put(shard, entry.getObjectRestored());
       case DATABASE_DELETED -> remove(shard, entry.getDatabaseDeleted());
       case OBJECT_REMOVED -> remove(shard, entry.getObjectRemoved());

@@ -76,7 +76,10 @@ final class HostRig {
     Stream<Topology.Node> hosts = HOSTS.stream().map(name -> node(name, Role.HOST));
     world =
         new World(
-            1, new Topology(Stream.concat(hosts, Stream.of(node("test", Role.ROUTING))).toList()));
+            1,
+            new Topology(
+                Stream.concat(hosts, Stream.of(node("test", Role.ROUTING, Role.CONTROL)))
+                    .toList()));
     for (String name : HOSTS) {
       world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
     }
@@ -118,6 +121,10 @@ final class HostRig {
 
   Cursor delete(Database database) {
     return feed(database.getRoute().getShard(), Entry.newBuilder().setDatabaseDeleted(database));
+  }
+
+  long nextSequence() {
+    return sequence + 1;
   }
 
   Cursor feed(int shard, Entry.Builder entry) {
@@ -216,7 +223,7 @@ final class HostRig {
   }
 
   private Database create(Database.Builder database, int shard) {
-    long number = sequence + 1;
+    long number = nextSequence();
     database.setAccount(1).setLedgerShard(1).setName("db-" + number);
     database.setCreatedAtMillis(world.context("a").loop().wallMillis());
     database.getRouteBuilder().setId("id-" + number).setSequence(number).setShard(shard);
@@ -259,8 +266,8 @@ final class HostRig {
         .start();
   }
 
-  private static Topology.Node node(String name, Role role) {
-    return new Topology.Node(name, name, "region", Set.of(role));
+  private static Topology.Node node(String name, Role... roles) {
+    return new Topology.Node(name, name, "region", Set.of(roles));
   }
 
   private static final class Everywhere implements ShardClient.Directory {

@@ -32,6 +32,10 @@ enum Check {
   HONEST_CONFLICT,
   /** A branch starts as its source was at some time during the create, and stays apart from it. */
   FAITHFUL_BRANCH,
+  /** A move's target starts only from the source's freeze, and the catalog records that outcome. */
+  ONE_HOME,
+  /** The target has every revision that the source had, and the same pages in them. */
+  MOVE_KEEPS_HISTORY,
   /** A list shows every acknowledged create and delete. */
   COMPLETE_LIST,
   /** No error is one that this workload cannot deserve, such as a 500. */

@@ -67,6 +67,17 @@ enum PlantedBug {
       "routing/Rounds",
       "quorums.canRead(replica -> survey.counts(replica) || replica.equals(counted))",
       "true"),
+  FROZEN_MOVE_IS_CALLED_OFF("control/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
+  FREEZE_OVERRIDES_BAR("host/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
+  COPY_MISSES_A_CHANGED_PAGE(
+      "host/Backlog",
+      "pages.put(change.getPage(), version);",
+      "pages.putIfAbsent(change.getPage(), version);"),
+  NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG(
+      "host/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
+  RECEIPTS_STAY_BEHIND("host/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
+  MOVED_SIZE_COUNTS_TWICE("host/MoveState", "-1, -storageBytes(before.getVolume())", "-1, 0"),
+  OLD_TOKEN_IS_NOT_FOLLOWED("host/MoveState", "state.records.noteVacated(sequence, batch);", ""),
   DOUBLED_REPORT(
       "usage/LedgerShard",
       "total.getVersion() > counted(total).getVersion()",
@@ -85,7 +96,8 @@ enum PlantedBug {
       "host/DataShard", "state.totals.forEach(services.meter()::record);", ""),
   LIMIT_IS_HEARD_LATE(
       "usage/QuotaWatcher",
-      "schedule(PERIOD, this::ask)", "schedule(PERIOD.multipliedBy(20), this::ask)");
+      "schedule(PERIOD, this::ask)",
+      "schedule(PERIOD.multipliedBy(20), this::ask)");
 
   /** The class to change, under dev/flotilla. */
   final String file;

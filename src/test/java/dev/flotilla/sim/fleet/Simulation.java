@@ -27,6 +27,7 @@ final class Simulation implements AutoCloseable {
   private final Nemesis nemesis;
   private final Reshaper reshaper;
   private final Audit audit;
+  private final MoveInvariants moves;
 
   private Simulation(long seed) {
     this.scenario = Scenario.draw(new SplittableRandom(~seed));
@@ -41,6 +42,7 @@ final class Simulation implements AutoCloseable {
     this.nemesis = new Nemesis(fleet, scenario.faults());
     this.reshaper = new Reshaper(fleet, client, reshaping);
     this.audit = new Audit(fleet, management, transactions);
+    this.moves = new MoveInvariants(fleet);
     RaftInvariants.watch(fleet);
     FeedInvariants.watch(world);
   }
@@ -118,6 +120,7 @@ final class Simulation implements AutoCloseable {
       drain();
     }
     client.awaitOrphanedChanges();
+    moves.awaitEnds();
     fleet.awaitHealth();
     workload.tenants().forEach(Tenant::judge);
     workload.tenants().forEach(audit::requireExactBooks);

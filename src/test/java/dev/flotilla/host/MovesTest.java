@@ -1,0 +1,196 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.OTHER_SHARD;
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.hrana.StoreSql;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Pulled;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Usage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MovesTest extends OneDatabase {
+  private MoveRig moves;
+
+  @BeforeEach
+  void playTheSequencer() {
+    moves = new MoveRig(rig);
+  }
+
+  @Test
+  void theSourceForwardsUntilTheCatalogKnowsAndThenKeepsNothing() {
+    rig.run(database, fill(500));
+    Usage before = rig.describe(database).getUsage();
+    Database moving = moves.start(database, OTHER_SHARD);
+    moves.awaitArrival(moving);
+
+    Failure forwarded = world.awaitFailure(rig.send(rig.query(database, INSERT)));
+    assertThat(Forwarding.follow(database.getRoute(), forwarded)).isEqualTo(moving.getMovingTo());
+    assertThat(moves.bar(moving)).isEqualTo(Stage.FROZEN);
+
+    Database moved = moves.conclude(moving);
+    assertThat(rig.describe(moved).getUsage()).isEqualTo(before);
+    assertThat(rig.number(moved, COUNT)).isEqualTo(500);
+    Failure gone = world.awaitFailure(rig.send(rig.query(database, COUNT)));
+    assertThat(gone.code()).isEqualTo(Code.NOT_FOUND);
+    assertThat(Forwarding.mayBeElsewhere(gone)).isTrue();
+    world.runUntil(() -> rig.pageRecords("b", SHARD) == 0);
+  }
+
+  @Test
+  void aDeletedDatabaseIsNotLookedForElsewhere() {
+    moves.move(rig.create(), OTHER_SHARD);
+    rig.delete(database);
+    assertThat(Forwarding.mayBeElsewhere(world.awaitFailure(rig.send(rig.query(database, COUNT)))))
+        .isFalse();
+  }
+
+  @Test
+  void aBranchTakesItsHistoryThereAndBackAndLeavesItsOwnBranchesWhole() {
+    rig.run(database, fill(300));
+    Database branch = rig.branch(rig.snapshot(database));
+    rig.delete(database);
+    List<Long> moments = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      world.runFor(Duration.ofMillis(10));
+      rig.run(
+          branch, "DELETE FROM t WHERE rowid > " + (299 - 7 * i), i % 9 == 0 ? "VACUUM" : COUNT);
+      moments.add(rig.snapshot(branch).getRevision().getTimeMillis());
+    }
+    Database twig = rig.branch(rig.snapshot(branch));
+
+    Database back = moves.move(moves.move(branch, OTHER_SHARD), SHARD);
+    rig.run(back, "DELETE FROM t");
+    world.runFor(Duration.ofSeconds(5));
+
+    for (int i = 0; i < moments.size(); i++) {
+      var then = TakeSnapshot.newBuilder().setAtMillis(moments.get(i));
+      Database restored = rig.branch(world.await(rig.snapshot(back, then)));
+      assertThat(rig.number(restored, COUNT)).isEqualTo(299 - 7 * i);
+      assertIntact(restored);
+    }
+    assertThat(rig.number(twig, COUNT)).isEqualTo(26);
+    assertIntact(twig);
+    assertThat(rig.pageRecords("b", OTHER_SHARD)).isZero();
+  }
+
+  @Test
+  void aCopyGoesOnThroughWritesExpiryAndTheLossOfItsLeaders() {
+    rig.run(database, fill(1_000));
+    AtomicInteger parcels = new AtomicInteger(2);
+    world.network().dropIf(it -> it.body() instanceof Pulled && parcels.getAndDecrement() <= 0);
+    Database moving = moves.start(database, OTHER_SHARD);
+    world.runUntil(() -> parcels.get() < 0);
+
+    rig.run(database, "UPDATE t SET v = 1 WHERE rowid % 2");
+    world.machine("a").crash();
+    world.runFor(HostRig.HISTORY.multipliedBy(2));
+    rig.run(database, INSERT);
+    assertThat(moves.awaitReport(moving).getObstacle()).contains("its shard answers");
+    parcels.set(Integer.MAX_VALUE);
+    world.runFor(Duration.ofSeconds(10));
+
+    moves.awaitArrival(moving);
+    Database moved = moves.conclude(moving);
+    assertThat(rig.number(moved, "SELECT count(*) FROM t WHERE v = 1")).isEqualTo(501);
+    assertIntact(moved);
+  }
+
+  @Test
+  void idempotencyKeysGoAlong() {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      answers.add(rig.run(keyed(database, i)));
+    }
+    Database moved = moves.move(database, OTHER_SHARD);
+    for (int i = 0; i < answers.size(); i++) {
+      assertThat(rig.run(keyed(moved, i))).isEqualTo(answers.get(i));
+    }
+    assertThat(rig.number(moved, COUNT)).isEqualTo(answers.size());
+  }
+
+  @Test
+  void anIdleStreamGoesOnWhereItLeftOff() {
+    Query.Builder first = rig.open(database, "PRAGMA foreign_keys = OFF", fill(2), fill(3));
+    first.addRequests(
+        StreamRequest.newBuilder().setStoreSql(StoreSql.newBuilder().setSqlId(7).setSql(COUNT)));
+    String baton = rig.run(first).getBaton();
+    Database moved = moves.move(moves.move(database, OTHER_SHARD), SHARD);
+
+    Query.Builder next =
+        rig.open(
+            moved,
+            "SELECT last_insert_rowid() = 5 AND changes() = 3 AND total_changes() = 5",
+            "SELECT NOT foreign_keys FROM pragma_foreign_keys",
+            "DELETE FROM t WHERE 0",
+            "SELECT changes() = 0");
+    next.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(7);
+    Answer answer = rig.run(next.setBaton(baton));
+
+    assertThat(answer.getResultsList())
+        .map(result -> result.getOk().getExecute().getResult())
+        .map(it ->
+            it.getRowsCount() > 0
+                ? it.getRows(0).getValues(0).getInteger()
+                : it.getAffectedRowCount())
+        .containsExactly(1L, 1L, 0L, 1L, 5L);
+  }
+
+  @Test
+  void aMoveWaitsForATransactionWhileOtherQueriesGoOn() {
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    Database moving = moves.start(database, OTHER_SHARD);
+    long slowestNanos = 0;
+    for (int i = 0; i < 200; i++) {
+      long startNanos = world.nanos();
+      assertThat(rig.number(database, COUNT)).isZero();
+      slowestNanos = Math.max(slowestNanos, world.nanos() - startNanos);
+      world.runFor(Duration.ofMillis(20));
+    }
+    assertThat(Duration.ofNanos(slowestNanos)).isLessThan(Duration.ofMillis(200));
+
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+    moves.awaitArrival(moving);
+    assertThat(rig.number(moves.conclude(moving), COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void aStreamWithATemporaryTableHasTheMoveCalledOff() {
+    String baton = rig.run(rig.open(database, "CREATE TEMP TABLE u AS SELECT 4")).getBaton();
+    Database moving = moves.start(database, OTHER_SHARD);
+    assertThat(moves.awaitReport(moving).getObstacle()).contains("temporary tables");
+    assertThat(moves.bar(moving)).isEqualTo(Stage.BARRED);
+
+    Answer answer = rig.run(rig.query(database, "SELECT * FROM u").setBaton(baton));
+    assertThat(HostRig.number(answer)).isEqualTo(4);
+    world.runFor(Duration.ofSeconds(5));
+    rig.run(database, INSERT);
+
+    moves.abandon(moving);
+    world.runUntil(() -> rig.pageRecords("b", OTHER_SHARD) == 0);
+    assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isEqualTo(1);
+  }
+
+  private Query.Builder keyed(Database at, int number) {
+    return rig.query(at, "INSERT INTO t VALUES (1) RETURNING rowid, zeroblob(60000)")
+        .setIdempotencyKey("key-" + number);
+  }
+
+  private void assertIntact(Database at) {
+    assertThat(rig.number(at, "SELECT integrity_check = 'ok' FROM pragma_integrity_check")).isOne();
+  }
+}
