@@ -23,10 +23,13 @@ final class Inbound implements Connection.Owner {
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
 
   /**
-   * While bytes arrive that will have no answer soon, a sign of life goes back this often. A ping
-   * cannot do that job alone, because it may be queued behind a large message.
+   * While a frame is arriving, a sign of life goes back this often. A ping cannot do that job
+   * alone, because it may be queued behind a large message.
    */
   private static final long ALIVE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** For one-way messages, which are mostly heartbeats. {@link Link} waits a little longer. */
+  private static final long ONE_WAY_ALIVE_NANOS = Duration.ofMillis(250).toNanos();
 
   private sealed interface State {}
 
@@ -60,12 +63,12 @@ final class Inbound implements Connection.Owner {
 
   @Override
   public void onPartOfFrame() {
-    showLife();
+    showLife(ALIVE_NANOS);
   }
 
-  private void showLife() {
+  private void showLife(long periodNanos) {
     long now = endpoint.loop().nanoTime();
-    if (state instanceof Trusted && now - lastAliveNanos >= ALIVE_NANOS) {
+    if (state instanceof Trusted && now - lastAliveNanos >= periodNanos) {
       lastAliveNanos = now;
       connection.signal(Connection.ALIVE);
     }
@@ -80,7 +83,9 @@ final class Inbound implements Connection.Owner {
         endpoint.handshake().verify(hello, welcome, Proof.parseFrom(body));
         handshakeTimer.cancel();
         connection.trust(endpoint.maxMessageBytes());
-        Enums.getIfPresent(Method.Lane.class, hello.getLane()).toJavaUtil().ifPresent(connection::pace);
+        Enums.getIfPresent(Method.Lane.class, hello.getLane())
+            .toJavaUtil()
+            .ifPresent(connection::pace);
         state = new Trusted(hello.getFrom());
         onTrusted.accept(hello, connection);
       }
@@ -103,7 +108,7 @@ final class Inbound implements Connection.Owner {
     switch (kind) {
       case Connection.PING -> connection.signal(Connection.ALIVE);
       case Connection.MESSAGE -> {
-        showLife();
+        showLife(ONE_WAY_ALIVE_NANOS);
         endpoint.handlers().receive(peer, method, body);
       }
       case Connection.CALL ->

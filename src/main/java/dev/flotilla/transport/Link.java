@@ -23,6 +23,9 @@ final class Link {
   static final int SILENT_TICKS = 14;
   private static final int HANDSHAKE_TICKS = 60;
 
+  /** One-way messages call for a sign of life only once the last one is this old. */
+  private static final int ONE_WAY_TICKS = 6;
+
   private static final int MAX_MESSAGES = 1 << 16;
 
   private record Held(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {}
@@ -74,10 +77,11 @@ final class Link {
       dial();
       return;
     }
-    unacknowledged = true;
     if (call == null) {
+      unacknowledged |= quietTicks >= ONE_WAY_TICKS;
       connection.write(Connection.MESSAGE, 0, method.number(), message);
     } else {
+      unacknowledged = true;
       connection.write(Connection.CALL, calls.add(call), method.number(), message);
     }
   }

@@ -69,6 +69,16 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aPacedLaneAnswersEveryCall() {
+    var paced = ECHO.on(Method.Lane.TRUNK);
+    var calls = IntStream.range(0, 5_000).mapToObj(i -> a.call("b", paced, text("" + i))).toList();
+
+    for (int i = 0; i < calls.size(); i++) {
+      assertThat(calls.get(i).join()).isEqualTo(text("" + i));
+    }
+  }
+
+  @Test
   void callToSelfIsNotEncoded() {
     assertThat(a.call("a", ECHO, HELLO).join()).isSameAs(HELLO);
   }
