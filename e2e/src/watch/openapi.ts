@@ -73,6 +73,12 @@ async function tokenOf(account: Account, operation: Operation): Promise<string> 
         : "";
 }
 
+/** The fleet will call this node, so it gets an address of the test's own. */
+function spareNode(): object {
+  const example = paths["/admin/v1/nodes/{node}"]?.put?.requestBody?.content["application/json"];
+  return { ...(example?.example as object), host: "127.0.0.1", port: cluster.port + 20 };
+}
+
 /** Makes the call, and checks its answer against what is described for `status`. */
 async function check(operation: (typeof operations)[number], status: string, changes: Changes) {
   let path = operation.path;
@@ -86,7 +92,7 @@ async function check(operation: (typeof operations)[number], status: string, cha
     }
   }
   const [request] = Object.values(operation.requestBody?.content ?? {});
-  const example = request?.example;
+  const example = operation.operationId === "putNode" ? spareNode() : request?.example;
   if (request?.schema) {
     assert.ok(ajv.validate(request.schema, example), `the example: ${ajv.errorsText()}`);
   }
@@ -114,7 +120,7 @@ async function check(operation: (typeof operations)[number], status: string, cha
   }
 }
 
-/** How to get each error. 409 comes of doing the same thing again. */
+/** How to get each answer. A 409 mostly comes of doing the same thing again. */
 async function provoke(operation: Operation, status: string): Promise<Changes> {
   const named = operation.parameters?.filter((it) => it.in === "path").at(-1)?.name;
   switch (status) {
@@ -128,7 +134,18 @@ async function provoke(operation: Operation, status: string): Promise<Changes> {
       return { token: await (named ? tokenOf(stranger, operation) : acme.groupToken()) };
     case "404":
       return { parameters: { [named ?? "organization"]: "999999" } };
+    case "409":
+      return named === "node" ? { parameters: { node: "site-1-a" } } : {};
     default:
+      if (operation.operationId === "removeNode") {
+        ok(
+          await cluster.admin("/nodes/site-1-b", {
+            method: "PUT",
+            body: { ...spareNode(), drain: true },
+          }),
+        );
+        await cluster.healthy();
+      }
       return {};
   }
 }

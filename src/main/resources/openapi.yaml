@@ -370,6 +370,61 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/nodes/{node}:
+    put:
+      operationId: putNode
+      summary: Add a node, change its address, or drain it
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters: [{ $ref: "#/components/parameters/node" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [site, region, roles, host, port]
+              properties:
+                site: { type: string }
+                region: { type: string }
+                roles:
+                  type: array
+                  items: { type: string, enum: [edge, routing, host, control] }
+                host: { type: string }
+                port: { type: integer }
+                drain: { type: boolean }
+                revision: { type: integer }
+            example:
+              site: site-1
+              region: region-1
+              roles: [edge]
+              host: b.site-1.example.com
+              port: 7100
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/NodeChange" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+    delete:
+      operationId: removeNode
+      summary: Remove a drained node
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters: [{ $ref: "#/components/parameters/node" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/NodeChange" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/audit:
     get:
       operationId: audit
@@ -1183,6 +1238,12 @@ components:
       description: Only those of this organization.
       schema: { type: string }
       example: acme
+    node:
+      name: node
+      in: path
+      required: true
+      schema: { type: string }
+      example: site-1-b
   responses:
     BadRequest:
       description: A parameter or the body is wrong.
@@ -1200,7 +1261,7 @@ components:
       description: It exists already, or is in use.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Failure:
-      description: "429 and 503: nothing was or will be applied. 500 and 504: the outcome is unknown. 408 and 413: the request was too slow or too large."
+      description: "429 and 503: nothing was or will be applied. 500 and 504: the outcome is unknown. Any other status is a refusal, and its message says why."
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:
     Error:
@@ -1366,6 +1427,7 @@ components:
         - feed_sequence
         - feed_lag
         - stuck
+        - changes
         - load
         - sites
         - nodes
@@ -1380,6 +1442,7 @@ components:
           type: integer
           description: How many entries the furthest routing replica in reach is behind.
         stuck: { type: array, items: { type: string } }
+        changes: { type: array, items: { type: string } }
         load: { $ref: "#/components/schemas/Load" }
         sites:
           type: array
@@ -1440,6 +1503,7 @@ components:
         - site
         - region
         - roles
+        - state
         - reachable
         - feed_sequence
         - feed_lag
@@ -1451,6 +1515,7 @@ components:
         roles:
           type: array
           items: { type: string, enum: [edge, routing, host, control] }
+        state: { type: string, enum: [active, draining, drained] }
         reachable: { type: boolean }
         feed_sequence: { type: [integer, "null"] }
         feed_lag: { type: [integer, "null"] }
@@ -1603,3 +1668,9 @@ components:
         called_off:
           type: [string, "null"]
           description: Why the last move left it where it was.
+    NodeChange:
+      type: object
+      required: [name, state]
+      properties:
+        name: { type: string }
+        state: { type: string, enum: [active, draining, drained, removed] }

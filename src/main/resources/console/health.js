@@ -3,7 +3,7 @@
 /** @import { NodeState, ShardState, Status } from "#api" */
 /** @typedef {{ tone: import("./parts.js").Tone, text: string }} Health */
 
-export const URGENCY = { good: 0, warn: 1, bad: 2 };
+export const URGENCY = { good: 0, idle: 0.5, warn: 1, bad: 2 };
 
 /**
  * @param {Status} status
@@ -11,12 +11,18 @@ export const URGENCY = { good: 0, warn: 1, bad: 2 };
  */
 export function nodeHealth(status) {
   const stuck = new Set(status.stuck.map((reason) => reason.split(":")[0]));
-  return ({ name, load }) => {
+  return ({ name, state, load }) => {
+    if (state === "drained") {
+      return { tone: "idle", text: "Drained" };
+    }
     if (!load) {
       return { tone: "bad", text: "Down" };
     }
     if (stuck.has(name)) {
-      return { tone: "warn", text: "Stuck" };
+      return { tone: "warn", text: "Degraded" };
+    }
+    if (state === "draining") {
+      return { tone: "idle", text: "Draining" };
     }
     if (load.disk_free_bytes < 0.1 * load.disk_bytes) {
       return { tone: "warn", text: "Disk low" };

@@ -14,7 +14,7 @@ import { table } from "./table.js";
 /** @import { Health } from "./health.js" */
 
 const TOP = 5;
-const MAX_REASONS = 100;
+const MAX_SENTENCES = 100;
 const PROMISED_USAGE_LAG_MS = 5_000;
 const ACCOUNTS_PERIOD_MS = 30_000;
 
@@ -23,7 +23,14 @@ export function overview(_, signal) {
   const fleet = box("stack", note("Loading…"));
   const [shards, accounts] = [box("stack"), box("stack")];
   watch((status) => {
-    patch(fleet, verdict(status), charts(status.load), tiles(status), sites(status));
+    patch(
+      fleet,
+      verdict(status),
+      changes(status),
+      charts(status.load),
+      tiles(status),
+      sites(status),
+    );
     patch(shards, busiestShards(status));
   }, signal);
 
@@ -46,7 +53,7 @@ export function overview(_, signal) {
 /** @param {Status} status */
 function verdict({ ready, stuck, nodes, shards, sequencer }) {
   if (stuck.length === 0) {
-    const size = `${counted(nodes.length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
+    const size = `${counted(nodes.filter((node) => node.reachable).length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
     return box(
       "notice good",
       html("strong", {}, "Nothing is stuck. "),
@@ -56,17 +63,27 @@ function verdict({ ready, stuck, nodes, shards, sequencer }) {
   return box(
     `notice ${ready ? "warn" : "bad"}`,
     html("strong", {}, `${counted(stuck.length, "thing")} stuck. `),
-    ready ? "Queries and creates still work." : "Some calls are being refused.",
-    // The reasons that concern the whole fleet come last, and matter most.
-    html(
-      "ul",
-      {},
-      ...stuck
-        .slice(-MAX_REASONS)
-        .reverse()
-        .map((reason) => html("li", {}, reason)),
-    ),
+    ready
+      ? "Every shard has a leader, and a sequencer is active."
+      : "Some calls are being refused.",
+    list(stuck),
   );
+}
+
+/** @param {Status} status */
+function changes(status) {
+  const title = html("strong", {}, "Under way");
+  return html(
+    "div",
+    { class: "notice idle", hidden: status.changes.length === 0 },
+    title,
+    list(status.changes),
+  );
+}
+
+/** @param {string[]} sentences */
+function list(sentences) {
+  return html("ul", {}, ...sentences.slice(0, MAX_SENTENCES).map((it) => html("li", {}, it)));
 }
 
 /** @param {Load} now */
@@ -136,7 +153,10 @@ function tiles({ load, shards, feed_lag, feed_sequence }) {
 /** @param {Status} status */
 function sites(status) {
   const health = nodeHealth(status);
-  const nodesOf = Map.groupBy(status.nodes, (node) => node.site);
+  const nodesOf = Map.groupBy(
+    status.nodes.filter((node) => node.state !== "drained"),
+    (node) => node.site,
+  );
   return box(
     "columns sites",
     ...status.sites.map((it) => site(it, nodesOf.get(it.name) ?? [], health)),
@@ -150,7 +170,7 @@ function sites(status) {
  */
 function site({ name, region, load }, nodes, health) {
   const up = nodes.filter((node) => node.reachable).length;
-  const well = nodes.every((node) => health(node).tone === "good");
+  const well = up === nodes.length;
   const lamps = nodes.map((node) =>
     html("span", { class: health(node).tone, title: `${node.name}: ${health(node).text}` }),
   );

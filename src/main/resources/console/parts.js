@@ -3,7 +3,7 @@ import { html } from "./dom.js";
 import { percent } from "./format.js";
 
 /** @import { Child } from "./dom.js" */
-/** @typedef {"good" | "warn" | "bad"} Tone */
+/** @typedef {"idle" | "good" | "warn" | "bad"} Tone */
 
 /**
  * @param {string} title

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,17 +23,23 @@ final class ShardCommand {
         RISK
       })
   void override(
-      @Parameters(paramLabel = "SHARD", description = "Its number, from `flotilla status`.")
-          int shard,
+      @Parameters(
+              paramLabel = "SHARD",
+              arity = "1..*",
+              description = "Their numbers, from `flotilla status`.")
+          List<Integer> shards,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
       @Mixin Target target)
       throws IOException {
     checkArgument(accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RISK);
-    JsonNode answer =
-        target
-            .admin()
-            .at("shards", Integer.toString(shard), "override")
-            .post(Api.object().put("accept_data_loss", true));
-    target.print(answer, "Shard " + shard + " no longer waits. Follow it with `flotilla status`.");
+    for (int shard : shards) {
+      JsonNode answer =
+          target
+              .admin()
+              .at("shards", Integer.toString(shard), "override")
+              .post(Api.object().put("accept_data_loss", true));
+      target.print(
+          answer, "Shard " + shard + " no longer waits. Follow it with `flotilla status`.");
+    }
   }
 }

@@ -14,7 +14,7 @@ final class Cors {
 
   static Response preflight() {
     return Response.empty(204)
-        .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PATCH, DELETE")
+        .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
         // The wildcard does not cover Authorization.
         .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, *")
         .with(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "86400");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ready there is an active sequencer, shards of both kinds, and a leader for every shard
  * @param feedLag how many feed entries the furthest routing replica in reach is behind
- * @param stuck one sentence for each thing that is stuck, with the reason
+ * @param stuck one sentence for each thing that is stuck, with the reason, gravest first
  * @param changes one sentence for each change of nodes or shards that is under way
  */
 public record FleetStatus(
@@ -83,7 +84,8 @@ public record FleetStatus(
       Topology topology, List<Placement> placements, Map<String, NodeStatus> reports) {
     long head = reports.values().stream().mapToLong(NodeStatus::getFeedSequence).max().orElse(0);
     List<NodeState> nodes = new ArrayList<>();
-    List<String> stuck = new ArrayList<>();
+    List<String> silent = new ArrayList<>();
+    List<String> reported = new ArrayList<>();
     Map<Integer, Map<String, ReplicaStatus>> replicas = new HashMap<>();
     List<String> changes = List.of();
     String sequencer = null;
@@ -92,10 +94,11 @@ public record FleetStatus(
       NodeStatus report = reports.get(node.name());
       nodes.add(nodeState(topology, node, report, head));
       if (report == null) {
-        stuck.add(node.name() + ": does not answer");
+        silent.add(node.name() + ": does not answer");
         continue;
       }
-      report.getStuckList().forEach(reason -> stuck.add(node.name() + ": " + reason));
+      Reasons.fold(report.getStuckList())
+          .forEach(reason -> reported.add(node.name() + ": " + reason));
       for (ReplicaStatus replica : report.getReplicasList()) {
         replicas
             .computeIfAbsent(replica.getShard(), _ -> new LinkedHashMap<>())
@@ -115,7 +118,8 @@ public record FleetStatus(
             .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), Map.of())))
             .toList();
     List<String> obstacles = obstacles(sequencer != null, shards);
-    stuck.addAll(obstacles);
+    List<String> stuck =
+        Stream.of(Reasons.fold(obstacles), silent, reported).flatMap(List::stream).toList();
     long lag =
         nodes.stream()
             .mapToLong(node -> Objects.requireNonNullElse(node.feedLag(), 0L))
