@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * published entries and waits for no round, so it works in any outage but may be a moment behind.
  */
 public final class Search {
-  /** The keys that one search may visit: a few tens of milliseconds of a background thread. */
+  /** The keys that one search may visit: under 100 ms of a background thread. */
   static final int MAX_STEPS = 20_000;
 
   private final NodeContext context;
