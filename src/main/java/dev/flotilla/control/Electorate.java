@@ -24,7 +24,7 @@ final class Electorate {
   private static final Logger LOG = LoggerFactory.getLogger(Electorate.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** With fewer voters, the loss of one stops all changes. */
+  /** With voters in fewer sites, the loss of one stops all changes. */
   private static final int ENOUGH = 3;
 
   private final Term term;
@@ -82,12 +82,16 @@ final class Electorate {
                 voters.contains(node.name())
                     || (now.getNomineesList().contains(node.name()) && ready.test(node.name())))
             .toList();
-    if (wanted.size() < Math.min(ENOUGH, active.size())) {
+    if (sites(wanted) < Math.min(ENOUGH, sites(active))) {
       return now.getCurrent();
     }
     // An unpublished change binds every later sequencer, so the new voters must be able to act.
     Quorum next = Quorums.among(wanted);
     return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
+  }
+
+  private static long sites(List<Node> nodes) {
+    return nodes.stream().map(Node::site).distinct().count();
   }
 
   private void publish(@Nullable Entry earlier, Voters.Builder voters) {

@@ -7,6 +7,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.host.RollCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.ReplicaCalls;
@@ -36,7 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -70,8 +71,8 @@ final class FakeShards {
 
   Predicate<String> refusesToFound = _ -> false;
 
-  /** What each host says of the shards that it leads. */
-  Function<String, List<ShardLoad>> loads = _ -> List.of();
+  /** What its leader says of a data shard. */
+  IntFunction<ShardLoad> load = shard -> ShardLoad.newBuilder().setShard(shard).build();
 
   /** What each sequence number has meant. It must never mean anything else. */
   private final Map<Long, Entry> seen = new HashMap<>();
@@ -80,7 +81,7 @@ final class FakeShards {
 
   void serve(NodeContext context) {
     Network network = context.network();
-    RollCalls.serve(context, () -> loads.apply(context.name()));
+    RollCalls.serve(context, () -> loads(context.name()));
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,
@@ -106,6 +107,13 @@ final class FakeShards {
 
   boolean holds(Database database) {
     return of(database).objects.containsKey(database.getRoute().getSequence());
+  }
+
+  private List<ShardLoad> loads(String host) {
+    return shards.tailMap(Shards.FIRST_DATA_SHARD).entrySet().stream()
+        .filter(shard -> shard.getValue().members.getFirst().equals(host))
+        .map(shard -> load.apply(shard.getKey()))
+        .toList();
   }
 
   private Empty found(String host, Found found) {

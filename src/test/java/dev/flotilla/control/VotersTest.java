@@ -1,0 +1,158 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.NodeRecord.State;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The catalog's quorums, while routing replicas and control nodes come and go. */
+class VotersTest {
+  private static final List<Node> NEWCOMERS =
+      Stream.of("new-1", "new-2", "new-3", "new-4")
+          .map(it -> ElasticRig.site(it, "region-1"))
+          .toList();
+  private static final Node CONTROL =
+      new Node("central-new", "central", "central", Set.of(Role.CONTROL));
+  private static final List<String> FOUNDERS = List.of("site-1-a", "site-2-a", "site-3-a");
+
+  private final ElasticRig fleet =
+      new ElasticRig(
+          Topologies.fleet(3, 1, 1),
+          Stream.concat(NEWCOMERS.stream(), Stream.of(CONTROL)).toList());
+  private final CatalogRig rig = fleet.rig;
+  private final World world = fleet.world;
+
+  @Test
+  void replicasJoinAndLeaveWithoutCostingTheSequencerItsTerm() {
+    Database before = rig.create("before");
+    long epoch = rig.status("central-a").getSequencerEpoch();
+
+    fleet.add(NEWCOMERS);
+    fleet.drain(FOUNDERS);
+
+    assertThat(rig.status("central-a").getSequencerEpoch()).isEqualTo(epoch);
+    Database after = rig.create("after");
+    assertThat(rig.list("new-4-a")).containsExactly(after, before);
+  }
+
+  @Test
+  void aReplicaThatMissedTheChangeDoesNotDenyWhatOnlyTheNewVotersHold() {
+    world.network().isolate("site-1-a");
+    fleet.add(NEWCOMERS);
+    fleet.awaitRest();
+    world.network().isolate("site-2-a");
+    world.network().isolate("site-3-a");
+    Database created = rig.create("app");
+    world.machine("central-a").crash();
+    world.network().heal();
+    world.network().partition(NEWCOMERS.stream().map(Node::name).toList());
+    rig.runSeconds(2);
+
+    // All three of the voters that it knew of answer, and none has the entry.
+    assertThat(rig.lookUp("site-1-a", "app").getComplete()).isFalse();
+
+    world.network().heal();
+    rig.runSeconds(2);
+    assertThat(rig.lookUp("site-1-a", "app").getDatabasesList()).containsExactly(created);
+    assertThat(rig.lookUp("site-1-a", "other").getComplete()).isTrue();
+  }
+
+  @Test
+  void aChangeThatTheOldVotersHaveNotSeenPublishesNothing() {
+    long promotion = addUntilPromotion();
+    FOUNDERS.forEach(world.network()::isolate);
+    rig.runSeconds(1);
+
+    // The newcomers alone are a write quorum of the seven, but the founders would not know it.
+    assertThat(rig.status("central-a").getFeedSequence()).isPositive().isLessThan(promotion);
+  }
+
+  @Test
+  void aSequencerWithAnEmptyDiskAndAnOldFileFinishesAChangeThatOnlyTheStoreHolds() {
+    Database created = rig.create("app");
+    Machine control = world.machine("central-a");
+    addUntilPromotion();
+    world.network().isolate(control.name());
+    rig.runSeconds(1);
+    control.crash();
+    control.disk().wipe();
+    world.network().heal();
+    control.restart();
+    rig.awaitHealth();
+
+    fleet.drain(FOUNDERS);
+    assertThat(rig.list("new-1-a")).containsExactly(created);
+  }
+
+  @Test
+  void aNodeThatRestartsWithAnOldFileKnowsTheFleetFromItsDisk() {
+    Database created = rig.create("app");
+    fleet.add(NEWCOMERS);
+    fleet.drain(FOUNDERS);
+
+    world.machine("central-a").powerLoss();
+    world.machine("central-a").restart();
+    rig.awaitHealth();
+
+    assertThat(rig.delete("app")).isEqualTo(created);
+  }
+
+  @Test
+  void aDrainingSequencerMakesWay() {
+    fleet.add(List.of(CONTROL));
+    fleet.drain(List.of("central-a"));
+
+    assertThat(rig.sequencer()).isEqualTo(CONTROL.name());
+    assertThat(rig.shards.holds(rig.create("app"))).isTrue();
+  }
+
+  @Test
+  void aDrainWaitsForTheNodeThatIsToTakeItsPlace() {
+    fleet.put("new-1-a", State.ACTIVE);
+    fleet.put("site-3-a", State.DRAINING);
+    rig.runSeconds(30);
+
+    assertThat(rig.status("central-a").getChangesList())
+        .containsExactly(
+            "site-3-a is draining: it is still a member of 15 of the shards, and still counts in"
+                + " the catalog's quorums",
+            "new-1-a is joining: it votes once it has copied the catalog");
+  }
+
+  @Test
+  void changesThatWouldCrippleTheFleetAreRefused() {
+    assertThatThrownBy(() -> fleet.put("site-3-a", State.DRAINING))
+        .hasMessageContaining("3 must stay");
+    assertThatThrownBy(() -> fleet.put("central-a", State.DRAINING))
+        .hasMessageContaining("role control");
+    assertThatThrownBy(() -> fleet.put("new-1-a", State.DRAINING))
+        .hasMessageContaining("not in the fleet");
+    NodeRecord active = NodeRecord.newBuilder().setName("site-3-a").build();
+    assertThatThrownBy(() -> rig.manage(FleetCalls.REMOVE_NODE, active))
+        .hasMessageContaining("not drained");
+  }
+
+  /** Adds the newcomers, and gives the entry that makes all four voters as it enters the store. */
+  private long addUntilPromotion() {
+    fleet.add(NEWCOMERS);
+    world.runUntil(() -> lastStored().getVoters().getCurrent().getVotersCount() == 7);
+    return lastStored().getSequence();
+  }
+
+  private Entry lastStored() {
+    return rig.store.copy().rows().lastEntry().getValue();
+  }
+}
