@@ -1,13 +1,13 @@
 package dev.flotilla.control;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** Writes the sequencer's new entries to the central store, in batches. */
@@ -16,7 +16,7 @@ final class Writer {
    * Each batch costs a message and an fsync at every replica that publishing waits for, so small
    * ones keep this far apart for each of those.
    */
-  private static final Duration PAUSE_PER_REPLICA = Duration.ofNanos(750_000);
+  private static final Duration PAUSE_PER_REPLICA = Duration.ofMillis(1);
 
   /** Statements that follow each other without waiting for the loop, which may be busy. */
   private static final int MAX_STATEMENTS = 4;
@@ -76,7 +76,8 @@ final class Writer {
 
   private void write() {
     long after = stored;
-    List<Entry> entries = log.entries(after, Long.MAX_VALUE, MAX_STATEMENTS * CatalogStore.MAX_ROWS);
+    List<Entry> entries =
+        log.entries(after, Long.MAX_VALUE, MAX_STATEMENTS * CatalogStore.MAX_ROWS);
     List<List<Entry>> batches = new ArrayList<>();
     do {
       batches.add(CatalogStore.oneOperation(entries));
@@ -90,7 +91,8 @@ final class Writer {
         failure -> onFailure(failure, batches.size() == 1));
   }
 
-  private CompletableFuture<Void> append(CatalogStore store, long after, List<List<Entry>> batches) {
+  private CompletableFuture<Void> append(
+      CatalogStore store, long after, List<List<Entry>> batches) {
     List<Entry> first = batches.getFirst();
     List<List<Entry>> rest = batches.subList(1, batches.size());
     CompletableFuture<Void> written = store.append(term.epoch, after, first);

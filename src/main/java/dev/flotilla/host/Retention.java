@@ -1,12 +1,15 @@
 package dev.flotilla.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
+
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.host.ObjectRecord;
-import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountIds;
+import dev.flotilla.wire.routing.AccountList;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,20 +21,17 @@ record Retention(RoutingClient routing) {
 
   /** By account. One that cannot be looked up now is left out, so its history is kept. */
   CompletableFuture<Map<Long, Long>> millisOf(List<ObjectRecord> records) {
-    Map<Long, Long> periods = new HashMap<>();
-    CompletableFuture<?>[] lookups =
-        records.stream()
-            .map(record -> record.getDatabase().getAccount())
-            .distinct()
-            .map(id -> lookUp(id).thenAccept(period -> periods.put(id, period.toMillis())))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(lookups).handle((_, _) -> periods);
-  }
-
-  private CompletableFuture<Duration> lookUp(long account) {
+    if (records.isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    AccountIds.Builder accounts = AccountIds.newBuilder();
+    records.stream().map(it -> it.getDatabase().getAccount()).distinct().forEach(accounts::addIds);
     return routing
-        .call(RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(account).build(), TIMEOUT)
-        .thenApply(view -> periodOf(view.getAccount()));
+        .call(RoutingCalls.ACCOUNTS, accounts.build(), TIMEOUT)
+        .exceptionally(_ -> AccountList.getDefaultInstance())
+        .thenApply(found ->
+            found.getAccountsList().stream()
+                .collect(toMap(Account::getId, it -> periodOf(it).toMillis())));
   }
 
   private static Duration periodOf(Account account) {

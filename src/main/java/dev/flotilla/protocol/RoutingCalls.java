@@ -2,6 +2,8 @@ package dev.flotilla.protocol;
 
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.routing.AccountIds;
+import dev.flotilla.wire.routing.AccountList;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.routing.DatabasePage;
@@ -27,6 +29,11 @@ public final class RoutingCalls {
   public static final Method<AccountQuery, AccountView> ACCOUNT =
       new Method<>(
           201, "routing.account", Lane.REQUEST, AccountQuery.parser(), AccountView.parser());
+
+  /** Those of the accounts that the replica has now. */
+  public static final Method<AccountIds, AccountList> ACCOUNTS =
+      new Method<>(
+          206, "routing.accounts", Lane.REQUEST, AccountIds.parser(), AccountList.parser());
 
   /** {@code UNAVAILABLE} short of a full round. */
   public static final Method<ListDatabases, DatabasePage> LIST =

@@ -74,7 +74,7 @@ public final class Gateways implements Caller {
     return gatewaysByNode.computeIfAbsent(fromCentre ? node : context.name(), this::gatewaysOf);
   }
 
-  /** One in each site. Where a site has two replicas, each takes one direction. */
+  /** Each site's last replica, since its first relays usage. Each direction starts at one end. */
   private List<String> gatewaysOf(String siteNode) {
     List<Node> fleet = context.topology().nodes();
     List<Node> region =
@@ -84,11 +84,13 @@ public final class Gateways implements Caller {
             .toList();
     Map<String, String> bySite = new LinkedHashMap<>();
     for (Node node : region) {
-      if (node.has(Role.ROUTING) && (fromCentre || !bySite.containsKey(node.site()))) {
+      if (node.has(Role.ROUTING)) {
         bySite.put(node.site(), node.name());
       }
     }
-    return region.size() <= SMALL_REGION ? List.of() : List.copyOf(bySite.values());
+    List<String> gateways =
+        region.size() <= SMALL_REGION ? List.of() : List.copyOf(bySite.values());
+    return fromCentre ? gateways : gateways.reversed();
   }
 
   private final class Call<Q extends MessageLite, A extends MessageLite> {
@@ -126,7 +128,11 @@ public final class Gateways implements Caller {
       }
       return context
           .network()
-          .call(way.gateway(), fromCentre ? Gateway.FROM_CENTRE : Gateway.FROM_SITE, passage(left), left)
+          .call(
+              way.gateway(),
+              fromCentre ? Gateway.FROM_CENTRE : Gateway.FROM_SITE,
+              passage(left),
+              left)
           .handle((passed, thrown) -> {
             if (thrown != null) {
               boolean unsent = Failure.of(thrown).code() == Code.UNREACHABLE;

@@ -11,6 +11,8 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.routing.AccountIds;
+import dev.flotilla.wire.routing.AccountList;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.routing.DatabasePage;
@@ -57,6 +59,17 @@ final class Listings {
           }
           return found;
         });
+  }
+
+  AccountList accounts(AccountIds query) {
+    AccountList.Builder found = AccountList.newBuilder();
+    for (long id : query.getIdsList()) {
+      Entry entry = map.account(id);
+      if (entry != null) {
+        found.addAccounts(entry.getAccount());
+      }
+    }
+    return found.build();
   }
 
   private @Nullable AccountView view(AccountQuery query) {

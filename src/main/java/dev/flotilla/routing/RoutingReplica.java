@@ -115,6 +115,7 @@ public final class RoutingReplica {
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));
     serve(RoutingCalls.ACCOUNT, (_, query) -> listings.account(query));
+    serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(listings.accounts(query)));
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
     serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
     Search search = new Search(context, Space.ROUTING);

@@ -19,7 +19,8 @@ import org.rocksdb.RocksObject;
 
 /**
  * RocksDB's options for a node of 4 GiB, and the native objects behind them. The cache takes 256
- * MiB. The memtables take about as much, because the limit on the log flushes them.
+ * MiB. The memtables take about as much, because the limit on the log flushes them. A catalog's
+ * filters and indexes take about 7 bytes for each database.
  */
 final class Tuning implements AutoCloseable {
   /** A shard, a tag and an id: what the keys of one hot scan in {@link Space#STATE} share. */
@@ -74,6 +75,10 @@ final class Tuning implements AutoCloseable {
    */
   private ColumnFamilyOptions catalog() {
     return withMemtableBloom(common(inOrderAfter(1), 16 * MIB))
+        // Each create looks for its name in every run, so filters and indexes stay in memory,
+        // whole.
+        .setTableFormatConfig(
+            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(bloom))
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(10)
         .setCompactionOptionsUniversal(

@@ -27,7 +27,7 @@ public record Method<Q extends MessageLite, A extends MessageLite>(
 
     /** The least time between two writes to the socket. */
     public long paceNanos() {
-      return this == TRUNK ? 5_000_000 : 0;
+      return this == TRUNK ? 10_000_000 : 0;
     }
   }
 

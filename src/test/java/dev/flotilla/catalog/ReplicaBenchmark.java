@@ -90,7 +90,10 @@ public final class ReplicaBenchmark {
     for (int half = 0; half < 2; half++) {
       measure("Churn", churn / 2, () -> feed(churn / 2, CHURN_PER_SECOND, this::createOrDelete));
     }
-    measure("Look-ups", LOOKUPS, () -> onLoop(() -> lookUp(databases)));
+    for (int pass = 0; pass < 2; pass++) {
+      measure("Old names", LOOKUPS, () -> onLoop(() -> lookUp(0, databases)));
+      measure("New names", LOOKUPS, () -> onLoop(() -> lookUp(sequence, Long.MAX_VALUE)));
+    }
   }
 
   private void feed(long entries, int perSecond, Supplier<Entry.Builder> changes) {
@@ -151,10 +154,10 @@ public final class ReplicaBenchmark {
         .setDatabaseDeleted(create.getDatabaseCreated());
   }
 
-  private int lookUp(long databases) {
+  private int lookUp(long from, long until) {
     int found = 0;
     for (int i = 0; i < LOOKUPS; i++) {
-      long number = random.nextLong(databases);
+      long number = random.nextLong(from, until);
       found += log.map().database(number % ACCOUNTS, nameOf(number)) == null ? 0 : 1;
     }
     return found;

@@ -34,7 +34,7 @@ import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
-import dev.flotilla.wire.routing.AccountView;
+import dev.flotilla.wire.routing.AccountList;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
@@ -87,8 +87,8 @@ final class HostRig {
     Account account = Account.newBuilder().setId(1).setHistorySeconds(HISTORY.toSeconds()).build();
     test.network()
         .serve(
-            RoutingCalls.ACCOUNT,
-            (_, _) -> completedFuture(AccountView.newBuilder().setAccount(account).build()));
+            RoutingCalls.ACCOUNTS,
+            (_, _) -> completedFuture(AccountList.newBuilder().addAccounts(account).build()));
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
