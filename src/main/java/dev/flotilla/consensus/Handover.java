@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,11 @@ final class Handover {
   private final Collection<Progress> followers;
   private @Nullable Progress successor;
 
+  /** The follower that the state machine is preparing to hand over to. */
+  private @Nullable Progress heir;
+
+  private BiConsumer<String, Runnable> preparation = (_, proceed) -> proceed.run();
+
   /** Until the attempt under way is given up, or else until the next one may start. */
   private int ticksLeft;
 
@@ -38,16 +44,44 @@ final class Handover {
     return successor != null;
   }
 
+  /** Unless it is urgent, a hand-over waits until {@code preparation} runs what it is given. */
+  void prepareWith(BiConsumer<String, Runnable> preparation) {
+    this.preparation = preparation;
+  }
+
   void tick() {
     if (ticksLeft > 0) {
       ticksLeft--;
     } else if (successor != null) {
       successor = null;
       ticksLeft = RETRY_TICKS;
-    } else {
-      successor = choose().orElse(null);
-      ticksLeft = successor == null ? 0 : Timing.HANDOVER_TICKS;
+    } else if (isUrgent()) {
+      choose().ifPresent(this::begin);
+    } else if (heir == null) {
+      heir = choose().orElse(null);
+      if (heir != null) {
+        preparation.accept(heir.follower(), this::onPrepared);
+      }
     }
+  }
+
+  private void onPrepared() {
+    Progress prepared = heir;
+    heir = null;
+    if (prepared != null && successor == null && isFit(prepared, 1) && choose().isPresent()) {
+      begin(prepared);
+    } else if (successor == null && !isUrgent()) {
+      ticksLeft = RETRY_TICKS;
+    }
+  }
+
+  private void begin(Progress chosen) {
+    successor = chosen;
+    ticksLeft = Timing.HANDOVER_TICKS;
+  }
+
+  private boolean isUrgent() {
+    return !raft.wantsToLead() || raft.condition() != Condition.SOUND;
   }
 
   void completeIfReady(boolean hasServed) {
@@ -63,7 +97,7 @@ final class Handover {
     Membership membership = raft.log.membership();
     String self = raft.node.name();
     List<String> staying = membership.getTargetList();
-    if (!raft.wantsToLead() || raft.condition() != Condition.SOUND) {
+    if (isUrgent()) {
       return best(_ -> true, 1);
     }
     if (!staying.contains(self) && !Memberships.hasLearners(membership)) {
@@ -73,11 +107,15 @@ final class Handover {
     return preferred.equals(self) ? Optional.empty() : best(preferred::equals, Timing.STABLE_TICKS);
   }
 
+  private boolean isFit(Progress follower, int ticks) {
+    return follower.fitTicks() >= ticks
+        && Memberships.isVoter(raft.log.membership(), follower.follower());
+  }
+
   private Optional<Progress> best(Predicate<String> acceptable, int fitTicks) {
     Membership membership = raft.log.membership();
     return followers.stream()
-        .filter(each -> each.fitTicks() >= fitTicks && acceptable.test(each.follower()))
-        .filter(each -> Memberships.isVoter(membership, each.follower()))
+        .filter(each -> isFit(each, fitTicks) && acceptable.test(each.follower()))
         .max(
             Comparator.comparing(
                     (Progress each) -> each.follower().equals(membership.getPreferredLeader()))

@@ -70,6 +70,10 @@ final class Leader implements Role {
     return handover.isUnderWay();
   }
 
+  Handover handover() {
+    return handover;
+  }
+
   Collection<Progress> followers() {
     return followers.values();
   }

@@ -128,6 +128,7 @@ final class Member implements Replica {
       LOG.info("Leading shard {} in term {}", shard(), raft.term());
       context.metrics().counter("flotilla.raft.elections.won").increment();
       tenure = new Tenure(leader);
+      leader.handover().prepareWith((successor, proceed) -> prepare(leader, successor, proceed));
       machine.onLeading();
     }
   }
@@ -199,6 +200,24 @@ final class Member implements Replica {
       status.addStuck(
           "shard " + shard() + " has its latest log here, but no sound copy to go with it");
     }
+  }
+
+  /** The core calls this in the middle of a tick, so the state machine hears of it afterward. */
+  private void prepare(Leader leader, String successor, Runnable proceed) {
+    Runnable resume =
+        () -> {
+          if (leader() == leader) {
+            proceed.run();
+            settle();
+          }
+        };
+    context
+        .loop()
+        .execute(() -> {
+          if (machine != null && leader() == leader) {
+            machine.prepareHandOver(successor).thenRun(() -> context.loop().execute(resume));
+          }
+        });
   }
 
   private String roleName() {

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a Raft group replicates. Every method runs on the loop.
@@ -31,6 +32,14 @@ public interface StateMachine {
 
   /** This member leads, and has applied every entry of earlier terms. */
   void onLeading();
+
+  /**
+   * This leader means to hand over, and is in no hurry. It waits for the future, which must not
+   * fail or take long.
+   */
+  default CompletableFuture<Void> prepareHandOver(String successor) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** This member has stopped leading. It is called before pending proposals fail. */
   void onDeposed();

@@ -13,6 +13,7 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.shard.ObjectPage;
 import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.usage.Total;
@@ -29,6 +30,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   private final Services services;
   private @Nullable Leadership leadership;
+  private Bequest bequest = Bequest.getDefaultInstance();
 
   DataShard(Services services, Replica replica) {
     super(services.context(), replica);
@@ -52,6 +54,16 @@ final class DataShard extends Shard implements ShardState.Listener {
   /** For the placer. Only the leader knows it. */
   ShardLoad load() {
     return leadership().load.load();
+  }
+
+  /** Keeps the leader's idle streams for the moment that it takes to hand over. */
+  void expect(Bequest offered) {
+    bequest = offered;
+    context
+        .loop()
+        .schedule(
+            Farewell.HAND_OVER.multipliedBy(2),
+            () -> bequest = bequest.equals(offered) ? Bequest.getDefaultInstance() : bequest);
   }
 
   CompletableFuture<Void> propose(DataCommand.Builder command) {
@@ -114,7 +126,14 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onLeading() {
     super.onLeading();
     leadership = new Leadership(services, this);
+    leadership.inherit(bequest);
+    bequest = Bequest.getDefaultInstance();
     state.totals.forEach(services.meter()::record);
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareHandOver(String successor) {
+    return leadership().farewell.prepare(successor);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Replica;
@@ -11,6 +13,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.object.Residents;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
@@ -110,6 +113,12 @@ public final class Host {
   private void serve(Network network) {
     RollCalls.serve(context, this::loads);
     network.serve(
+        FleetCalls.BEQUEATH,
+        (_, bequest) -> {
+          shard(bequest.getShard(), DataShard.class).expect(bequest);
+          return completedFuture(Empty.getDefaultInstance());
+        });
+    network.serve(
         ShardCalls.FOUND,
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
@@ -153,7 +162,9 @@ public final class Host {
       return leader.moves.turnstile.await(route.getSequence()).thenCompose(_ -> query(query));
     }
     leader.load.onRequest(route.getSequence());
-    return leader.query(query);
+    return Farewell.concerns(query)
+        ? leader.farewell.admit(query, leader::query, this::query)
+        : leader.query(query);
   }
 
   /** Makes a call once its database is not in the middle of a cut-over. */

@@ -21,6 +21,7 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.routing.EntriesQuery;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.ObjectInfo;
@@ -50,6 +51,7 @@ final class Leadership implements Home {
   final ReadTally reads;
   final Moves moves;
   final LoadMeter load;
+  final Farewell farewell;
 
   private final Services services;
   private final DataShard shard;
@@ -70,6 +72,7 @@ final class Leadership implements Home {
     this.uploads = new Uploads(services, shard, this);
     this.reads = new ReadTally(shard::propose);
     this.moves = new Moves(services, shard, this);
+    this.farewell = new Farewell(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context().loop(), shard.state);
     this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot, load::onSwept);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
@@ -144,6 +147,18 @@ final class Leadership implements Home {
     awake.clear();
     objects.forEach(object -> object.stop(cause));
     moves.stop();
+    farewell.stop();
+  }
+
+  /** Takes up the idle streams of the last leader. */
+  void inherit(Bequest bequest) {
+    for (Bequest.Streams each : bequest.getDatabasesList()) {
+      try {
+        objectAt(each.getRoute()).adoptStreams(each.getStreamsList());
+      } catch (Failure gone) {
+        LOG.debug("Streams end with their database: {}", gone.getMessage());
+      }
+    }
   }
 
   void onChanged(Database database) {

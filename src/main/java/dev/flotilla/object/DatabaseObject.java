@@ -115,6 +115,10 @@ public final class DatabaseObject {
     return requests.isEmpty() && !idleStreams.hasTransaction();
   }
 
+  public boolean hasIdleTransaction() {
+    return idleStreams.hasTransaction();
+  }
+
   public boolean isInTransaction(String baton) {
     return idleStreams.isInTransaction(baton);
   }
@@ -124,7 +128,12 @@ public final class DatabaseObject {
     return idleStreams.pack();
   }
 
-  /** Takes over the streams that another shard's object packed. */
+  /** Those of the idle streams that can go on under another leader. */
+  public List<IdleStream> packPortableStreams() {
+    return idleStreams.packPortable();
+  }
+
+  /** Takes over the streams that another shard's object, or another leader's, packed. */
   public void adoptStreams(List<IdleStream> streams) {
     node.onBusy(this);
     streams.forEach(stream -> idleStreams.adopt(new Stream(this), stream));

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,20 +42,29 @@ final class IdleStreams {
     keep(stream, packed.getBaton(), /* inTransaction= */ false, packed.getSerializedSize());
   }
 
-  /** No worker touches an idle stream's session, so the loop may read it. */
+  /** Empty unless all of them can go on elsewhere. */
   Optional<List<IdleStream>> pack() {
+    return Optional.of(pack(_ -> true)).filter(packed -> packed.size() == streams.size());
+  }
+
+  /** A stream must not outlive its transaction, or the rest of that would commit by itself. */
+  List<IdleStream> packPortable() {
+    return pack(stream -> !stream.inTransaction);
+  }
+
+  /** No worker touches an idle stream's session, so the loop may read it. */
+  private List<IdleStream> pack(Predicate<Stream> wanted) {
     List<IdleStream> packed = new ArrayList<>();
     long bytes = 0;
     for (Stream stream : streams.values()) {
       StreamState state =
           stream.connection == null ? stream.carried : stream.connection.session.pack();
-      if (state == null || bytes > MAX_PACKED_BYTES) {
-        return Optional.empty();
+      if (state != null && wanted.test(stream) && bytes <= MAX_PACKED_BYTES) {
+        packed.add(IdleStream.newBuilder().setBaton(stream.baton).setState(state).build());
+        bytes += packed.getLast().getSerializedSize();
       }
-      packed.add(IdleStream.newBuilder().setBaton(stream.baton).setState(state).build());
-      bytes += packed.getLast().getSerializedSize();
     }
-    return Optional.of(packed);
+    return packed;
   }
 
   boolean isInTransaction(String baton) {

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.placer.RollCall;
 import dev.flotilla.wire.placer.SiteSummary;
 
@@ -20,6 +21,10 @@ public final class FleetCalls {
   /** Any host answers for itself and for the others that the call names. */
   public static final Method<RollCall, SiteSummary> ROLL_CALL =
       new Method<>(390, "host.roll_call", Lane.REQUEST, RollCall.parser(), SiteSummary.parser());
+
+  /** The member that is called takes these streams up, if it becomes the leader in a moment. */
+  public static final Method<Bequest, Empty> BEQUEATH =
+      new Method<>(391, "host.bequeath", Lane.REQUEST, Bequest.parser(), Empty.parser());
 
   private FleetCalls() {}
 }

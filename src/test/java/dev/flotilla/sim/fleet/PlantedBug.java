@@ -78,6 +78,20 @@ enum PlantedBug {
   RECEIPTS_STAY_BEHIND("host/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
   MOVED_SIZE_COUNTS_TWICE("host/MoveState", "-1, -storageBytes(before.getVolume())", "-1, 0"),
   OLD_TOKEN_IS_NOT_FOLLOWED("host/MoveState", "state.records.noteVacated(sequence, batch);", ""),
+  ROUND_USES_FILE(
+      "routing/Rounds",
+      "return log.map().fleet().quorums();",
+      "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
+  VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
+  DRAINED_TOO_SOON(
+      "control/Drains",
+      "Stream.concat(placement.getMembersList().stream(),"
+          + " placement.getWantedMembersList().stream())",
+      "Spread.target(placement).stream()"),
+  LEADERS_SEESAW(
+      "control/Balancer",
+      "spread.leaders(it) + 1 < spread.leaders(leader)",
+      "spread.leaders(it) < spread.leaders(leader)"),
   DOUBLED_REPORT(
       "usage/LedgerShard",
       "total.getVersion() > counted(total).getVersion()",

@@ -40,6 +40,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--messages", description = "With --replay, also log every message.")
   private boolean messages;
 
+  @Option(names = "--reshaping", description = "Run only the seeds that add and drain nodes.")
+  private boolean reshaping;
+
   private final long startNanos = System.nanoTime();
   private long clean;
   private long failed;
@@ -74,7 +77,9 @@ public final class Simulate implements Callable<Integer> {
   private void work(AtomicLong next) {
     for (long seed; !hasEnough() && (seed = next.getAndIncrement()) < from + seeds; ) {
       try {
-        onClean(Simulation.run(seed));
+        if (!reshaping || Simulation.reshapes(seed)) {
+          onClean(Simulation.run(seed));
+        }
       } catch (RuntimeException | Error thrown) {
         onFailed(seed, thrown);
       }

@@ -30,8 +30,8 @@ final class Simulation implements AutoCloseable {
   private final MoveInvariants moves;
 
   private Simulation(long seed) {
-    this.scenario = Scenario.draw(new SplittableRandom(~seed));
-    this.reshaping = Reshaping.draw(new SplittableRandom(seed).split(), scenario);
+    this.scenario = scenario(seed);
+    this.reshaping = reshaping(seed);
     this.world = new World(seed, reshaping.everyNode(), Scenario.LIMITS);
     this.random = world.random();
     this.fleet = new Fleet(world, scenario, reshaping.policy());
@@ -52,6 +52,18 @@ final class Simulation implements AutoCloseable {
     try (Simulation simulation = new Simulation(seed)) {
       return simulation.run();
     }
+  }
+
+  static boolean reshapes(long seed) {
+    return !reshaping(seed).isEmpty();
+  }
+
+  private static Scenario scenario(long seed) {
+    return Scenario.draw(new SplittableRandom(~seed));
+  }
+
+  private static Reshaping reshaping(long seed) {
+    return Reshaping.draw(new SplittableRandom(seed).split(), scenario(seed));
   }
 
   @Override

@@ -1,0 +1,122 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.move.IdleStream;
+import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets streams outlive a hand-over that can wait. Requests that would use or leave a stream are
+ * held back while open transactions end, and the idle streams then go to the successor. A request
+ * that is a whole stream by itself is never held, since the edge can resend it.
+ *
+ * <p>A baton names one state of its stream, so a bequest can be late or in vain, but never wrong.
+ */
+final class Farewell {
+  /** A transaction that stays open for longer is rolled back. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** A hand-over that has not happened by then has been given up. */
+  static final Duration HAND_OVER = Duration.ofSeconds(1);
+
+  private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_BEQUEST_BYTES = 8 << 20;
+
+  /** The turnstile's one gate, for all the shard's databases. */
+  private static final long SHARD = 0;
+
+  private final NodeContext context;
+  private final int shard;
+  private final Map<Long, DatabaseObject> awake;
+  private final Turnstile turnstile;
+  private int streamsAtWork;
+  private Loop.@Nullable Timer reopening;
+
+  Farewell(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
+    this.context = context;
+    this.shard = shard;
+    this.awake = awake;
+    this.turnstile = new Turnstile(context.loop());
+  }
+
+  static boolean concerns(Query query) {
+    return !query.getBaton().isEmpty()
+        || query.getRequestsCount() == 0
+        || !query.getRequestsList().getLast().hasClose();
+  }
+
+  /** Runs a query that it {@link #concerns} now, or has it sent in afresh after the hand-over. */
+  CompletableFuture<Answer> admit(
+      Query query,
+      Function<Query, CompletableFuture<Answer>> now,
+      Function<Query, CompletableFuture<Answer>> afresh) {
+    if (turnstile.isClosed(SHARD)) {
+      DatabaseObject object = awake.get(query.getRoute().getSequence());
+      if (object == null || !object.isInTransaction(query.getBaton())) {
+        return turnstile.await(SHARD).thenCompose(_ -> afresh.apply(query));
+      }
+    }
+    CompletableFuture<Answer> answer = now.apply(query);
+    streamsAtWork++;
+    answer.whenComplete((_, _) -> streamsAtWork--);
+    return answer;
+  }
+
+  /** Completes when the hand-over may go ahead. It never fails. */
+  CompletableFuture<Void> prepare(String successor) {
+    if (reopening != null) {
+      reopening.cancel();
+    }
+    turnstile.close(SHARD);
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    drain(context.loop().nanoTime() + PATIENCE.toNanos(), drained);
+    return drained
+        .thenCompose(_ -> bequeath(successor))
+        .handle((_, _) -> {
+          reopening = context.loop().schedule(HAND_OVER, this::stop);
+          return null;
+        });
+  }
+
+  void stop() {
+    turnstile.openAll();
+  }
+
+  private void drain(long deadlineNanos, CompletableFuture<Void> drained) {
+    boolean quiet =
+        streamsAtWork == 0 && awake.values().stream().noneMatch(DatabaseObject::hasIdleTransaction);
+    if (quiet || context.loop().nanoTime() - deadlineNanos >= 0) {
+      drained.complete(null);
+    } else {
+      context.loop().schedule(POLL, () -> drain(deadlineNanos, drained));
+    }
+  }
+
+  private CompletableFuture<?> bequeath(String successor) {
+    Bequest.Builder bequest = Bequest.newBuilder().setShard(shard);
+    long bytes = 0;
+    for (DatabaseObject object : awake.values()) {
+      List<IdleStream> streams = object.packPortableStreams();
+      bytes += streams.stream().mapToLong(IdleStream::getSerializedSize).sum();
+      if (!streams.isEmpty() && bytes <= MAX_BEQUEST_BYTES) {
+        bequest.addDatabasesBuilder().setRoute(object.database().getRoute()).addAllStreams(streams);
+      }
+    }
+    return bequest.getDatabasesCount() == 0
+        ? completedFuture(null)
+        : context.network().call(successor, FleetCalls.BEQUEATH, bequest.build(), TIMEOUT);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Members;
+import dev.flotilla.wire.shard.Answer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Streams, while their shard's leader moves from {@code a} to {@code b}. */
+class FarewellTest extends OneDatabase {
+  @Test
+  void anIdleStreamGoesOnUnderTheNewLeader() {
+    String baton = rig.run(rig.open(database, fill(3))).getBaton();
+
+    moveLeader();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(rig.describe(database).getLeader()).isEqualTo("b");
+    Answer answer = rig.run(rig.query(database, "SELECT last_insert_rowid()").setBaton(baton));
+    assertThat(HostRig.number(answer)).isEqualTo(3);
+  }
+
+  @Test
+  void theLeaderWaitsForATransactionAndHoldsBackOnlyNewStreams() {
+    world.runFor(Duration.ofSeconds(10));
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    moveLeader();
+    world.runFor(Duration.ofMillis(500));
+
+    CompletableFuture<Answer> held = rig.send(rig.open(database, "BEGIN", INSERT));
+    assertThat(rig.number(database, COUNT)).isZero();
+    assertThat(held).isNotDone();
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+
+    rig.run(rig.query(database, "COMMIT").setBaton(world.await(held).getBaton()));
+    assertThat(rig.describe(database).getLeader()).isEqualTo("b");
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void aTransactionThatStaysOpenEndsWithItsStreamAndSparesTheOthers() {
+    world.runFor(Duration.ofSeconds(10));
+    String stubborn = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    String idle = rig.run(rig.open(database, COUNT)).getBaton();
+
+    moveLeader();
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(world.awaitFailure(rig.send(rig.query(database, INSERT).setBaton(stubborn))).code())
+        .isEqualTo(Code.STREAM_EXPIRED);
+    assertThat(HostRig.number(rig.run(rig.query(database, COUNT).setBaton(idle)))).isZero();
+  }
+
+  @Test
+  void anOlderWishDoesNotUndoTheMove() {
+    moveLeader();
+    assertThat(wish("c", 1).getSettled()).isFalse();
+
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(rig.describe(database).getLeader()).isEqualTo("b");
+  }
+
+  private void moveLeader() {
+    wish("b", 2);
+  }
+
+  private Members wish(String leader, long version) {
+    ChangeMembers change =
+        ChangeMembers.newBuilder()
+            .setShard(HostRig.SHARD)
+            .addAllMembers(HostRig.HOSTS)
+            .setPreferredLeader(leader)
+            .setVersion(version)
+            .build();
+    return world.await(rig.call(HostRig.SHARD, ReplicaCalls.CHANGE_MEMBERS, change));
+  }
+}
