@@ -8,8 +8,17 @@ public sealed interface Claims {
 
   String slug();
 
-  /** Manages an account. It cannot run SQL, but can mint the tokens that do. */
-  record Api(long account, String slug, int ledgerShard) implements Claims {}
+  /**
+   * Manages an account. It cannot run SQL, but can mint the tokens that do.
+   *
+   * @param serial which of the account's API tokens this is
+   */
+  record Api(long account, String slug, int ledgerShard, long serial) implements Claims {
+    /** As the token that the account was born with has them. */
+    public Api(long account, String slug, int ledgerShard) {
+      this(account, slug, ledgerShard, 0);
+    }
+  }
 
   /** Runs SQL in one database, and never in a later one of the same name. */
   record ForDatabase(

@@ -13,6 +13,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /**
  * Mints and checks JWTs signed with HS256. Use it on the loop only.
@@ -30,9 +33,23 @@ import java.util.function.LongSupplier;
 public final class Tokens {
   private static final int CACHED_TOKENS = 100_000;
 
-  private record Verified(Claims claims, long expiresAtSeconds) {}
+  /** 32 bytes in base64, with no padding and no stray bits in the last character. */
+  private static final Pattern SIGNATURE = Pattern.compile("[\\w-]{42}[AEIMQUYcgkosw048]");
 
-  private final Map<String, Algorithm> keys = new LinkedHashMap<>();
+  private record Verified(Claims claims, long expiresAtSeconds, Key key) {}
+
+  private static final class Key {
+    final Algorithm algorithm;
+
+    /** When a token that it signed was last accepted. The metrics' thread reads it, unordered. */
+    long usedAtSeconds;
+
+    Key(String secret) {
+      this.algorithm = Algorithm.HMAC256(secret);
+    }
+  }
+
+  private final Map<String, Key> keys = new LinkedHashMap<>();
   private final String signingKeyId;
   private final LongSupplier wallMillis;
   private final Cache<String, Verified> verified =
@@ -41,7 +58,7 @@ public final class Tokens {
   /** The first secret signs. Tokens that the others signed are still accepted. */
   public Tokens(List<String> secrets, LongSupplier wallMillis) {
     checkArgument(!secrets.isEmpty(), "a secret is needed to sign tokens");
-    secrets.forEach(secret -> keys.put(keyId(secret), Algorithm.HMAC256(secret)));
+    secrets.forEach(secret -> keys.put(keyId(secret), new Key(secret)));
     this.signingKeyId = keyId(secrets.getFirst());
     this.wallMillis = wallMillis;
   }
@@ -53,7 +70,10 @@ public final class Tokens {
             .withClaim("acc", claims.account())
             .withClaim("org", claims.slug());
     switch (claims) {
-      case Claims.Api api -> jwt.withClaim("kind", "api").withClaim("ledger", api.ledgerShard());
+      case Claims.Api api ->
+          jwt.withClaim("kind", "api")
+              .withClaim("ledger", api.ledgerShard())
+              .withClaim("serial", api.serial());
       case Claims.ForDatabase database ->
           jwt.withClaim("kind", "db")
               .withClaim("name", database.name())
@@ -72,17 +92,29 @@ public final class Tokens {
     // Rounded up, so that a token lasts at least as long as was asked.
     lifetime.ifPresent(time ->
         jwt.withClaim("exp", Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds()));
-    return jwt.sign(requireNonNull(keys.get(signingKeyId)));
+    return jwt.sign(requireNonNull(keys.get(signingKeyId)).algorithm);
   }
 
   /** Throws {@code UNAUTHORIZED} unless this fleet minted the token and it has not expired. */
   public Claims verify(String token) {
     Verified known = requireNonNull(verified.get(token, this::checkSignature));
-    if (wallMillis.getAsLong() / 1000 >= known.expiresAtSeconds()) {
+    long nowSeconds = wallMillis.getAsLong() / 1000;
+    if (nowSeconds >= known.expiresAtSeconds()) {
       throw Code.UNAUTHORIZED.because(
           "the token expired at " + Instant.ofEpochSecond(known.expiresAtSeconds()));
     }
+    known.key().usedAtSeconds = nowSeconds;
     return known.claims();
+  }
+
+  /** Shows an operator whether a key is still in use, before it is retired. */
+  public void measure(MeterRegistry metrics) {
+    keys.forEach((id, key) ->
+        metrics.gauge(
+            "flotilla.token.key.last.used.seconds",
+            Tags.of("key", id),
+            key,
+            it -> it.usedAtSeconds));
   }
 
   private Verified checkSignature(String token) {
@@ -90,23 +122,31 @@ public final class Tokens {
       throw Code.UNAUTHORIZED.because("a token is needed: send Authorization: Bearer TOKEN");
     }
     DecodedJWT jwt;
+    Key key;
     try {
       jwt = JWT.decode(token);
       // The key fixes the algorithm. What the token's header claims is never consulted.
-      requireNonNull(keys.get(jwt.getKeyId())).verify(jwt);
+      key = requireNonNull(keys.get(jwt.getKeyId()));
+      key.algorithm.verify(jwt);
+      // The library also takes other spellings of a signature, each of which would be a new token.
+      checkArgument(SIGNATURE.matcher(jwt.getSignature()).matches());
     } catch (RuntimeException e) {
       // On some rubbish the library throws plain exceptions, and not its own.
-      throw Code.UNAUTHORIZED.because("the token is malformed, or was not signed by this cluster");
+      throw Code.UNAUTHORIZED.because(
+          "the token is malformed, or was not signed by a key that this fleet still has");
     }
     Instant expiry = jwt.getExpiresAtAsInstant();
-    return new Verified(claims(jwt), expiry == null ? Long.MAX_VALUE : expiry.getEpochSecond());
+    return new Verified(
+        claims(jwt), expiry == null ? Long.MAX_VALUE : expiry.getEpochSecond(), key);
   }
 
   private static Claims claims(DecodedJWT jwt) {
     long account = jwt.getClaim("acc").asLong();
     String slug = jwt.getClaim("org").asString();
     return switch (jwt.getClaim("kind").asString()) {
-      case "api" -> new Claims.Api(account, slug, jwt.getClaim("ledger").asInt());
+      case "api" ->
+          new Claims.Api(
+              account, slug, jwt.getClaim("ledger").asInt(), jwt.getClaim("serial").asLong());
       case "db" ->
           new Claims.ForDatabase(
               account,
@@ -131,7 +171,8 @@ public final class Tokens {
     };
   }
 
-  private static String keyId(String secret) {
+  /** Names a secret, and tells nothing of it. */
+  public static String keyId(String secret) {
     return Hashing.hmacSha256(secret.getBytes(UTF_8))
         .hashString("key id", UTF_8)
         .toString()

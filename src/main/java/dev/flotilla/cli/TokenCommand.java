@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "token",
     description = "Make and revoke tokens.",
+    subcommands = {ApiTokenCommand.class, KeyCommand.class},
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla token create shop --read-only --expiration 2w",
@@ -69,11 +70,5 @@ final class TokenCommand {
     }
     JsonNode answer = api.post(Api.object());
     target.print(answer, "Revoked the tokens of " + owner.name + ".");
-  }
-
-  @Command(name = "api", description = "Print an API token of the organization.")
-  void api(@Mixin Target target) throws IOException {
-    String token = target.organization().token();
-    target.print(Api.object().put("api_token", token), token);
   }
 }

@@ -1,21 +1,29 @@
 package dev.flotilla.control;
 
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the changes to accounts and their groups. */
 final class Accounts {
+  // An edge fetches an account with all of its groups and API tokens, so their numbers are bounded.
+  private static final int MAX_GROUPS = 1_000;
+  private static final int MAX_API_TOKENS = 100;
+
   private final Term term;
   private final CatalogMap map;
   private final Sequencer sequencer;
@@ -44,7 +52,8 @@ final class Accounts {
         Account.newBuilder()
             .setId(sequencer.nextSequence())
             .setSlug(slug)
-            .setLedgerShard(chooser.ledger());
+            .setLedgerShard(chooser.ledger())
+            .setApiTokens(withToken(ApiTokens.getDefaultInstance(), TokenLists.DEFAULT_NAME));
     if (create.hasStorageLimitBytes()) {
       account.setStorageLimitBytes(create.getStorageLimitBytes());
     }
@@ -72,6 +81,56 @@ final class Accounts {
     save(request, account.build(), existing);
   }
 
+  void createToken(Request<Account> request, ApiTokenName wanted) {
+    String name = wanted.getName();
+    changeTokens(
+        request,
+        wanted.getAccount(),
+        tokens -> {
+          if (TokenLists.find(tokens, name).isPresent()) {
+            throw Code.CONFLICT.because("an API token named " + name + " already exists");
+          }
+          // The operator's way in does not count, so that a full list cannot shut it.
+          if (tokens.getLiveCount() >= MAX_API_TOKENS && !name.equals(TokenLists.DEFAULT_NAME)) {
+            throw Code.BLOCKED.because(
+                "an organization can have " + MAX_API_TOKENS + " API tokens; revoke one first");
+          }
+          return withToken(tokens, name);
+        });
+  }
+
+  void revokeToken(Request<Account> request, ApiTokenName revoked) {
+    String name = revoked.getName();
+    changeTokens(
+        request,
+        revoked.getAccount(),
+        tokens ->
+            TokenLists.find(tokens, name)
+                .map(token -> TokenLists.without(tokens, token))
+                .orElseThrow(() -> Code.NOT_FOUND.because("there is no API token named " + name)));
+  }
+
+  private ApiTokens withToken(ApiTokens tokens, String name) {
+    return TokenLists.with(tokens, name, term.context.loop().wallMillis());
+  }
+
+  /** {@code change} refuses by throwing. */
+  private void changeTokens(Request<Account> request, long id, UnaryOperator<ApiTokens> change) {
+    Entry existing = map.account(id);
+    if (existing == null) {
+      request.refuse(null, noSuchAccount());
+      return;
+    }
+    Account.Builder account = existing.getAccount().toBuilder();
+    try {
+      account.setApiTokens(change.apply(account.getApiTokens()));
+    } catch (Failure refusal) {
+      request.refuse(existing, refusal);
+      return;
+    }
+    save(request, account.build(), existing);
+  }
+
   private static void save(Request<Account> request, Account account, @Nullable Entry earlier) {
     request.carryOut(
         Sequencer.replacing(earlier).setAccount(account).setShard(account.getLedgerShard()),
@@ -89,6 +148,9 @@ final class Accounts {
       request.refuse(null, noSuchAccount());
     } else if (map.group(wanted.getAccount(), name) != null) {
       request.refuse(latest, Code.CONFLICT.because("a group named " + name + " already exists"));
+    } else if (map.groups(wanted.getAccount()).size() >= MAX_GROUPS) {
+      request.refuse(
+          null, Code.BLOCKED.because("an organization can have " + MAX_GROUPS + " groups"));
     } else {
       Group group = wanted.toBuilder().setId(Ids.random(term.context.random())).build();
       request.carryOut(Entry.newBuilder().setGroupCreated(group), group);

@@ -17,6 +17,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
@@ -92,6 +93,14 @@ public final class Control {
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, office -> office.steward.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, office -> office.steward.nodes::remove);
+    serve(
+        ControlCalls.CREATE_API_TOKEN,
+        ApiTokenName::getAccount,
+        office -> office.accounts::createToken);
+    serve(
+        ControlCalls.REVOKE_API_TOKEN,
+        ApiTokenName::getAccount,
+        office -> office.accounts::revokeToken);
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(log, trimmer);
     context

@@ -25,6 +25,7 @@ public final class Edge {
       ShardClient shards,
       Quotas quotas) {
     Tokens tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
+    tokens.measure(context.metrics());
     Reads reads = new Reads(routing, shards);
     Locator locator = new Locator(context, reads);
     GroupCache groups = new GroupCache(context.loop(), reads);

@@ -6,6 +6,7 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
@@ -52,6 +53,14 @@ public final class ControlCalls {
   /** Raises the group's token generation by one. */
   public static final Method<RotateGroup, Group> ROTATE_GROUP =
       new Method<>(121, "control.rotate_group", Lane.REQUEST, RotateGroup.parser(), Group.parser());
+
+  public static final Method<ApiTokenName, Account> CREATE_API_TOKEN =
+      new Method<>(
+          180, "control.create_api_token", Lane.REQUEST, ApiTokenName.parser(), Account.parser());
+
+  public static final Method<ApiTokenName, Account> REVOKE_API_TOKEN =
+      new Method<>(
+          181, "control.revoke_api_token", Lane.REQUEST, ApiTokenName.parser(), Account.parser());
 
   /** Asks for repairs. The sequencer makes those that its own map bears out, at a limited rate. */
   public static final Method<Drift, Empty> REPAIR =

@@ -9,7 +9,6 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.wire.catalog.Group;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** An account's calls about itself, its groups and the locations that they can have. */
 final class AccountApi {
@@ -22,8 +21,9 @@ final class AccountApi {
   }
 
   void addTo(Routes routes) {
-    addForAnyAccount(routes, "GET /v1/locations", _ -> locations());
-    addForAnyAccount(routes, "GET /v1/organizations", this::listOwn);
+    routes.addForAnyAccount(management, "GET /v1/locations", (_, _, _) -> locations());
+    routes.addForAnyAccount(
+        management, "GET /v1/organizations", (account, _, _) -> listOwn(account));
     routes.addForAccount(management, "GET", "", (account, _, _) -> get(account));
     routes.addForAccount(management, "GET", "/usage", (account, _, _) -> usage(account));
     routes.addForAccount(management, "GET", "/groups", (account, _, _) -> listGroups(account));
@@ -54,16 +54,6 @@ final class AccountApi {
         "/groups/{group}/auth/rotate",
         (account, call, _) ->
             groups.rotate(account, call.get("group")).thenApply(_ -> Json.object()));
-  }
-
-  private void addForAnyAccount(
-      Routes routes, String route, Function<Claims.Api, CompletableFuture<?>> action) {
-    routes.add(
-        route,
-        call -> {
-          Claims.Api account = management.authorize(call.token());
-          return _ -> Routes.respond(action.apply(account));
-        });
   }
 
   private CompletableFuture<?> locations() {

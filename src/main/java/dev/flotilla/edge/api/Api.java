@@ -25,6 +25,7 @@ public final class Api implements Service {
     new MoveApi(edge.management()).addTo(routes);
     new NodeApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
+    new ApiTokenApi(edge.management()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }
 

@@ -55,7 +55,7 @@ final class OperatorApi {
   private CompletableFuture<?> create(Body body) {
     return accounts
         .create(body.string("slug"), body.count(LIMIT), history(body))
-        .thenApply(this::withToken);
+        .thenCompose(this::withToken);
   }
 
   private CompletableFuture<?> get(Routes.Call call) {
@@ -102,7 +102,7 @@ final class OperatorApi {
   }
 
   private CompletableFuture<?> mint(Routes.Call call) {
-    return accounts.get(call.get("org")).thenApply(this::withToken);
+    return accounts.get(call.get("org")).thenCompose(this::withToken);
   }
 
   private CompletableFuture<?> mintForDatabase(Routes.Call call) {
@@ -131,7 +131,10 @@ final class OperatorApi {
                 .putPOJO("usage", Views.usage(object.getUsage())));
   }
 
-  private ObjectNode withToken(Account account) {
-    return Views.account(account).put("api_token", accounts.apiToken(account));
+  private CompletableFuture<ObjectNode> withToken(Account account) {
+    return management
+        .apiTokens()
+        .forOperator(account)
+        .thenApply(token -> Views.account(account).put("api_token", token));
   }
 }

@@ -123,10 +123,22 @@ final class Routes {
   void addForAccount(Management management, String method, String path, AccountAction action) {
     add(
         method + " /v1/organizations/{org}" + path,
-        call -> {
-          Claims.Api account = management.authorize(call.token(), call.get("org"));
-          return body -> respond(action.run(account, call, new Body(body)));
-        });
+        call ->
+            ifLive(management, management.authorize(call.token(), call.get("org")), call, action));
+  }
+
+  /** Adds a route that takes any account's API token. */
+  void addForAnyAccount(Management management, String route, AccountAction action) {
+    add(route, call -> ifLive(management, management.authorize(call.token()), call, action));
+  }
+
+  private static Function<ByteString, CompletableFuture<Response>> ifLive(
+      Management management, Claims.Api account, Call call, AccountAction action) {
+    return body ->
+        management
+            .apiTokens()
+            .checkLive(account)
+            .thenCompose(_ -> respond(action.run(account, call, new Body(body))));
   }
 
   List<String> list() {

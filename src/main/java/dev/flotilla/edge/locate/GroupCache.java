@@ -5,9 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountQuery;
 import java.time.Duration;
@@ -16,10 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Accounts' groups as a routing replica had them a few seconds ago at most. If none can say, the
- * last answer stands, because queries must go on: a partition can delay a group's rotation.
+ * Accounts' groups and API tokens as a routing replica had them a few seconds ago at most. If none
+ * can say, the last answer stands, because queries must go on: a partition can delay a revocation.
  */
 public final class GroupCache {
   private static final int CACHED_ACCOUNTS = 50_000;
@@ -30,7 +35,11 @@ public final class GroupCache {
   /** An older answer is not used until it has been refreshed. */
   private static final Duration USABLE = Duration.ofSeconds(4);
 
+  /** What is left of a create's three seconds once the sequencer has had its time. */
+  private static final Duration MANAGEMENT_PATIENCE = Duration.ofMillis(700);
+
   private static final class Known {
+    @Nullable ApiTokens apiTokens;
     final Map<String, Group> groups = new HashMap<>();
     CompletableFuture<?> refresh = completedFuture(null);
     long askedAtNanos;
@@ -42,9 +51,20 @@ public final class GroupCache {
 
     Group group(String name) {
       if (!answered && !groups.containsKey(name)) {
-        throw Code.UNAVAILABLE.because("no routing replica can say whether the token is current");
+        throw unheard();
       }
       return groups.getOrDefault(name, Group.getDefaultInstance());
+    }
+
+    ApiTokens apiTokens() {
+      if (apiTokens == null) {
+        throw unheard();
+      }
+      return apiTokens;
+    }
+
+    void learn(ApiTokens heard) {
+      apiTokens = apiTokens == null ? heard : TokenLists.later(apiTokens, heard);
     }
 
     /** A replica that is behind must not undo a rotation. */
@@ -76,18 +96,38 @@ public final class GroupCache {
    */
   public CompletableFuture<Group> get(long account, String name) {
     Known known = of(account);
-    long ageNanos = loop.nanoTime() - known.askedAtNanos;
     boolean blind = !known.answered && !known.groups.containsKey(name);
+    return refreshed(account, known, blind).thenApply(_ -> known.group(name));
+  }
+
+  /** It fails as {@link #get} does, but waits less for a replica that is slow. */
+  public CompletableFuture<ApiTokens> apiTokens(long account) {
+    Known known = of(account);
+    CompletableFuture<?> ready = refreshed(account, known, known.apiTokens == null).copy();
+    if (!ready.isDone()) {
+      loop.schedule(MANAGEMENT_PATIENCE, () -> ready.complete(null));
+    }
+    return ready.thenApply(_ -> known.apiTokens());
+  }
+
+  private CompletableFuture<?> refreshed(long account, Known known, boolean blind) {
+    long ageNanos = loop.nanoTime() - known.askedAtNanos;
     if ((blind || ageNanos >= FRESH.toNanos()) && known.refresh.isDone()) {
       known.refresh =
           reads
               .fromRouting(RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(account).build())
-              .thenAccept(view -> adopt(known, view.getGroupsList()))
+              .thenAccept(view -> {
+                adopt(known, view.getGroupsList());
+                known.learn(view.getAccount().getApiTokens());
+              })
               .handle((_, _) -> known.askedAtNanos = loop.nanoTime());
     }
-    CompletableFuture<?> ready =
-        !blind && ageNanos < USABLE.toNanos() ? completedFuture(null) : known.refresh;
-    return ready.thenApply(_ -> known.group(name));
+    return !blind && ageNanos < USABLE.toNanos() ? completedFuture(null) : known.refresh;
+  }
+
+  /** Notes the API tokens of an account that this edge has just read or changed. */
+  public void learn(Account account) {
+    of(account.getId()).learn(account.getApiTokens());
   }
 
   /** Notes a change that this edge has just acknowledged. */
@@ -107,5 +147,9 @@ public final class GroupCache {
         .retainAll(groups.stream().map(Group::getName).collect(Collectors.toSet()));
     groups.forEach(known::learn);
     known.answered = true;
+  }
+
+  private static Failure unheard() {
+    return Code.UNAVAILABLE.because("no routing replica can say whether the token is current");
   }
 }

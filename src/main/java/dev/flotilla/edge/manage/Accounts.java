@@ -1,7 +1,6 @@
 package dev.flotilla.edge.manage;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.ControlCalls;
@@ -15,7 +14,6 @@ import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.UsageQuery;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,12 +21,10 @@ import java.util.concurrent.CompletableFuture;
 public final class Accounts {
   private final SequencerClient sequencer;
   private final Reads reads;
-  private final Tokens tokens;
 
-  Accounts(SequencerClient sequencer, Reads reads, Tokens tokens) {
+  Accounts(SequencerClient sequencer, Reads reads) {
     this.sequencer = sequencer;
     this.reads = reads;
-    this.tokens = tokens;
   }
 
   public CompletableFuture<Account> create(String slug, OptionalLong storageLimitBytes) {
@@ -67,10 +63,6 @@ public final class Accounts {
   /** The parts of an account that never change. It needs no round unless the account is new. */
   public CompletableFuture<Claims.Api> identify(String slug) {
     return find(slug, false).thenApply(Accounts::claims);
-  }
-
-  public String apiToken(Account account) {
-    return tokens.mint(claims(account), Optional.empty());
   }
 
   public CompletableFuture<Usage> usage(Claims.Api account) {

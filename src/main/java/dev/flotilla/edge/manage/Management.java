@@ -18,6 +18,7 @@ public final class Management {
   private final AdminToken adminToken;
   private final Tokens tokens;
   private final Accounts accounts;
+  private final ApiTokenRegistry apiTokens;
   private final Groups groups;
   private final Databases databases;
   private final Fleet fleet;
@@ -36,7 +37,8 @@ public final class Management {
     this.tokens = tokens;
     this.fleet = new Fleet(context, reads, sequencer);
     this.finder = new Finder(reads);
-    this.accounts = new Accounts(sequencer, reads, tokens);
+    this.accounts = new Accounts(sequencer, reads);
+    this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, groupCache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, groupCache);
     this.databases =
         new Databases(
@@ -54,7 +56,10 @@ public final class Management {
     adminToken.check(token);
   }
 
-  /** Throws a failure unless {@code token} is some account's API token. */
+  /**
+   * Throws a failure unless {@code token} was made as some account's API token. Whether it still is
+   * one is for {@link ApiTokenRegistry#checkLive}.
+   */
   public Claims.Api authorize(String token) {
     if (tokens.verify(token) instanceof Claims.Api account) {
       return account;
@@ -74,6 +79,10 @@ public final class Management {
 
   public Accounts accounts() {
     return accounts;
+  }
+
+  public ApiTokenRegistry apiTokens() {
+    return apiTokens;
   }
 
   public Groups groups() {

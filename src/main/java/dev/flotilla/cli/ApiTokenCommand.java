@@ -1,0 +1,65 @@
+package dev.flotilla.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "api",
+    description = "Print an API token of the organization, or manage its named ones.",
+    footerHeading = Main.EXAMPLES,
+    footer = {"  flotilla token api create deploys", "  flotilla token api revoke deploys"})
+final class ApiTokenCommand implements Callable<Integer> {
+  @Mixin private Target own;
+
+  @Override
+  public Integer call() throws IOException {
+    String token = own.organization().token();
+    own.print(Api.object().put("api_token", token), token);
+    return 0;
+  }
+
+  @Command(name = "create", description = "Print a new API token. It is shown only this once.")
+  void create(
+      @Parameters(paramLabel = "NAME", description = "Lower-case letters, digits and dashes.")
+          String name,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode created = tokens(target).at(name).post(Api.object());
+    target.print(created, created.path("token").asText());
+  }
+
+  @Command(name = "list", description = "List the API tokens that have not been revoked.")
+  void list(@Mixin Target target) throws IOException {
+    JsonNode answer = tokens(target).get();
+    Table table = new Table().row("NAME", "CREATED");
+    for (JsonNode token : answer.path("tokens")) {
+      table.row(token.path("name").asText(), token.path("created_at").asText());
+    }
+    target.print(answer, table);
+  }
+
+  @Command(name = "revoke", description = "Revoke an API token, but not the tokens that it minted.")
+  void revoke(
+      @Parameters(paramLabel = "NAME", description = "The token's name.") String name,
+      @Option(
+              names = {"-y", "--yes"},
+              description = "Don't ask first.")
+          boolean yes,
+      @Mixin Target target)
+      throws IOException {
+    Api api = tokens(target).at(name);
+    if (!yes) {
+      Prompt.confirm("Whoever holds the API token " + name + " will be locked out.", name);
+    }
+    target.print(api.delete(), "Revoked the API token " + name + ".");
+  }
+
+  private static Api tokens(Target target) throws IOException {
+    return new Api(target.edge(), "/v1/auth/api-tokens", target.organization().token());
+  }
+}
