@@ -1,5 +1,6 @@
 import "./api/management.js";
 import "./api/tokens.js";
+import "./api/api-tokens.js";
 import "./api/clients.js";
 import "./api/protocol.js";
 import "./api/sockets.js";

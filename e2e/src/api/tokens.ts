@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import { Database } from "../support/account.js";
 import { assertError, call } from "../support/http.js";
 import { eventually } from "../support/wait.js";
 import { cluster } from "./cluster.js";
@@ -13,7 +14,13 @@ describe("tokens", () => {
     const [header, claims] = database.token.split(".");
     const spliced = [header, claims, other.token.split(".")[2]].join(".");
     assertError(await call(`${database.url()}v2/pipeline`, { body: { requests: [] } }), 401);
-    for (const token of ["nonsense", spliced]) {
+    const last = database.token.charCodeAt(database.token.length - 1);
+    // These two spell the same signature in other ways.
+    const respelt = [
+      database.token.slice(0, -1) + String.fromCharCode(last + 1),
+      `${database.token}=`,
+    ];
+    for (const token of ["nonsense", spliced, ...respelt]) {
       assertError(await database.withToken(token).probe(), 401);
     }
   });
@@ -38,6 +45,17 @@ describe("tokens", () => {
     for (const token of [stranger.account.token, database.token, await account.groupToken()]) {
       assertError(await account.call("/databases", { token }), DENIED);
     }
+  });
+
+  it("do not open a later group of the same name", async () => {
+    const account = await cluster.newAccount();
+    const { groups, databases } = account.api();
+    await groups.create("team", "site-1");
+    const { jwt } = await groups.createToken("team");
+    await groups.delete("team");
+    await groups.create("team", "site-1");
+    const { id } = await databases.create("app", { group: "team" });
+    assertError(await new Database(account, "app", id, jwt).probe(), DENIED);
   });
 
   it("can be read-only", async () => {

@@ -11,6 +11,7 @@ import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.object.Residents;
+import dev.flotilla.object.Workers;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.FleetCalls;
@@ -39,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
@@ -55,7 +55,7 @@ public final class Host {
   public Host(
       NodeContext context,
       Session.Factory sessions,
-      Executor sqlWorkers,
+      Workers sqlWorkers,
       long objectMemoryBytes,
       Tuning tuning,
       RoutingClient routing,
@@ -102,6 +102,9 @@ public final class Host {
         replica.setBytes(data.state.summary().getBytes());
         if (data.replica().isLeading()) {
           replica.setRequestsPerSecond((double) data.load().getRequestsPerSecond());
+          if (!data.leadership().outdated().isEmpty()) {
+            status.addStuck("in shard " + replica.getShard() + ", " + data.leadership().outdated());
+          }
         }
       }
     }

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import dev.flotilla.storage.StoreFailure;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
@@ -57,15 +56,11 @@ final class Halt {
     MemorySegment java = arena.allocateFrom(Path.of("/proc/self/exe").toRealPath().toString());
     // Sockets and locks must not pass to the new program.
     MethodHandle closeRange =
-        libc("close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+        Libc.function("close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
     if ((int) closeRange.invokeExact(3, Integer.MAX_VALUE, CLOSE_RANGE_CLOEXEC) == 0) {
-      libc("execv", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS)).invokeExact(java, arguments);
+      Libc.function("execv", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS))
+          .invokeExact(java, arguments);
     }
     throw new IllegalStateException("close_range or execv failed");
-  }
-
-  private static MethodHandle libc(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

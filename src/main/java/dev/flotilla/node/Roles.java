@@ -9,6 +9,7 @@ import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
+import dev.flotilla.object.Workers;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingClient;
@@ -24,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,7 +35,7 @@ public final class Roles {
   /** What some roles need beyond the context. A supplier is called only by a node with its role. */
   public record Services(
       Supplier<Session.Factory> sessions,
-      Executor sqlWorkers,
+      Workers sqlWorkers,
       long objectMemoryBytes,
       Tuning replication,
       Supplier<CatalogStore> catalog,

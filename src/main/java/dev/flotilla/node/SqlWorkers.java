@@ -1,13 +1,22 @@
 package dev.flotilla.node;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.flotilla.object.Workers;
+import dev.flotilla.runtime.FairShares;
 import dev.flotilla.runtime.NettyLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that run SQL. There are many more than cores, so that the kernel shares the cores
@@ -15,9 +24,12 @@ import java.util.concurrent.locks.ReentrantLock;
  * thread, so one worker takes a whole turn's queries, and another joins only when the queue has
  * stalled or stays long.
  *
+ * <p>An account's tasks may hold only as many threads as are still free. The workers of heavy tasks
+ * together weigh as much as one thread, so any number of them leaves the loop its part of the core.
+ *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */
-final class SqlWorkers implements Executor {
+final class SqlWorkers implements Workers {
   /** When no worker has come for a task in this long, those at work have heavy ones. */
   private static final long STALL_NANOS = 500_000;
 
@@ -26,10 +38,11 @@ final class SqlWorkers implements Executor {
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  private record Queued(Runnable task, long nanos) {}
+  private record Queued(Runnable task, long account, long nanos) {}
 
   private final NettyLoop loop;
   private final ThreadFactory threads;
+  private final int maxThreads;
 
   // The loop's.
   private boolean dispatchDue;
@@ -39,19 +52,44 @@ final class SqlWorkers implements Executor {
   private final ReentrantLock lock = new ReentrantLock();
   private final Deque<Queued> tasks = new ArrayDeque<>();
   private final Deque<Condition> sleepers = new ArrayDeque<>();
-  private int unstarted;
+  private final List<Worker> workers = new ArrayList<>();
+  private final ListMultimap<Long, Queued> deferred = LinkedListMultimap.create();
+  private int busy;
+
+  /** Those that will come for a task, and so not the demoted. */
   private int awake;
+
   private long progressNanos;
 
   SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
     this.loop = loop;
     this.threads = Thread.ofPlatform().name("sql-", 1).daemon().stackSize(stackBytes).factory();
-    this.unstarted = maxThreads;
+    this.maxThreads = maxThreads;
   }
 
   @Override
-  public void execute(Runnable task) {
-    Queued queued = new Queued(task, loop.nanoTime());
+  public Executor of(long account) {
+    return task -> add(new Queued(task, account, loop.nanoTime()));
+  }
+
+  @Override
+  public void demote(Thread thread) {
+    lock.lock();
+    try {
+      for (Worker worker : workers) {
+        if (worker.thread.equals(thread) && worker.current != null && !worker.demoted) {
+          worker.demoted = true;
+          awake--;
+        }
+      }
+      List<Worker> heavy = workers.stream().filter(worker -> worker.demoted).toList();
+      heavy.forEach(worker -> requireNonNull(worker.niceness).shareWith(heavy.size()));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void add(Queued queued) {
     lock.lock();
     try {
       tasks.add(queued);
@@ -89,7 +127,7 @@ final class SqlWorkers implements Executor {
       }
       boolean stalled = awake == 0 || now - progressNanos > STALL_NANOS;
       boolean behind = awake < CORES - 1 && now - tasks.getFirst().nanos() > 2 * WATCH.toNanos();
-      if ((stalled || behind) && (!sleepers.isEmpty() || unstarted > 0)) {
+      if ((stalled || behind) && (!sleepers.isEmpty() || workers.size() < maxThreads)) {
         wakeOne(now);
         return tasks.size() > 1;
       }
@@ -104,34 +142,94 @@ final class SqlWorkers implements Executor {
     awake++;
     progressNanos = now;
     if (sleepers.isEmpty()) {
-      unstarted--;
-      threads.newThread(this::work).start();
+      Worker worker = new Worker();
+      workers.add(worker);
+      worker.thread.start();
     } else {
       sleepers.pop().signal();
     }
   }
 
-  private void work() {
-    Condition bed = lock.newCondition();
-    while (true) {
-      take(bed).run();
+  /** The rule of {@link FairShares}, counted only when it could bind. */
+  private boolean hasRoomFor(long account) {
+    int free = maxThreads - busy;
+    return busy < free || workers.stream().filter(it -> it.runsFor(account)).count() < free;
+  }
+
+  /** Gives each account that waits for its share another try. */
+  private void resumeDeferred() {
+    for (long account : List.copyOf(deferred.keySet())) {
+      if (hasRoomFor(account)) {
+        tasks.addFirst(deferred.get(account).removeFirst());
+      }
     }
   }
 
-  private Runnable take(Condition bed) {
-    lock.lock();
-    try {
-      while (tasks.isEmpty()) {
-        awake--;
-        sleepers.push(bed);
-        while (sleepers.contains(bed)) {
-          bed.awaitUninterruptibly();
+  private final class Worker {
+    final Thread thread = threads.newThread(this::work);
+    private final Condition bed = lock.newCondition();
+
+    // Guarded by the lock.
+    @Nullable Niceness niceness;
+    @Nullable Queued current;
+    boolean demoted;
+
+    boolean runsFor(long account) {
+      return current != null && current.account() == account;
+    }
+
+    private void work() {
+      Niceness own = new Niceness();
+      for (Queued next; (next = take(own)) != null; ) {
+        next.task().run();
+      }
+    }
+
+    /** Null once it has been demoted, because only a new thread has the ordinary priority. */
+    private @Nullable Queued take(Niceness own) {
+      lock.lock();
+      try {
+        niceness = own;
+        if (current != null) {
+          current = null;
+          busy--;
+        }
+        if (demoted || !deferred.isEmpty()) {
+          resumeDeferred();
+          loop.execute(SqlWorkers.this::dispatch);
+        }
+        if (demoted) {
+          workers.remove(this);
+          return null;
+        }
+        current = awaitTask();
+        busy++;
+        progressNanos = loop.nanoTime();
+        return current;
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private Queued awaitTask() {
+      while (true) {
+        Queued next = tasks.poll();
+        if (next == null) {
+          sleep();
+        } else if (hasRoomFor(next.account())) {
+          return next;
+        } else {
+          deferred.put(next.account(), next);
         }
       }
-      progressNanos = loop.nanoTime();
-      return tasks.remove().task();
-    } finally {
-      lock.unlock();
+    }
+
+    private void sleep() {
+      awake--;
+      sleepers.push(bed);
+      while (sleepers.contains(bed)) {
+        bed.awaitUninterruptibly();
+      }
     }
   }
 }

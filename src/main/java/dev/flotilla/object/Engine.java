@@ -55,7 +55,7 @@ final class Engine {
     this.object = object;
     this.pages = pages;
     this.progress = progress;
-    this.mailbox = MoreExecutors.newSequentialExecutor(node.workers);
+    this.mailbox = MoreExecutors.newSequentialExecutor(node.workers.of(account()));
   }
 
   // Messages from the loop.

@@ -14,7 +14,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -34,7 +33,7 @@ public final class Residents {
 
   final NodeContext context;
   final Session.Factory sessions;
-  final Executor workers;
+  final Workers workers;
   final Quotas quotas;
   final PageCache cache;
 
@@ -60,14 +59,14 @@ public final class Residents {
   public Residents(
       NodeContext context,
       Session.Factory sessions,
-      Executor workers,
+      Workers workers,
       Quotas quotas,
       long memoryBytes) {
     this.context = context;
     this.sessions = sessions;
     this.workers = workers;
     this.quotas = quotas;
-    this.watchdog = new Watchdog(context);
+    this.watchdog = new Watchdog(context, workers);
     this.cache = new PageCache(memoryBytes / 5);
     this.budgetBytes = memoryBytes - memoryBytes / 5;
 

@@ -16,8 +16,9 @@ import java.util.List;
  * ticks, so a pause of the whole process is blamed on nobody.
  *
  * <ul>
- *   <li>A heavy request's edge is told of it, and will not send it again if this node is lost. One
- *       that crashes SQLite is heavy too, because the JVM runs on while it writes its report.
+ *   <li>A heavy request's worker is demoted. Its edge is told, and will not send it again if this
+ *       node is lost. One that crashes SQLite is heavy too, because the JVM runs on while it writes
+ *       its report.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
  * </ul>
@@ -38,6 +39,7 @@ final class Watchdog {
   }
 
   private final NodeContext context;
+  private final Workers workers;
   private final Counter heavy;
   private final Counter abandoned;
 
@@ -47,7 +49,8 @@ final class Watchdog {
   private final List<Watched> watched = new ArrayList<>();
   private boolean ticking;
 
-  Watchdog(NodeContext context) {
+  Watchdog(NodeContext context, Workers workers) {
+    this.workers = workers;
     this.context = context;
     this.heavy = context.metrics().counter("flotilla.objects.heavy.requests");
     this.abandoned = context.metrics().counter("flotilla.objects.abandoned.requests");
@@ -89,6 +92,7 @@ final class Watchdog {
     }
     if (++it.runningTicks == HEAVY_TICKS) {
       heavy.increment();
+      workers.demote(worker);
       tellEdge(request);
     }
     if (nowNanos - request.deadlineNanos >= 0 && ++it.overdueTicks == GRACE_TICKS) {

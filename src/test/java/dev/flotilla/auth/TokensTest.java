@@ -32,7 +32,7 @@ class TokensTest {
     for (Claims claims :
         List.of(
             DATABASE,
-            new Claims.Api(7, "acme", 2),
+            new Claims.Api(7, "acme", 2, 5),
             new Claims.ForGroup(7, "acme", "default", "", 1, false))) {
       assertThat(signedWith("secret").verify(tokens.mint(claims, Optional.empty())))
           .isEqualTo(claims);

@@ -123,7 +123,7 @@ class DriftTest implements ShardState.Listener {
   private Roles.Services services(NodeContext context, Path temporary) {
     return new Roles.Services(
         () -> new Sessions(Sqlite.load(), context.limits(), context.loop()::nanoTime, temporary),
-        context.background(),
+        _ -> context.background(),
         1 << 20,
         Tuning.DEFAULT,
         () -> catalog,

@@ -256,7 +256,7 @@ final class HostRig {
     new Host(
             context,
             sessions,
-            context.background(),
+            _ -> context.background(),
             memoryBytes,
             Tuning.DEFAULT,
             new RoutingClient(context),

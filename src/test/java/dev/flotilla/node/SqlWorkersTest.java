@@ -2,10 +2,17 @@ package dev.flotilla.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.flotilla.runtime.NettyLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
@@ -18,7 +25,7 @@ class SqlWorkersTest {
 
   private final NettyLoop loop = new NettyLoop(Assertions::fail);
   private final SqlWorkers pool = new SqlWorkers(loop, THREADS, 1 << 20);
-  private final Executor workers = task -> loop.execute(() -> pool.execute(task));
+  private final Executor workers = of(1);
 
   @AfterEach
   void stopLoop() {
@@ -29,11 +36,54 @@ class SqlWorkersTest {
   void heavyTasksDoNotHoldUpTheNext() {
     CompletableFuture<Void> release = new CompletableFuture<>();
     for (int i = 0; i < THREADS - 1; i++) {
-      workers.execute(release::join);
+      of(100 + i).execute(release::join);
     }
 
     assertThat(CompletableFuture.supplyAsync(() -> "light", workers).join()).isEqualTo("light");
     release.complete(null);
+  }
+
+  @Test
+  void oneAccountTakesHalfOfTheThreadsAndItsOtherTasksWait() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Semaphore started = new Semaphore(0);
+    for (int i = 0; i < 100; i++) {
+      of(2)
+          .execute(() -> {
+            started.release();
+            release.join();
+          });
+    }
+    started.acquireUninterruptibly(THREADS / 2);
+
+    CompletableFuture.runAsync(() -> {}, workers).join();
+    assertThat(started.availablePermits()).isZero();
+    release.complete(null);
+    started.acquireUninterruptibly(100 - THREADS / 2);
+  }
+
+  @Test
+  void demotedWorkersLoseTheirPriorityAndAreReplaced() {
+    int ordinary = niceness();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    List<CompletableFuture<Integer>> heavy = new ArrayList<>();
+    for (int account = 0; account < THREADS; account++) {
+      CompletableFuture<Thread> worker = new CompletableFuture<>();
+      heavy.add(
+          CompletableFuture.supplyAsync(
+              () -> {
+                worker.complete(Thread.currentThread());
+                release.join();
+                return niceness();
+              },
+              of(account)));
+      worker.thenAcceptAsync(pool::demote, loop).join();
+    }
+    CompletableFuture<Integer> next = CompletableFuture.supplyAsync(() -> niceness(), workers);
+    release.complete(null);
+
+    assertThat(heavy).map(CompletableFuture::join).containsOnly(Math.max(ordinary, 10));
+    assertThat(next.join()).isEqualTo(ordinary);
   }
 
   @Test
@@ -51,5 +101,19 @@ class SqlWorkersTest {
             .toList();
 
     assertThat(used).hasSizeBetween(1, THREADS);
+  }
+
+  private Executor of(long account) {
+    return task -> loop.execute(() -> pool.of(account).execute(task));
+  }
+
+  private static int niceness() {
+    try {
+      String status = Files.readString(Path.of("/proc/thread-self/stat"));
+      return Integer.parseInt(
+          Splitter.on(' ').splitToList(status.substring(status.lastIndexOf(')'))).get(17));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

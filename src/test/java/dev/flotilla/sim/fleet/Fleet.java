@@ -175,7 +175,7 @@ final class Fleet implements AutoCloseable {
   private Roles.Services services(NodeContext context) {
     return new Roles.Services(
         () -> sessions(context),
-        context.background(),
+        _ -> context.background(),
         scenario.objectMemoryBytes(),
         scenario.tuning(),
         () -> store,

@@ -1,0 +1,47 @@
+package dev.flotilla.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
+
+/** Linux's priority of one thread. Without privileges it can be lowered, and never raised again. */
+final class Niceness {
+  private static final int PRIO_PROCESS = 0;
+  private static final int LOWEST = 19;
+
+  /** Each step of niceness divides a thread's share of a busy core by this. */
+  private static final double STEP = 1.25;
+
+  private static final MethodHandle GET_THREAD_ID =
+      Libc.function("gettid", FunctionDescriptor.of(JAVA_INT));
+  private static final MethodHandle SET_PRIORITY =
+      Libc.function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private final int threadId;
+  private int level;
+
+  /** Of the calling thread. */
+  Niceness() {
+    try {
+      threadId = (int) GET_THREAD_ID.invokeExact();
+    } catch (Throwable thrown) {
+      throw new IllegalStateException(thrown);
+    }
+  }
+
+  /** Makes {@code threads} threads like this one weigh no more than one ordinary thread. */
+  void shareWith(int threads) {
+    int wanted = Math.min(LOWEST, (int) Math.ceil(Math.log(threads) / Math.log(STEP)));
+    if (wanted <= level) {
+      return;
+    }
+    level = wanted;
+    try {
+      // It fails only if the whole process already runs at a lower priority.
+      int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, wanted);
+    } catch (Throwable thrown) {
+      throw new IllegalStateException(thrown);
+    }
+  }
+}
