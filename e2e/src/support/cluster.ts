@@ -51,7 +51,7 @@ export class Cluster {
     readonly dir: string,
     readonly port: number,
     readonly postgres: Postgres,
-    private readonly options: string[],
+    readonly options: string[],
   ) {}
 
   /** Chooses its folder and ports, and starts nothing. */

@@ -1,6 +1,8 @@
 package dev.flotilla.control;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
@@ -12,16 +14,25 @@ enum Dialect {
           "ApplicationName", "flotilla",
           "connectTimeout", "2",
           "socketTimeout", "10",
-          // A sequencer that is paused in a transaction must not lock its successor out.
-          "options", "-c idle_in_transaction_session_timeout=2000")),
+          // Given several hosts, the driver would stay with a standby that can write nothing.
+          "targetServerType", "primary"),
+      // Not as the driver's options, which the URL's own would replace. A sequencer that is paused
+      // in a transaction must not lock its successor out, and a statement that the driver has given
+      // up on must not go on waiting for a lock, with a connection of the server's.
+      List.of("SET idle_in_transaction_session_timeout = 2000", "SET statement_timeout = 9000")),
 
   /** The write-ahead log and the busy timeout let two control processes share the file. */
-  SQLITE("INTEGER", Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"));
+  SQLITE(
+      "INTEGER",
+      Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"),
+      List.of());
 
   private final String keyType;
   private final ImmutableMap<String, String> settings;
+  private final ImmutableList<String> setUp;
 
-  Dialect(String keyType, Map<String, String> settings) {
+  Dialect(String keyType, Map<String, String> settings, List<String> setUp) {
+    this.setUp = ImmutableList.copyOf(setUp);
     this.keyType = keyType;
     this.settings = ImmutableMap.copyOf(settings);
   }
@@ -41,6 +52,11 @@ enum Dialect {
   /** The type of a 64-bit primary key. */
   String keyType() {
     return keyType;
+  }
+
+  /** The statements with which each connection starts. */
+  List<String> setUp() {
+    return setUp;
   }
 
   Properties settings() {

@@ -21,6 +21,14 @@ import org.slf4j.LoggerFactory;
 public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JdbcCatalogStore.class);
 
+  /** PostgreSQL's driver logs a URL that it cannot read, password and all. */
+  private static final java.util.logging.Logger DRIVER_LOG =
+      java.util.logging.Logger.getLogger("org.postgresql");
+
+  static {
+    DRIVER_LOG.setLevel(java.util.logging.Level.OFF);
+  }
+
   private interface Query<T> {
     T run(Tables tables) throws SQLException;
   }
@@ -40,6 +48,18 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   public JdbcCatalogStore(String url) {
     this.url = url;
     this.dialect = Dialect.of(url);
+  }
+
+  /** Throws unless a driver can read the URL. The message leaves it out, for its password. */
+  public static void checkUrl(String url) {
+    Dialect _ = Dialect.of(url);
+    try {
+      DriverManager.getDriver(url);
+    } catch (SQLException e) {
+      throw new IllegalArgumentException(
+          "the catalog's URL must be like jdbc:postgresql://HOST:PORT/DATABASE?user=NAME, with"
+              + " special characters percent-encoded");
+    }
   }
 
   @Override

@@ -69,6 +69,9 @@ final class Tables {
   }
 
   void create() throws SQLException {
+    for (String setting : dialect.setUp()) {
+      update(setting, List.of());
+    }
     update(CREATE_HEAD, List.of());
     update(CREATE_FEED.formatted(dialect.keyType()), List.of());
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.control.JdbcCatalogStore;
 import dev.flotilla.control.Policy;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
@@ -103,9 +104,9 @@ public record FleetFile(
     checkArgument(hostLostAfterSeconds > 0, "host_lost_after_seconds must be above 0");
     checkArgument(shardBytes >= 1 << 20, "shard_bytes must be at least 1 MiB");
     checkArgument(objectMemoryBytes > 0, "object_memory_bytes must be above 0");
-    checkArgument(
-        catalogUrl == null || catalogUrl.matches("jdbc:(postgresql|sqlite):.+"),
-        "the catalog's URL must start with jdbc:postgresql: or jdbc:sqlite:");
+    if (catalogUrl != null) {
+      JdbcCatalogStore.checkUrl(catalogUrl);
+    }
     ConfigJson.override(Limits.DEFAULT, limits);
     checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null);
   }

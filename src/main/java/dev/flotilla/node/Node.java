@@ -178,7 +178,7 @@ public final class Node {
     String embedded = "jdbc:sqlite:" + fleetPath.toAbsolutePath().resolveSibling("catalog.db");
     return new Roles.Services(
         () -> new Sessions(loadSqlite(), context.limits(), loop::nanoTime, tempDir),
-        new SqlWorkers(loop, SQL_THREADS, Sqlite.STACK_BYTES),
+        new SqlWorkers(loop, SQL_THREADS, Sqlite.STACK_BYTES).measuredBy(metrics),
         fleet.objectMemoryBytes(),
         Tuning.DEFAULT,
         () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded)),

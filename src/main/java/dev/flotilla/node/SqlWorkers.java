@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import dev.flotilla.object.Workers;
 import dev.flotilla.runtime.FairShares;
 import dev.flotilla.runtime.NettyLoop;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,6 +66,11 @@ final class SqlWorkers implements Workers {
     this.loop = loop;
     this.threads = Thread.ofPlatform().name("sql-", 1).daemon().stackSize(stackBytes).factory();
     this.maxThreads = maxThreads;
+  }
+
+  SqlWorkers measuredBy(MeterRegistry metrics) {
+    metrics.gauge("flotilla.sql.workers.busy", this, it -> it.busy);
+    return this;
   }
 
   @Override

@@ -23,6 +23,7 @@ public final class Failure extends RuntimeException {
     NOT_FOUND(6, 404),
     CONFLICT(7, 409),
     TOO_LARGE(8, 413),
+    TOO_SLOW(15, 408),
     OVERLOADED(9, 429),
     UNAVAILABLE(10, 503),
     /** The request never left this node, so another node may be tried. */

@@ -6,6 +6,7 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.collect.Comparators;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sqlite.VfsFile;
 import java.lang.foreign.MemorySegment;
@@ -91,13 +92,14 @@ final class DatabaseFile implements VfsFile {
       }
       gate.afterWriteLock();
     }
-    access = wanted;
+    // By the contract, a lock never lowers the level, and an unlock never raises it.
+    access = Comparators.max(access, wanted);
     return true;
   }
 
   @Override
   public void unlock(Access kept) {
-    access = kept;
+    access = Comparators.min(access, kept);
     if (!sealed) {
       releaseUnwantedLocks();
     }

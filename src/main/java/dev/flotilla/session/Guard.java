@@ -14,6 +14,7 @@ final class Guard {
   private @Nullable Traits compiling;
   private boolean appliesSettings = true;
   private boolean settingsChanged;
+  private boolean vacuuming;
 
   /** Until {@link #endCompiling}, actions are the tenant's own, and are noted in the result. */
   Traits beginCompiling(boolean applySettings) {
@@ -25,6 +26,15 @@ final class Guard {
   void endCompiling() {
     compiling = null;
     appliesSettings = true;
+  }
+
+  /** Whether the statement that is running is a VACUUM. */
+  boolean isVacuuming() {
+    return vacuuming;
+  }
+
+  void endStatement() {
+    vacuuming = false;
   }
 
   /** Whether a PRAGMA has left something on the connection that cannot be taken back. */
@@ -46,6 +56,7 @@ final class Guard {
         if (compiling != null || !subject.isEmpty()) {
           throw refuse("ATTACH, DETACH and VACUUM INTO are not allowed");
         }
+        vacuuming = true;
       }
       case FUNCTION -> {
         if (detail.equals("load_extension") || detail.equals("fts3_tokenizer")) {

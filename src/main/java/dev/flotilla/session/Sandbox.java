@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.BLOCKED;
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_READONLY;
 
 import dev.flotilla.sqlite.Action;
@@ -9,6 +10,7 @@ import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private final Path tempDir;
+  private final long transactionBytes;
   private final Guard guard = new Guard();
   private final Allowance memory;
   private final Allowance stagedPages;
@@ -29,6 +32,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   Sandbox(Sessions.Shared shared, Backing backing) {
     this.backing = backing;
     this.tempDir = shared.tempDir();
+    this.transactionBytes = shared.limits().transactionBytes();
     this.memory = new Allowance(shared.memory());
     this.stagedPages = new Allowance(shared.stagedPages());
     this.temporaryFiles = new Allowance(shared.temporaryFiles());
@@ -49,6 +53,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void relax() {
     terms = null;
     running = null;
+    guard.endStatement();
   }
 
   Guard guard() {
@@ -62,7 +67,22 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public VfsFile createTemporaryFile() throws IOException {
-    return new DiskFile(tempDir, temporaryFiles::take);
+    return new DiskFile(tempDir, guard.isVacuuming() ? vacuumCharge() : temporaryFiles::take);
+  }
+
+  /** A VACUUM writes its whole copy back in one transaction, so a larger copy is work in vain. */
+  private LongConsumer vacuumCharge() {
+    long limitBytes = temporaryFiles.usedBytes() + transactionBytes + DiskFile.LEAST_BYTES;
+    return bytes -> {
+      if (bytes > 0 && temporaryFiles.usedBytes() + bytes > limitBytes) {
+        throw SQLITE_FULL.because(
+            ("VACUUM would rewrite more than the limit of %s on the bytes that a transaction"
+                    + " changes; free pages are reused and not counted as storage, and to repack"
+                    + " the rest, export a dump and import it")
+                .formatted(SqlFailure.size(transactionBytes)));
+      }
+      temporaryFiles.take(bytes);
+    };
   }
 
   @Override

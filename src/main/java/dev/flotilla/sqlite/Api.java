@@ -8,6 +8,7 @@ import java.lang.foreign.SymbolLookup;
 final class Api {
   final NativeFunction libversion;
   final NativeFunction libversionNumber;
+  final NativeFunction threadsafe;
   final NativeFunction config;
   final NativeFunction initialize;
   final NativeFunction vfsFind;
@@ -69,6 +70,7 @@ final class Api {
   Api(SymbolLookup library) {
     libversion = find(library, "sqlite3_libversion");
     libversionNumber = find(library, "sqlite3_libversion_number");
+    threadsafe = find(library, "sqlite3_threadsafe");
     config = find(library, "sqlite3_config");
     initialize = find(library, "sqlite3_initialize");
     vfsFind = find(library, "sqlite3_vfs_find");

@@ -87,6 +87,7 @@ public final class Connection implements AutoCloseable {
   private History inherited = History.NONE;
   private long inheritedChanges;
   private long netRowsAdded;
+  private volatile boolean refusesPatterns;
 
   private Connection(Api api, Supervisor supervisor) {
     this.api = api;
@@ -165,6 +166,7 @@ public final class Connection implements AutoCloseable {
    */
   public synchronized void refusePatterns() {
     if (handle != NULL) {
+      refusesPatterns = true;
       setLimit(Limit.PATTERN_BYTES, 0);
     }
   }
@@ -286,6 +288,13 @@ public final class Connection implements AutoCloseable {
   }
 
   SqliteException error(int code) {
+    if (refusesPatterns) {
+      try {
+        supervisor.checkProgress();
+      } catch (RuntimeException realReason) {
+        callbackFailed(realReason);
+      }
+    }
     Throwable cause = callbackFailure;
     return new SqliteException(code, Memory.getString(api.errmsg.call(handle)), cause);
   }

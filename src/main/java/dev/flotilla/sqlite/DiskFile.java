@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
 /** A scratch file. It is unlinked as soon as it is made, so a crash leaves nothing behind. */
 public final class DiskFile implements VfsFile {
   /** Each file is charged at least this much, so a bound on bytes also bounds descriptors. */
-  private static final long LEAST_BYTES = 4 << 20;
+  public static final long LEAST_BYTES = 4 << 20;
 
   private final FileChannel channel;
   private final LongConsumer charge;

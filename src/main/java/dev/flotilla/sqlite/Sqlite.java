@@ -39,6 +39,9 @@ public final class Sqlite {
     if (versionNumber < OLDEST_VERSION) {
       throw new IllegalArgumentException("SQLite " + version() + " is too old: 3.40 is needed");
     }
+    if ((int) api.threadsafe.call(0) == 0) {
+      throw new IllegalArgumentException("SQLite " + version() + " was built without threads");
+    }
     CallingThread.current().connection = null;
     configure(CONFIG_MALLOC, Allocator.METHODS);
     configure(CONFIG_MEMSTATUS, 0);

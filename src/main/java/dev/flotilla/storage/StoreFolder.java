@@ -52,6 +52,7 @@ final class StoreFolder {
       return create();
     }
     if (Files.notExists(condemnation)) {
+      RecordTypes.defuse(path);
       try {
         return recover(mark);
       } catch (RocksDBException e) {

@@ -24,7 +24,7 @@ final class DatabaseCheck {
     FileHeader.refuseIfCutShort(file);
     FileHeader.leaveWalMode(file);
     String subject = isFile ? "the SQLite file" : "the database that the dump makes";
-    try (LocalDatabase database = new LocalDatabase(scratch, file, file.size())) {
+    try (LocalDatabase database = scratch.openWatched(file, file.size())) {
       database.connection().execute("PRAGMA cell_size_check = ON");
       checkIntegrity(database, subject);
       checkVirtualTables(database);

@@ -41,7 +41,7 @@ final class DumpLoader {
     DumpText text = new DumpText(dump);
     text.normalize();
     DiskFile file = scratch.newFile();
-    try (LocalDatabase database = new LocalDatabase(scratch, file, dump.size())) {
+    try (LocalDatabase database = scratch.openWatched(file, dump.size())) {
       Connection connection = database.connection();
       connection.admitDumps();
       // A journal in memory would grow with the database.

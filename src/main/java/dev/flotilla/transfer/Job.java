@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -14,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /** One transfer's blocking work, which runs in order and off the loop. Use it on the loop only. */
 final class Job {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+  private static final Duration WATCH = Duration.ofSeconds(1);
 
   /** A step that may block. */
   interface Work<T> {
@@ -22,15 +25,23 @@ final class Job {
 
   private final Scratch scratch;
   private final Executor worker;
-  private final Executor loop;
+  private final Loop loop;
   private final Runnable onEnded;
   private boolean ended;
 
-  Job(Scratch scratch, Executor threads, Executor loop, Runnable onEnded) {
+  Job(Scratch scratch, Executor threads, Loop loop, Runnable onEnded) {
     this.scratch = scratch;
     this.worker = MoreExecutors.newSequentialExecutor(threads);
     this.loop = loop;
     this.onEnded = onEnded;
+    watch();
+  }
+
+  private void watch() {
+    if (!ended) {
+      scratch.stopIfOverdue();
+      loop.schedule(WATCH, this::watch);
+    }
   }
 
   /** The future completes on the loop. */

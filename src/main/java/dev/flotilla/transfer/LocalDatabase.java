@@ -56,7 +56,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   private final Connection connection;
   private @Nullable DiskFile copy;
   private @Nullable Observer stranger;
-  private long deadlineNanos;
+  private volatile long deadlineNanos;
   private long memoryBytes;
 
   /** The time that it may take grows with {@code inputBytes}. */
@@ -91,6 +91,17 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   void restartClock() {
     deadlineNanos = scratch.nowNanos() + patience.toNanos();
+  }
+
+  /** Ends a statement that is out of time and looks at no clock. For any thread. */
+  void stopIfOverdue() {
+    if (isOverdue()) {
+      connection.refusePatterns();
+    }
+  }
+
+  private boolean isOverdue() {
+    return scratch.nowNanos() - deadlineNanos > 0;
   }
 
   Connection connection() {
@@ -174,7 +185,7 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   @Override
   public void checkProgress() {
-    if (scratch.nowNanos() - deadlineNanos > 0) {
+    if (isOverdue()) {
       throw Code.BAD_REQUEST.because(
           "out of time; the limit for an input of this size is " + patience.toSeconds() + " s");
     }

@@ -29,6 +29,7 @@ final class Scratch implements Closeable {
   private final Path directory;
   private final Deque<Closeable> owned = new ArrayDeque<>();
   private @Nullable DiskFile input;
+  private volatile @Nullable LocalDatabase watched;
   private long usedBytes;
   private long checkedBytes;
 
@@ -72,6 +73,21 @@ final class Scratch implements Closeable {
 
   DiskFile newUnownedFile() throws IOException {
     return new DiskFile(directory, this::charge);
+  }
+
+  /** Opens a file of which the SQL is a stranger's, so that {@link #stopIfOverdue} applies. */
+  LocalDatabase openWatched(DiskFile file, long inputBytes) {
+    LocalDatabase database = new LocalDatabase(this, file, inputBytes);
+    watched = database;
+    return database;
+  }
+
+  /** For any thread. */
+  void stopIfOverdue() {
+    LocalDatabase database = watched;
+    if (database != null) {
+      database.stopIfOverdue();
+    }
   }
 
   <T extends Closeable> T own(T resource) {

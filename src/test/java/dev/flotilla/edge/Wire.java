@@ -9,11 +9,13 @@ import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.sim.World;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -63,6 +65,9 @@ public final class Wire {
                 unread.add(promise);
               }
             });
+    channel
+        .closeFuture()
+        .addListener(_ -> unread.forEach(write -> write.tryFailure(new ClosedChannelException())));
     server.serve(channel);
   }
 
@@ -76,6 +81,19 @@ public final class Wire {
             body.getBytes(UTF_8).length,
             Stream.of(headers).map(header -> header + "\r\n").collect(Collectors.joining()),
             body);
+  }
+
+  /** A WebSocket frame, masked with zeros. */
+  public static byte[] frame(int type, byte[] payload) {
+    ByteBuf frame = Unpooled.buffer().writeByte(type);
+    if (payload.length < 126) {
+      frame.writeByte(0x80 | payload.length);
+    } else if (payload.length < 1 << 16) {
+      frame.writeByte(0x80 | 126).writeShort(payload.length);
+    } else {
+      frame.writeByte(0x80 | 127).writeLong(payload.length);
+    }
+    return ByteBufUtil.getBytes(frame.writeInt(0).writeBytes(payload));
   }
 
   public Received call(String method, String path, String token, String body, String... headers) {

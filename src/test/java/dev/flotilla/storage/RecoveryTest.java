@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +125,17 @@ class RecoveryTest {
     }
 
     assertOpens("disk", /* sameIncarnation= */ !afterReboot, WRITES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {5, 6, 7, 8, 11, (byte) 131})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void tornTailThatLooksRecycledIsCutOffToo(byte type) throws IOException {
+    rig.stop();
+    byte[] record = {1, 2, 3, 4, /* length */ 9, 0, type};
+    Files.write(newest(".log"), Arrays.copyOf(record, 40), StandardOpenOption.APPEND);
+
+    assertOpens("disk", /* sameIncarnation= */ true, WRITES);
   }
 
   @ParameterizedTest

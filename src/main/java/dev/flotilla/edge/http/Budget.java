@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,14 +28,18 @@ public final class Budget {
 
   private static final long MIN_CAPACITY_BYTES = 64L << 20;
 
+  private static final Duration CONTENTION = Duration.ofSeconds(30);
+
   private final NodeContext context;
   private final long capacityBytes;
   private long heldBytes;
+  private long contendedUntilNanos;
   private CompletableFuture<?> lastHuge = completedFuture(null);
 
   public Budget(NodeContext context) {
     Limits limits = context.limits();
     this.context = context;
+    this.contendedUntilNanos = context.loop().nanoTime();
     this.capacityBytes =
         Math.max(
             MIN_CAPACITY_BYTES,
@@ -46,6 +51,7 @@ public final class Budget {
     // Answers can pass the capacity, since they grow as they are encoded.
     long limit = sizeBytes <= SMALL_BYTES ? 2 * capacityBytes : capacityBytes / 2;
     if (heldBytes + more > limit) {
+      noteRefusal();
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
   }
@@ -60,6 +66,11 @@ public final class Budget {
 
   public long heldBytes() {
     return heldBytes;
+  }
+
+  /** Whether something has lately been refused for want of room, and room is still short. */
+  boolean isContended() {
+    return heldBytes > capacityBytes / 4 && context.loop().nanoTime() - contendedUntilNanos < 0;
   }
 
   /** Holds {@code bytes} for as long as {@code work} runs, or fails if they have no room. */
@@ -116,7 +127,12 @@ public final class Budget {
     return result;
   }
 
-  private static Failure noRoomForAnswer() {
+  private void noteRefusal() {
+    contendedUntilNanos = context.loop().nanoTime() + CONTENTION.toNanos();
+  }
+
+  private Failure noRoomForAnswer() {
+    noteRefusal();
     return Code.OUTCOME_UNKNOWN.because(
         "the statements ran, but this edge holds too many large answers to send their results");
   }

@@ -1,5 +1,7 @@
 package dev.flotilla.edge.http;
 
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,14 +24,17 @@ import org.slf4j.LoggerFactory;
  * One client's requests, taken strictly one after another. While one is being answered, later ones
  * wait and the socket is not read, so pipelined requests keep their order and cost no memory.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements Occupant {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** Longer than clients keep an idle connection, so they never write to one that is closing. */
   private static final Duration IDLE = Duration.ofMinutes(15);
 
-  /** How long a client may take to send a request's body, or to take an answer or a piece of it. */
-  private static final Duration TRANSFER = Duration.ofMinutes(2);
+  /** How long a client may take to send its first request's head, or the next part of a body. */
+  private static final Duration SENDING = Duration.ofSeconds(15);
+
+  /** How long it may take to take an answer, or a piece of a streamed one. */
+  private static final Duration TAKING = Duration.ofMinutes(2);
 
   private final HttpServer server;
   private final Channel channel;
@@ -39,12 +44,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean draining;
   private boolean awaitingClient;
   private long deadlineNanos;
+  private long awaitedSinceNanos;
+  private Occupant occupant = this;
 
   Connection(HttpServer server, Channel channel, boolean admitted) {
     this.server = server;
     this.channel = channel;
     this.admitted = admitted;
-    awaitClient(TRANSFER);
+    awaitClient(SENDING);
   }
 
   @Override
@@ -82,8 +89,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return current != null;
   }
 
-  void awaitTransfer() {
-    awaitClient(TRANSFER);
+  void awaitBody() {
+    awaitClient(SENDING);
+  }
+
+  /** Gives more time for a body that is being kept, and so goes on counting as stalled. */
+  void awaitRestOfBody() {
+    deadlineNanos = server.loop().nanoTime() + SENDING.toNanos();
+  }
+
+  void awaitTaking() {
+    awaitClient(TAKING);
   }
 
   /** The service bounds its own time. */
@@ -106,18 +122,47 @@ final class Connection extends ChannelInboundHandlerAdapter {
     FullHttpRequest handshake =
         new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
     handshake.headers().set(head.headers());
-    upgrade.take(channel, handshake);
+    occupant = upgrade.take(channel, handshake);
   }
 
-  void closeIfOverdue(long nowNanos) {
-    if (awaitingClient && nowNanos - deadlineNanos > 0) {
-      channel.close();
+  /** This, or what has taken the channel over. */
+  Occupant occupant() {
+    return occupant;
+  }
+
+  boolean isOverdue(long nowNanos) {
+    return awaitingClient && nowNanos - deadlineNanos > 0;
+  }
+
+  void timeOut() {
+    dismiss(
+        Code.TOO_SLOW.because(
+            "the limit on sending each %d bytes of a body is %d s"
+                .formatted(Exchange.PROGRESS_BYTES, SENDING.toSeconds())));
+  }
+
+  @Override
+  public long stalledNanos(long nowNanos) {
+    return awaitingClient ? nowNanos - awaitedSinceNanos : 0;
+  }
+
+  @Override
+  public boolean holdsMemory() {
+    return current != null && current.holdsMemory();
+  }
+
+  @Override
+  public void dismiss(Failure reason) {
+    if (current != null) {
+      current.cutShort(reason);
     }
+    channel.close();
   }
 
   private void awaitClient(Duration patience) {
     awaitingClient = true;
-    deadlineNanos = server.loop().nanoTime() + patience.toNanos();
+    awaitedSinceNanos = server.loop().nanoTime();
+    deadlineNanos = awaitedSinceNanos + patience.toNanos();
   }
 
   private void dropBacklog() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Exchange {
   /** Each this many bytes of a body earn the client more time. */
-  private static final int PROGRESS_BYTES = 1 << 20;
+  static final int PROGRESS_BYTES = 64 << 10;
 
   private final HttpServer server;
   private final Connection connection;
@@ -55,7 +55,7 @@ final class Exchange {
   }
 
   void begin() {
-    connection.awaitTransfer();
+    connection.awaitBody();
     if (head.decoderResult().isFailure()) {
       onMalformed(head.decoderResult().cause());
       return;
@@ -109,6 +109,22 @@ final class Exchange {
     }
   }
 
+  /** Refuses a request whose body is still awaited. */
+  void cutShort(Failure reason) {
+    if (receiving && !responding) {
+      stopReading();
+      refuse(reason);
+    }
+  }
+
+  boolean holdsMemory() {
+    return (responding && !sent) || (keepsBody() && bodyBytes > 0);
+  }
+
+  private boolean keepsBody() {
+    return handler != null && handler.sink() instanceof WholeBody;
+  }
+
   private Service.Handler accept() {
     if (!connection.isAdmitted()) {
       throw Code.OVERLOADED.because("this edge has too many connections");
@@ -134,7 +150,11 @@ final class Exchange {
       return completedFuture(null);
     }
     if (bodyBytes % PROGRESS_BYTES + bytes.readableBytes() >= PROGRESS_BYTES) {
-      connection.awaitTransfer();
+      if (keepsBody()) {
+        connection.awaitRestOfBody();
+      } else {
+        connection.awaitBody();
+      }
     }
     bodyBytes += bytes.readableBytes();
     try {

@@ -1,25 +1,24 @@
 package dev.flotilla.edge.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Accepts connections, and holds what they share. Use it on the loop only. */
 public final class HttpServer {
-  /** Past this, a connection's first request is refused. Past twice this, it is not even read. */
-  private static final int MAX_CONNECTIONS = 20_000;
+  /** Past its capacity, the server takes this share more connections, only to refuse them. */
+  static final int REFUSAL_DIVISOR = 4;
 
-  private static final Duration SWEEP = Duration.ofSeconds(5);
+  private static final int MAX_CONNECTIONS = 20_000;
 
   /**
    * In a stop, the time for busy clients to be told to go, and the most that a request is given.
@@ -33,7 +32,7 @@ public final class HttpServer {
   private final Service service;
   private final RequestLog log;
 
-  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Crowd crowd;
   private final Map<Integer, Counter> responses = new HashMap<>();
   private boolean stopping;
 
@@ -42,20 +41,19 @@ public final class HttpServer {
     this.service = service;
     this.log = new RequestLog(context);
 
-    context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
+    this.crowd = new Crowd(context, service.budget(), affordableConnections());
     context.metrics().gauge("flotilla.edge.held.bytes", service.budget(), Budget::heldBytes);
-    context.loop().repeat(SWEEP, SWEEP, this::closeOverdue);
   }
 
   /** Speaks HTTP on a channel that runs on the loop. */
   public void serve(Channel channel) {
-    if (connections.size() >= 2 * MAX_CONNECTIONS) {
+    boolean admitted = crowd.makeRoom();
+    if (crowd.isOverflowing()) {
       channel.close();
       return;
     }
-    Connection connection = new Connection(this, channel, connections.size() < MAX_CONNECTIONS);
-    connections.add(connection);
-    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    Connection connection = new Connection(this, channel, admitted);
+    crowd.add(connection);
     channel
         .pipeline()
         .addLast(
@@ -76,7 +74,7 @@ public final class HttpServer {
   }
 
   private void awaitIdle(CompletableFuture<Void> finished, long deadlineNanos) {
-    if (connections.stream().anyMatch(Connection::isBusy)
+    if (crowd.connections().stream().anyMatch(Connection::isBusy)
         && loop().nanoTime() - deadlineNanos < 0) {
       loop().schedule(STOP_POLL, () -> awaitIdle(finished, deadlineNanos));
     } else {
@@ -111,8 +109,9 @@ public final class HttpServer {
         .increment();
   }
 
-  private void closeOverdue() {
-    long now = context.loop().nanoTime();
-    List.copyOf(connections).forEach(connection -> connection.closeIfOverdue(now));
+  /** Clients get at most about half of the descriptors, because a store that has none stops. */
+  private static int affordableConnections() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() * 2 / 5);
   }
 }

@@ -37,7 +37,7 @@ final class Reply {
     ByteBuf bytes = Unpooled.wrappedBuffer(piece);
     int length = piece.length;
     budget.hold(length);
-    connection.awaitTransfer();
+    connection.awaitTaking();
     connection
         .channel()
         .writeAndFlush(

@@ -91,7 +91,8 @@ public final class Request {
     try {
       return uri.parameters().getOrDefault(name, List.of()).stream().findFirst();
     } catch (IllegalArgumentException e) {
-      throw Code.BAD_REQUEST.because("the query string is malformed: " + e.getMessage());
+      // The library's message quotes the URL, in which a client may have put a token.
+      throw Code.BAD_REQUEST.because("the query string is malformed: it has a bad % escape");
     }
   }
 

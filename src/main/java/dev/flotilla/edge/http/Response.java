@@ -32,7 +32,7 @@ public final class Response {
 
   /** Answers a handshake, and takes the connection over for another protocol. */
   public interface Upgrade {
-    void take(Channel channel, FullHttpRequest handshake);
+    Occupant take(Channel channel, FullHttpRequest handshake);
   }
 
   private final HttpResponse head;

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.socket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Queries;
@@ -17,6 +18,7 @@ import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,6 +40,11 @@ final class Conversation {
   private final StoredSql storedSql;
   private final Map<Integer, SocketStream> streams = new LinkedHashMap<>();
   private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
+
+  /** Ids whose opening failed. They stay in use until the client closes them. */
+  private final Set<Integer> refusedStreams = new HashSet<>();
+
+  private final Set<Integer> refusedCursors = new HashSet<>();
 
   /** The streams that got requests since the last {@link #dispatch}. */
   private final Set<SocketStream> touched = new LinkedHashSet<>();
@@ -75,6 +82,11 @@ final class Conversation {
     };
   }
 
+  /** What stays held until the client closes it. */
+  long keptBytes() {
+    return storedSql.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
+  }
+
   void dispatch() {
     List<SocketStream> ready = List.copyOf(touched);
     touched.clear();
@@ -102,6 +114,11 @@ final class Conversation {
   }
 
   private CompletableFuture<ServerMessage> perform(int id, Operation operation) {
+    if (refuses(operation)) {
+      return failedFuture(
+          Code.OVERLOADED.because(
+              "a connection can have %d open streams, and as many cursors".formatted(MAX_STREAMS)));
+    }
     return switch (operation) {
       case Operation.Run(int stream, StreamRequest request) ->
           submit(stream, request)
@@ -114,6 +131,31 @@ final class Conversation {
       case Operation.Plain plain ->
           perform(plain).thenApply(_ -> new ServerMessage.Done(id, plain));
     };
+  }
+
+  /**
+   * Whether the operation opens one too many, or uses one that could not be opened. Hrana has these
+   * fail alone, since a client sends on without waiting, and may have other streams.
+   */
+  private boolean refuses(Operation operation) {
+    return switch (operation) {
+      case Operation.OpenStream(int stream) ->
+          streams.size() >= MAX_STREAMS && noteRefused(refusedStreams, stream);
+      case Operation.OpenCursor(int stream, int cursor, _) ->
+          (cursors.size() >= MAX_STREAMS || refusedStreams.contains(stream))
+              && noteRefused(refusedCursors, cursor);
+      case Operation.Run(int stream, _) -> refusedStreams.contains(stream);
+      case Operation.FetchCursor(int cursor, _) -> refusedCursors.contains(cursor);
+      case Operation.Plain _ -> false;
+    };
+  }
+
+  private static boolean noteRefused(Set<Integer> refused, int id) {
+    if (refused.size() >= MAX_STREAMS) {
+      throw Code.OVERLOADED.because("too many streams or cursors were refused, and never closed");
+    }
+    refused.add(id);
+    return true;
   }
 
   private CompletableFuture<?> perform(Operation.Plain operation) {
@@ -135,6 +177,7 @@ final class Conversation {
         done = result;
       }
       case Operation.CloseCursor(int cursor) -> {
+        refusedCursors.remove(cursor);
         // It may have been closed with its stream.
         Optional.ofNullable(cursors.remove(cursor)).ifPresent(Cursor::close);
       }
@@ -155,6 +198,9 @@ final class Conversation {
   }
 
   private CompletableFuture<?> closeStream(int id) {
+    if (refusedStreams.remove(id) && !streams.containsKey(id)) {
+      return completedFuture(null);
+    }
     SocketStream stream = find(streams, "stream", id);
     streams.remove(id);
     touched.add(stream);
@@ -179,9 +225,6 @@ final class Conversation {
   private static void checkFree(Map<Integer, ?> open, String kind, int id) {
     if (open.containsKey(id)) {
       throw Code.BAD_REQUEST.because(kind + " " + id + " is already open");
-    }
-    if (open.size() >= MAX_STREAMS) {
-      throw Code.OVERLOADED.because("a connection can have " + MAX_STREAMS + " open " + kind + "s");
     }
   }
 

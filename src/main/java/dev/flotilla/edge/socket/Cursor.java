@@ -33,6 +33,10 @@ final class Cursor {
         });
   }
 
+  long bytes() {
+    return heldBytes;
+  }
+
   int stream() {
     return stream;
   }

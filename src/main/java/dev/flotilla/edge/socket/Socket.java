@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Encoding;
@@ -23,7 +24,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -32,7 +33,6 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * One WebSocket's frames, to and from messages. Both directions keep their order although large
  * messages are coded off the loop. It stops reading while too much is unanswered.
  */
-final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
+final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Occupant {
   private static final Logger LOG = LoggerFactory.getLogger(Socket.class);
 
   private static final int MAX_UNANSWERED = 1_024;
@@ -73,6 +73,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Bytes read since the last whole message. */
   private long partialBytes;
 
+  private long unwrittenBytes;
+
+  /** When a message last came or went with nothing still waiting for the client to take it. */
+  private long activeNanos;
+
+  private final long openedNanos;
+
   private int unanswered;
   private long unansweredBytes;
   private boolean progressed = true;
@@ -90,6 +97,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.channel = channel;
     this.encoding = encoding;
     this.conversation = conversation;
+    this.activeNanos = context.loop().nanoTime();
+    this.openedNanos = activeNanos;
     this.watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
   }
 
@@ -97,7 +106,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     channel
         .pipeline()
         .addFirst(new ByteCounter())
-        .addLast(new WebSocketFrameAggregator(context.limits().requestBytes()), this);
+        .addLast(new Fragments(context.limits().requestBytes()), this);
   }
 
   @Override
@@ -136,15 +145,42 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext ignored, Throwable cause) {
+    if (cause.getCause() instanceof Failure refusal) {
+      dismiss(refusal);
+      return;
+    }
     if (cause instanceof TooLongFrameException) {
       close(
           WebSocketCloseStatus.MESSAGE_TOO_BIG,
           "the message is larger than the limit of " + context.limits().requestBytes() + " bytes");
       return;
     }
-    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+    if (!(cause instanceof IOException || cause instanceof CodecException)) {
       LOG.error("Closing a client's WebSocket after an unexpected exception", cause);
     }
+    channel.close();
+  }
+
+  @Override
+  public long stalledNanos(long nowNanos) {
+    if (keepsMuch()) {
+      return nowNanos - openedNanos;
+    }
+    return unanswered > 0 && unwrittenBytes == 0 && partialBytes == 0 ? 0 : nowNanos - activeNanos;
+  }
+
+  @Override
+  public boolean holdsMemory() {
+    return partialBytes > 0 || unwrittenBytes > 0 || keepsMuch();
+  }
+
+  private boolean keepsMuch() {
+    return conversation.keptBytes() > Budget.SMALL_BYTES;
+  }
+
+  @Override
+  public void dismiss(Failure reason) {
+    onFailure(reason);
     channel.close();
   }
 
@@ -164,6 +200,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     ByteString bytes = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));
     int size = bytes.size();
     countUnanswered(1, size);
+    if (unwrittenBytes == 0) {
+      activeNanos = context.loop().nanoTime();
+    }
     CompletableFuture<CompletableFuture<ServerMessage>> received =
         inbound
             .thenCompose(_ -> budget.decode(size, () -> encoding.readMessage(bytes)))
@@ -212,10 +251,16 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private ChannelFuture write(WebSocketFrame frame) {
     int size = frame.content().readableBytes();
+    boolean isData = frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame;
+    if (isData && unwrittenBytes == 0) {
+      activeNanos = context.loop().nanoTime();
+    }
+    unwrittenBytes += size;
     budget.hold(size);
     return channel
         .writeAndFlush(frame)
         .addListener(_ -> {
+          unwrittenBytes -= size;
           budget.release(size);
           progressed = true;
         });
@@ -279,8 +324,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
         budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
       } catch (Failure failure) {
         bytes.release();
-        onFailure(failure);
-        channel.close();
+        dismiss(failure);
         return;
       }
       partialBytes += bytes.readableBytes();

@@ -62,7 +62,9 @@ public final class SocketEndpoint {
               budget,
               address,
               new Queries.Caller("", channel::isActive));
-      new Socket(context, budget, channel, encoding, conversation).start();
+      Socket socket = new Socket(context, budget, channel, encoding, conversation);
+      socket.start();
+      return socket;
     });
   }
 

@@ -49,6 +49,10 @@ final class StoredSql {
     }
   }
 
+  long bytes() {
+    return storedBytes;
+  }
+
   void clear() {
     texts.clear();
     account(-storedBytes);

@@ -16,9 +16,6 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Query;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -263,18 +260,8 @@ class SocketTest {
     return frame(TEXT, "{'type':'hello','jwt':'" + token + "'}");
   }
 
-  /** Masked with zeros. */
   private static byte[] frame(int type, String json) {
-    byte[] payload = json.replace('\'', '"').getBytes(UTF_8);
-    ByteBuf frame = Unpooled.buffer().writeByte(type);
-    if (payload.length < 126) {
-      frame.writeByte(0x80 | payload.length);
-    } else if (payload.length < 1 << 16) {
-      frame.writeByte(0x80 | 126).writeShort(payload.length);
-    } else {
-      frame.writeByte(0x80 | 127).writeLong(payload.length);
-    }
-    return ByteBufUtil.getBytes(frame.writeInt(0).writeBytes(payload));
+    return Wire.frame(type, json.replace('\'', '"').getBytes(UTF_8));
   }
 
   private List<JsonNode> receive(int count) {

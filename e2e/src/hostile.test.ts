@@ -1,0 +1,5 @@
+import "./hostile/sql.js";
+import "./hostile/files.js";
+import "./hostile/requests.js";
+import "./hostile/connections.js";
+import "./hostile/afterward.js";

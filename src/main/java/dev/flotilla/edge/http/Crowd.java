@@ -1,0 +1,102 @@
+package dev.flotilla.edge.http;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A server's connections. When they or the budget run out, those that have kept the server waiting
+ * for longest make way, so a client that sits on either cannot shut the others out.
+ */
+final class Crowd {
+  private static final Duration SWEEP = Duration.ofSeconds(1);
+
+  /** A client that has kept the server waiting for less than this is never dismissed. */
+  private static final long STALLED_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Room is made for this share of the connections at a time, which pays for sorting them. */
+  private static final int BATCH_DIVISOR = 16;
+
+  private static final long BATCH_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final NodeContext context;
+  private final Budget budget;
+  private final int capacity;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Counter dismissed;
+  private long nextBatchNanos;
+
+  Crowd(NodeContext context, Budget budget, int capacity) {
+    this.context = context;
+    this.budget = budget;
+    this.capacity = capacity;
+    this.dismissed = context.metrics().counter("flotilla.edge.dismissed");
+    this.nextBatchNanos = context.loop().nanoTime();
+    context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
+    context.loop().repeat(SWEEP, SWEEP, this::sweep);
+  }
+
+  /** Whether one more connection can be served, if need be in place of a stalled one. */
+  boolean makeRoom() {
+    long now = context.loop().nanoTime();
+    if (connections.size() >= capacity && now - nextBatchNanos >= 0) {
+      nextBatchNanos = now + BATCH_PAUSE_NANOS;
+      Failure reason = Code.OVERLOADED.because("this edge has too many connections");
+      int wanted = connections.size() - capacity + Math.ceilDiv(capacity, BATCH_DIVISOR);
+      stalled(_ -> true).stream().limit(wanted).forEach(it -> dismiss(it, reason));
+    }
+    return connections.size() < capacity;
+  }
+
+  /** Whether there is not even a place in which to tell one more that it is refused. */
+  boolean isOverflowing() {
+    return connections.size() >= capacity + capacity / HttpServer.REFUSAL_DIVISOR;
+  }
+
+  void add(Connection connection) {
+    connections.add(connection);
+    connection.channel().closeFuture().addListener(_ -> connections.remove(connection));
+  }
+
+  Set<Connection> connections() {
+    return Collections.unmodifiableSet(connections);
+  }
+
+  private void sweep() {
+    long now = context.loop().nanoTime();
+    connections.stream().filter(it -> it.isOverdue(now)).toList().forEach(Connection::timeOut);
+    if (budget.isContended()) {
+      Failure reason =
+          Code.OVERLOADED.because("this edge needs the memory that this slow client holds");
+      for (Occupant occupant : stalled(Occupant::holdsMemory)) {
+        if (budget.isContended()) {
+          dismiss(occupant, reason);
+        }
+      }
+    }
+  }
+
+  /** Longest first. */
+  private List<Occupant> stalled(Predicate<Occupant> wanted) {
+    long now = context.loop().nanoTime();
+    return connections.stream()
+        .map(Connection::occupant)
+        .filter(it -> it.stalledNanos(now) >= STALLED_NANOS && wanted.test(it))
+        .sorted(comparingLong(it -> -it.stalledNanos(now)))
+        .toList();
+  }
+
+  private void dismiss(Occupant occupant, Failure reason) {
+    dismissed.increment();
+    occupant.dismiss(reason);
+  }
+}
