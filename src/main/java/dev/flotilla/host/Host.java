@@ -72,7 +72,7 @@ public final class Host {
             shardClient,
             quotas,
             meter,
-            new Retention(routing),
+            new Retention(context.loop(), routing),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);

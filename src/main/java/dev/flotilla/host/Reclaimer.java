@@ -119,11 +119,21 @@ final class Reclaimer {
         .thenCompose(records -> {
           sweptUpTo = records.size() < SWEPT_PER_TICK ? 0 : sequenceOf(records.getLast());
           onSwept.accept(records);
-          List<ObjectRecord> withHistory = records.stream().filter(Reclaimer::hasHistory).toList();
-          return retention
-              .millisOf(withHistory)
-              .thenCompose(periods -> expire(withHistory, periods));
-        });
+          return dueAmong(records.stream().filter(Reclaimer::hasHistory).toList());
+        })
+        .thenCompose(due ->
+            due.isEmpty()
+                ? completedFuture(null)
+                : retention.current(due).thenCompose(periods -> expire(due, periods)));
+  }
+
+  private CompletableFuture<List<ObjectRecord>> dueAmong(List<ObjectRecord> records) {
+    long now = context.loop().wallMillis();
+    return retention
+        .recent(records)
+        .thenCompose(periods -> context.offload(() -> newFloors(records, periods, now)))
+        .thenApply(
+            floors -> records.stream().filter(it -> floors.containsKey(sequenceOf(it))).toList());
   }
 
   private CompletableFuture<Void> expire(List<ObjectRecord> records, Map<Long, Long> periods) {

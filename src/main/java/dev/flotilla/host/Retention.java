@@ -3,8 +3,11 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.routing.AccountIds;
@@ -14,24 +17,54 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** How long each account keeps its databases' history, as a routing replica has it. */
-record Retention(RoutingClient routing) {
+/**
+ * How long each account keeps its databases' history, as a routing replica has it. Answers are in
+ * milliseconds, by account. One that cannot be looked up now is left out, so its history is kept.
+ */
+final class Retention {
   private static final Duration DEFAULT = Duration.ofDays(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** By account. One that cannot be looked up now is left out, so its history is kept. */
-  CompletableFuture<Map<Long, Long>> millisOf(List<ObjectRecord> records) {
-    if (records.isEmpty()) {
-      return completedFuture(Map.of());
-    }
-    AccountIds.Builder accounts = AccountIds.newBuilder();
-    records.stream().map(it -> it.getDatabase().getAccount()).distinct().forEach(accounts::addIds);
+  private static final Duration REMEMBERED_FOR = Duration.ofMinutes(5);
+  private static final int REMEMBERED_ACCOUNTS = 20_000;
+
+  private final RoutingClient routing;
+  private final Cache<Long, Long> remembered;
+
+  Retention(Loop clock, RoutingClient routing) {
+    this.routing = routing;
+    this.remembered =
+        Caffeine.newBuilder()
+            .maximumSize(REMEMBERED_ACCOUNTS)
+            .expireAfterWrite(REMEMBERED_FOR)
+            .ticker(clock::nanoTime)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** Good enough to see that nothing is due. A period may have been raised since. */
+  CompletableFuture<Map<Long, Long>> recent(List<ObjectRecord> records) {
+    List<Long> accounts = accountsOf(records);
+    Map<Long, Long> known = remembered.getAllPresent(accounts);
+    return known.size() == accounts.size() ? completedFuture(known) : current(records);
+  }
+
+  CompletableFuture<Map<Long, Long>> current(List<ObjectRecord> records) {
+    AccountIds accounts = AccountIds.newBuilder().addAllIds(accountsOf(records)).build();
     return routing
-        .call(RoutingCalls.ACCOUNTS, accounts.build(), TIMEOUT)
+        .call(RoutingCalls.ACCOUNTS, accounts, TIMEOUT)
         .exceptionally(_ -> AccountList.getDefaultInstance())
-        .thenApply(found ->
-            found.getAccountsList().stream()
-                .collect(toMap(Account::getId, it -> periodOf(it).toMillis())));
+        .thenApply(found -> {
+          Map<Long, Long> periods =
+              found.getAccountsList().stream()
+                  .collect(toMap(Account::getId, it -> periodOf(it).toMillis()));
+          remembered.putAll(periods);
+          return periods;
+        });
+  }
+
+  private static List<Long> accountsOf(List<ObjectRecord> records) {
+    return records.stream().map(it -> it.getDatabase().getAccount()).distinct().toList();
   }
 
   private static Duration periodOf(Account account) {

@@ -11,7 +11,6 @@ import dev.flotilla.wire.pages.Ancestry;
 import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -20,8 +19,9 @@ import java.util.function.LongFunction;
  * One bounded pass over the layers that deletes and expired history have queued for a visit.
  *
  * <p>A layer keeps what is above its floor, what makes up the floor, and what makes up each
- * revision that a branch left from. Floors only rise and no branch starts below one, so what is
- * garbage in one snapshot of the store is garbage for good.
+ * revision that a branch left from, unless a sole heir (see {@link Lineage}) has stopped reading
+ * it. Floors only rise and no branch starts below one, so what is garbage in one snapshot of the
+ * store is garbage for good.
  */
 public final class GarbageFinder {
   /** The keys that one pass removes or looks at. It keeps the result within one log entry. */
@@ -39,6 +39,7 @@ public final class GarbageFinder {
 
   private final View snapshot;
   private final PageKeys keys;
+  private final Lineage lineage;
   private final LongFunction<Optional<Volume>> liveVolumes;
   private final Garbage.Builder garbage = Garbage.newBuilder();
   private int steps;
@@ -52,6 +53,7 @@ public final class GarbageFinder {
   public GarbageFinder(View snapshot, int shard, LongFunction<Optional<Volume>> liveVolumes) {
     this.snapshot = snapshot;
     this.keys = new PageKeys(shard);
+    this.lineage = new Lineage(snapshot, shard, liveVolumes);
     this.liveVolumes = liveVolumes;
   }
 
@@ -77,20 +79,23 @@ public final class GarbageFinder {
     Ancestry ancestry = Records.get(snapshot, STATE, keys.ancestry(layer), Ancestry.parser());
     long family = ancestry == null ? layer : ancestry.getLayersList().getLast();
     long newest = floor.map(Revision::getVersion).orElse(Long.MAX_VALUE);
-    List<Revision> needed = forks(layer);
+    List<Revision> needed = lineage.forks(layer);
     floor.ifPresent(needed::add);
     needed.removeIf(revision -> revision.getVersion() > newest);
     needed.sort(comparingLong(Revision::getVersion).reversed());
 
+    Optional<Lineage.Heir> heir = floor.isEmpty() ? lineage.soleHeirOf(layer) : Optional.empty();
     int firstPage = page;
     byte[] allPages = keys.written(layer);
     try (View.Scan pages = snapshot.scan(STATE, keys.written(layer, page), Key.after(allPages))) {
       while (pages.next()) {
         page = PageKeys.pageOfWritten(pages.key());
-        if (!prunePage(family, layer, newest, needed)) {
+        List<Revision> readers =
+            heir.isEmpty() || heir.get().reads(layer, page) ? needed : List.of();
+        if (!prunePage(family, layer, newest, readers)) {
           return false;
         }
-        if (needed.isEmpty()) {
+        if (readers.isEmpty()) {
           remove(pages.key());
         }
         page++;
@@ -104,6 +109,8 @@ public final class GarbageFinder {
     // If the layer was deleted during this visit, the delete's own visit still needs its ancestry.
     if (needed.isEmpty() && ancestry != null && !hasPagesBefore(layer, firstPage)) {
       leaveSource(layer, ancestry);
+    } else if (floor.isPresent() && ancestry != null) {
+      garbage.addAllRevisit(lineage.leftTo(ancestry));
     }
     return true;
   }
@@ -151,16 +158,6 @@ public final class GarbageFinder {
     if (!keptAnyway && !garbage.getRevisitList().contains(source)) {
       garbage.addRevisit(source);
     }
-  }
-
-  private List<Revision> forks(long layer) {
-    List<Revision> forks = new ArrayList<>();
-    try (View.Scan scan = snapshot.scanPrefix(STATE, keys.forks(layer))) {
-      while (scan.next()) {
-        forks.add(Records.parse(Revision.parser(), scan.value()));
-      }
-    }
-    return forks;
   }
 
   private boolean removeRange(byte[] from, byte[] until) {

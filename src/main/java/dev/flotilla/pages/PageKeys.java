@@ -84,6 +84,10 @@ record PageKeys(int shard) {
     return key('b', layer).int64(branch).bytes();
   }
 
+  static long branchOfFork(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
+  }
+
   byte[] forks(long layer) {
     return key('b', layer).bytes();
   }

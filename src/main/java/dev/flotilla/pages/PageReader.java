@@ -7,9 +7,14 @@ import dev.flotilla.wire.pages.Ancestry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one database's pages at any version from its floor up. Thread-safe. */
 public final class PageReader {
+  /** The records that make up a page, from the newest back to an image. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Chain(byte[] newestKey, byte[] imageKey, List<byte[]> records) {}
+
   private final View store;
   private final PageKeys keys;
   private final long layer;
@@ -41,6 +46,20 @@ public final class PageReader {
    * @throws DamagedPageException if a record is missing or the result fails its checksum
    */
   public Page read(int number, long version) {
+    Chain chain = chain(number, version);
+    if (chain == null) {
+      throw new DamagedPageException(layer, number, "has no image");
+    }
+    return assemble(number, chain.newestKey(), chain.records());
+  }
+
+  /** False if the page is made of records of later layers than {@code ancestor} alone. */
+  boolean restsOn(long ancestor, int number, long version) {
+    Chain chain = chain(number, version);
+    return chain == null || PageKeys.layerOfRecord(chain.imageKey()) <= ancestor;
+  }
+
+  private @Nullable Chain chain(int number, long version) {
     List<byte[]> chain = new ArrayList<>();
     byte[] newestKey = null;
     try (View.Scan scan = store.scanPrefix(Space.STATE, keys.records(family(), number))) {
@@ -57,12 +76,12 @@ public final class PageReader {
         newestKey = newestKey == null ? key : newestKey;
         chain.add(scan.value());
         if (PageCodec.isImage(chain.getLast())) {
-          return assemble(number, newestKey, chain);
+          return new Chain(newestKey, key, chain);
         }
         more = scan.next();
       }
     }
-    throw new DamagedPageException(layer, number, "has no image");
+    return null;
   }
 
   /**

@@ -17,8 +17,10 @@ import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
+import dev.flotilla.wire.routing.AccountIds;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class CopiesTest extends OneDatabase {
@@ -60,6 +62,20 @@ class CopiesTest extends OneDatabase {
         .isEqualTo(Code.NOT_FOUND);
     assertThat(rig.delete(restored).getUnbornList()).containsExactly(unborn);
     assertThat(rig.delete(unborn).getUnbornList()).isEmpty();
+  }
+
+  @Test
+  void aSweepSeldomAsksForTheHistoryPeriodButAlwaysBeforeItGivesHistoryUp() {
+    AtomicInteger asked = new AtomicInteger();
+    world.network().observe(it -> asked.addAndGet(it.body() instanceof AccountIds ? 1 : 0));
+    var then = TakeSnapshot.newBuilder().setAtMillis(writeAndWait());
+    writeAndWait();
+    world.runFor(Duration.ofSeconds(70));
+    assertThat(asked).hasValueBetween(1, 2);
+
+    rig.history = Duration.ofDays(1);
+    world.runFor(HISTORY);
+    assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, then))), COUNT)).isOne();
   }
 
   @Test

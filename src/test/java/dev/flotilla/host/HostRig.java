@@ -67,6 +67,8 @@ final class HostRig {
   /** Whether the clients of queued requests are still there. */
   boolean clientsWait = true;
 
+  Duration history = HISTORY;
+
   private final ShardClient client;
   private final Map<Integer, Long> cursors = new HashMap<>();
   private long sequence;
@@ -84,11 +86,10 @@ final class HostRig {
       world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
     }
     NodeContext test = world.context("test");
-    Account account = Account.newBuilder().setId(1).setHistorySeconds(HISTORY.toSeconds()).build();
     test.network()
         .serve(
             RoutingCalls.ACCOUNTS,
-            (_, _) -> completedFuture(AccountList.newBuilder().addAccounts(account).build()));
+            (_, _) -> completedFuture(AccountList.newBuilder().addAccounts(account()).build()));
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
@@ -220,6 +221,10 @@ final class HostRig {
       }
     }
     return count;
+  }
+
+  private Account account() {
+    return Account.newBuilder().setId(1).setHistorySeconds(history.toSeconds()).build();
   }
 
   private Database create(Database.Builder database, int shard) {

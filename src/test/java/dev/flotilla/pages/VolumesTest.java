@@ -100,6 +100,25 @@ class VolumesTest {
   }
 
   @Test
+  void aLineOfRestoresKeepsOnlyWhatItsLastDatabaseReads() {
+    Model model = create();
+    commit(model, 10_000, false);
+    for (int restores = 0; restores < 100; restores++) {
+      Model old = model;
+      model = branch(old, now);
+      delete(old);
+      for (int i = 0; i < 20; i++) {
+        commit(model, 4, false);
+      }
+      expire(model, now);
+      collect();
+      verify(model);
+    }
+    // Each layer of the line keeps its ancestry and its fork, and each page one chain.
+    assertThat(keyCount()).isLessThanOrEqualTo(2 * 100 + 4 * 2 * 16);
+  }
+
+  @Test
   void aBranchAThousandDeepSeesItsWholeAncestry() {
     Model model = create();
     commit(model, 8, false);
