@@ -33,5 +33,9 @@ runs ahead never reads the store above the version that it knows to be applied.
 **Garbage.** Each replica could collect its own. The leader logs the keys instead, about 35 bytes each,
 so replicas stay identical and a scrub is one hash of a key range.
 
+**Deleted sources.** At first a deleted source kept every page of each revision that a branch had left from, so a database that was
+restored again and again never gave its forebears' pages back. Asking all of a source's branches about each page would cost a template
+with 10,000 branches that much at each of their expiries (reasoned about). Only a source with one living heir is pruned further.
+
 **Left out.** A running checksum of the whole database, as LTX keeps. Each record has its page's CRC and
 the scrub compares replicas, so it would have caught nothing more.
