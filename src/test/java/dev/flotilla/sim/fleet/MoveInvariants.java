@@ -4,6 +4,7 @@ import static dev.flotilla.sim.fleet.Check.MOVE_KEEPS_HISTORY;
 import static dev.flotilla.sim.fleet.Check.ONE_HOME;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
+import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
@@ -22,6 +23,7 @@ import dev.flotilla.wire.move.EndMove;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,7 +144,10 @@ final class MoveInvariants {
 
     boolean isFrozenFor(Route destination) {
       var departure = record.getDeparture();
-      return departure.getDestination().equals(destination) && departure.getStage() == Stage.FROZEN;
+      // A disk that is taking a snapshot in gets the record before the pages.
+      return new StoredReplica(disk, route.getShard()).record().getCondition() != Condition.ABSENT
+          && departure.getDestination().equals(destination)
+          && departure.getStage() == Stage.FROZEN;
     }
 
     /** The revisions that a restore can reach, newest first. */
