@@ -50,6 +50,7 @@ final class Nodes {
     }
   }
 
+  /** A request that has a revision cannot undo a later one, however late it arrives. */
   void put(Request<NodeRecord> request, NodeRecord asked) {
     if (!published.isDone()) {
       request.decideAfter(published, () -> put(request, asked));
@@ -62,9 +63,11 @@ final class Nodes {
     }
     boolean sameAddress =
         known.getHost().equals(asked.getHost()) && known.getPort() == asked.getPort();
-    next.setRevision(
-        sameAddress ? known.getRevision() : Math.max(asked.getRevision(), known.getRevision() + 1));
-    Optional<String> objection = objection(known, next.build());
+    next.setRevision(Math.max(asked.getRevision(), known.getRevision() + (sameAddress ? 0 : 1)));
+    Optional<String> objection =
+        asked.getRevision() != 0 && asked.getRevision() < known.getRevision()
+            ? Optional.of(asked.getName() + " has been changed by a later revision")
+            : objection(known, next.build());
     if (objection.isPresent()) {
       request.refuse(null, Code.CONFLICT.because(objection.get()));
     } else {

@@ -133,6 +133,17 @@ class VotersTest {
   }
 
   @Test
+  void aLateRequestDoesNotUndoALaterOne() {
+    NodeRecord.Builder node = NEWCOMERS.getFirst().toRecord();
+    NodeRecord add = node.setRevision(1).build();
+    rig.manage(FleetCalls.PUT_NODE, add);
+    rig.manage(FleetCalls.PUT_NODE, node.setRevision(2).setState(State.DRAINING).build());
+
+    assertThatThrownBy(() -> rig.manage(FleetCalls.PUT_NODE, add))
+        .hasMessageContaining("later revision");
+  }
+
+  @Test
   void changesThatWouldCrippleTheFleetAreRefused() {
     assertThatThrownBy(() -> fleet.put("site-3-a", State.DRAINING))
         .hasMessageContaining("3 must stay");

@@ -13,14 +13,19 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.routing.Placements;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Watches every message and every write to a disk. It stops a run at the event that breaks one of
@@ -40,6 +45,11 @@ final class RaftInvariants {
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Ballot, Vote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
+
+  /** Shards whose founding was given up, and those that have a place or a state. */
+  private final Set<Integer> abandoned = new HashSet<>();
+
+  private final Set<Integer> used = new HashSet<>();
 
   private RaftInvariants(Fleet fleet) {
     this.fleet = fleet;
@@ -64,6 +74,10 @@ final class RaftInvariants {
                 onRaft(message.from(), message.to(), each);
                 leases.onRaft(message.from(), message.to(), each);
               });
+      case HeartbeatReply reply ->
+          reply.getAbandonedList().forEach(shard -> note(abandoned, shard));
+      case Placements placements ->
+          placements.getShardsList().forEach(it -> note(used, it.getShard()));
       case ScrubPoint point when message.method().name().equals("raft.diverged") ->
           NO_FALSE_ALARM.require(
               fleet.wasDamaged(message.to()),
@@ -72,6 +86,14 @@ final class RaftInvariants {
               point);
       default -> {}
     }
+  }
+
+  private void note(Set<Integer> shards, int shard) {
+    shards.add(shard);
+    DURABLE_PROMISES.require(
+        !abandoned.contains(shard) || !used.contains(shard),
+        "shard %s is abandoned, and in use",
+        shard);
   }
 
   private void onRaft(String from, String to, RaftMessage message) {
@@ -132,7 +154,10 @@ final class RaftInvariants {
   private void onWrite(Batch batch) {
     StoredReplica.appliedBy(batch)
         .ifPresent(entry -> {
-          if (!effects.containsKey(entry)) {
+          if (batch.changes().stream().anyMatch(change -> change.space() == Space.STATE)) {
+            note(used, entry.shard());
+          }
+          if (!effects.containsKey(entry) && !abandoned.contains(entry.shard())) {
             requireDurable(entry);
           }
           int hash = hash(batch);
@@ -143,7 +168,10 @@ final class RaftInvariants {
         });
   }
 
-  /** A disk that was swapped gets the benefit of the doubt. */
+  /**
+   * A disk that was swapped gets the benefit of the doubt. An abandoned shard is not held to this,
+   * since its members drop it one by one.
+   */
   private void requireDurable(Applied entry) {
     long copies =
         hosts.stream()

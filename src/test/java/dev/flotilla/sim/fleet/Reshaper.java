@@ -46,6 +46,7 @@ final class Reshaper {
   /** The entry of the last change that was asked for, by node. */
   private final Map<String, Long> lastPut = new HashMap<>();
 
+  private long revision;
   private boolean started;
 
   Reshaper(Fleet fleet, Client client, Reshaping plan) {
@@ -215,7 +216,7 @@ final class Reshaper {
   }
 
   private void put(Node node, State state, Runnable next) {
-    NodeRecord record = node.toRecord().setState(state).build();
+    NodeRecord record = node.toRecord().setState(state).setRevision(++revision).build();
     insist(
         "make " + node.name() + " " + state,
         edge -> edge.management().fleet().putNode(record),
