@@ -9,8 +9,8 @@ import com.google.common.primitives.Bytes;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.Control;
 import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.control.Policy;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.manage.Management;
@@ -256,7 +256,7 @@ class RequestFuzzTest {
         Tuning.DEFAULT,
         () -> catalog,
         3_000,
-        Control.DEFAULT_LOST_AFTER,
+        Policy.DEFAULT,
         new EdgeSettings("admin", List.of("secret"), "", ""));
   }
 }
