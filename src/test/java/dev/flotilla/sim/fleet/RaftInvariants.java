@@ -154,7 +154,8 @@ final class RaftInvariants {
   private void onWrite(Batch batch) {
     StoredReplica.appliedBy(batch)
         .ifPresent(entry -> {
-          if (batch.changes().stream().anyMatch(change -> change.space() == Space.STATE)) {
+          if (batch.changes().stream()
+              .anyMatch(change -> change instanceof Batch.Put put && put.space() == Space.STATE)) {
             note(used, entry.shard());
           }
           if (!effects.containsKey(entry) && !abandoned.contains(entry.shard())) {
