@@ -32,7 +32,9 @@ const COLUMNS = [
 
 /** @type {import("./main.js").Page} */
 export function audit() {
-  const organization = searchField("organization", "Account");
+  const organization = searchField("organization", "Account, then Enter");
+  // Every edge may have to read its whole list, which is too much for each key press.
+  organization.dataset.appliesOn = "change";
   const caller = choice("caller", "Caller", {
     "": "Every caller",
     operator: "Operators",

@@ -5,6 +5,10 @@ import { admin } from "./api.js";
 /** @typedef {{ time: number, load: Load }} Sample */
 
 const PERIOD_MS = 2_000;
+
+/** Each status costs the edge a call to every node, so a large fleet is asked less often. */
+const PERIOD_MS_A_NODE = 5;
+
 const HISTORY_MS = 5 * 60_000;
 
 export const live = {
@@ -36,7 +40,8 @@ export function watch(show, signal) {
 /** @param {() => void} onAttempt */
 export async function poll(onAttempt) {
   for (;;) {
-    const next = new Promise((resolve) => setTimeout(resolve, PERIOD_MS));
+    const period = Math.max(PERIOD_MS, PERIOD_MS_A_NODE * (live.status?.nodes.length ?? 0));
+    const next = new Promise((resolve) => setTimeout(resolve, period));
     if (!document.hidden) {
       await refresh();
       onAttempt();

@@ -141,7 +141,7 @@ export function pagedTable(columns, load, ifEmpty, fields = []) {
 
   more.addEventListener("click", () => void extend());
   for (const field of fields) {
-    field.addEventListener("input", () => {
+    field.addEventListener(field.dataset.appliesOn ?? "input", () => {
       latest++;
       shown = { rows: [], cursor: "" };
       clearTimeout(typing);

@@ -169,7 +169,8 @@ final class UpCommand implements Callable<Integer> {
     System.out.printf(
         """
 
-        The admin token is in %3$s. For a first query, paste this%4$s:
+        The console is at %6$s/console, and its admin token is in %3$s.
+        For a first query, paste this%4$s:
 
           %1$s org create demo%2$s
           %1$s db create hello%2$s
@@ -181,6 +182,7 @@ final class UpCommand implements Callable<Integer> {
         where,
         ClusterFile.NAME,
         detach ? "" : " into another terminal",
-        detach ? "Stop it with: " + program + " down" + where : "Ctrl-C stops the cluster.");
+        detach ? "Stop it with: " + program + " down" + where : "Ctrl-C stops the cluster.",
+        cluster.edges().getFirst().url());
   }
 }

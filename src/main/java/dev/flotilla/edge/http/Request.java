@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
@@ -20,8 +21,11 @@ public final class Request {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
   private static final String BEARER = "Bearer ";
 
-  private static final Pattern PLAIN =
-      Pattern.compile("(?![0-9a-f]{64})[a-z0-9.-]{1,64}|\\d{1,20}[A-Za-z]{1,3}");
+  private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdef").precomputed();
+  private static final CharMatcher NAME =
+      CharMatcher.inRange('a', 'z').or(CharMatcher.anyOf("0123456789.-")).precomputed();
+  private static final Pattern SIZE = Pattern.compile("\\d{1,20}[A-Za-z]{1,3}");
+  private static final int MAX_NAME_LENGTH = 64;
   private static final int MAX_SHOWN_SEGMENTS = 10;
 
   private final HttpRequest head;
@@ -52,7 +56,11 @@ public final class Request {
 
   /** Whether {@code text} looks like a name, a number or a size. No token or secret does. */
   public static boolean isPlain(String text) {
-    return PLAIN.matcher(text).matches();
+    if (text.isEmpty() || text.length() > MAX_NAME_LENGTH) {
+      return false;
+    }
+    boolean likeSecret = text.length() == MAX_NAME_LENGTH && HEX.matchesAllOf(text);
+    return NAME.matchesAllOf(text) ? !likeSecret : SIZE.matcher(text).matches();
   }
 
   /** The path for a log, where a token that strayed into it must not show. */
