@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { describe, it } from "node:test";
 import type { AuditPage } from "../generated/openapi.js";
 import { flotilla } from "../support/cluster.js";
-import { ok } from "../support/http.js";
+import { call, ok } from "../support/http.js";
 import { times } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
@@ -64,6 +64,16 @@ describe("the audit list", () => {
     assert.match(
       await flotilla("audit", account.slug, "--dir", cluster.dir),
       /^TIME.*\n.* account +200 +DELETE .* mine-1\n/,
+    );
+  });
+
+  it("puts a call down to its token's account if the path names none", async () => {
+    const { slug, token } = await cluster.newAccount();
+    ok(await call(`${cluster.edge(0)}/v1/auth/api-tokens/deploy`, { method: "POST", token }));
+    const entries = await audited(`organization=${slug}&caller=account`);
+    assert.deepEqual(
+      entries.map((it) => it.path),
+      ["/v1/auth/api-tokens/deploy"],
     );
   });
 

@@ -131,7 +131,11 @@ async function provoke(operation: Operation, status: string): Promise<Changes> {
     case "401":
       return { token: "nonsense" };
     case "403":
-      return { token: await (named ? tokenOf(stranger, operation) : acme.groupToken()) };
+      return {
+        token: await (operation.parameters?.some((it) => it.name === "org")
+          ? tokenOf(stranger, operation)
+          : acme.groupToken()),
+      };
     case "404":
       return { parameters: { [named ?? "organization"]: "999999" } };
     case "409":

@@ -447,6 +447,116 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/auth/api-tokens/{token}:
+    post:
+      operationId: createApiToken
+      summary: Make an API token
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/token" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, id, created_at, token]
+                properties:
+                  name: { type: string }
+                  id: { type: string }
+                  created_at: { type: string, format: date-time }
+                  token: { type: string }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+    delete:
+      operationId: revokeApiToken
+      summary: Revoke one
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/token" }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token]
+                properties: { token: { type: string } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/auth/api-tokens:
+    get:
+      operationId: listApiTokens
+      summary: List the API tokens
+      tags: [Organization]
+      security: [{ api: [] }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, id, created_at]
+                      properties:
+                        name: { type: string }
+                        id: { type: string }
+                        created_at: { type: string, format: date-time }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/auth/validate:
+    get:
+      operationId: validate
+      summary: Check the caller's API token
+      tags: [Organization]
+      security: [{ api: [] }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [exp]
+                properties: { exp: { type: integer, description: "Always -1, for never." } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/auth/api-tokens/validate:
+    get:
+      operationId: validateApiToken
+      summary: The same
+      tags: [Organization]
+      security: [{ api: [] }]
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [exp]
+                properties: { exp: { type: integer } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/locations:
     get:
       operationId: listLocations
@@ -1244,6 +1354,13 @@ components:
       required: true
       schema: { type: string }
       example: site-1-b
+    token:
+      name: token
+      in: path
+      required: true
+      description: Its name.
+      schema: { type: string }
+      example: deploy
   responses:
     BadRequest:
       description: A parameter or the body is wrong.

@@ -37,6 +37,11 @@ final class Routes {
       return requireNonNull(placeholders.get(placeholder), placeholder);
     }
 
+    /** Names the account for the audit list, which the path may not. */
+    void attribute(Claims.Api account) {
+      placeholders.put("org", account.slug());
+    }
+
     String token() {
       return request.bearerToken();
     }
@@ -134,6 +139,7 @@ final class Routes {
 
   private static Function<ByteString, CompletableFuture<Response>> ifLive(
       Management management, Claims.Api account, Call call, AccountAction action) {
+    call.attribute(account);
     return body ->
         management
             .apiTokens()
