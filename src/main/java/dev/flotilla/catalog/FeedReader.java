@@ -29,6 +29,12 @@ public final class FeedReader {
   private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  /** A log that lacks more entries than this is left to catch up, and is not asked for routes. */
+  public static final int FAR_BEHIND = 20_000;
+
+  /** A long read takes this many entries in one turn of the loop, which also serves queries. */
+  private static final int SLICE_ENTRIES = 200;
+
   /** Another source has other gaps, so a copy that turned to it would begin again. */
   private static final int RETRIES_IN_COPY = 4;
 
@@ -41,6 +47,9 @@ public final class FeedReader {
   private final SharedRun<Void> passes;
   private final Map<Source, Standing> offers = new LinkedHashMap<>();
   private boolean closed;
+
+  /** What the source that is being read has published, or 0. */
+  private long target;
 
   public FeedReader(NodeContext context, CatalogLog log) {
     this.context = context;
@@ -69,6 +78,10 @@ public final class FeedReader {
   /** Completes when every offer so far has been read, or has failed. */
   public CompletableFuture<Void> drained() {
     return passes.join();
+  }
+
+  public boolean isFarBehind() {
+    return target - log.published().getSequence() > FAR_BEHIND;
   }
 
   /** The reader will never touch the log again. */
@@ -103,7 +116,7 @@ public final class FeedReader {
     } else {
       done.complete(null);
     }
-    return done;
+    return done.thenRun(() -> target = 0);
   }
 
   private void readPage(Source source, int failures, CompletableFuture<Void> done) {
@@ -111,13 +124,7 @@ public final class FeedReader {
     Callbacks.on(
         context.loop(),
         context.network().call(source.node().name(), source.method(), read, TIMEOUT),
-        segment -> {
-          if (!closed && take(source, read, segment) && segment.getMore()) {
-            readPage(source, 0, done);
-          } else {
-            done.complete(null);
-          }
-        },
+        segment -> onPage(source, read.getCursor(), segment, done),
         _ -> {
           if (!closed && !log.isWhole() && failures < RETRIES_IN_COPY) {
             context.loop().schedule(RETRY_PAUSE, () -> readPage(source, failures + 1, done));
@@ -127,20 +134,47 @@ public final class FeedReader {
         });
   }
 
-  private boolean take(Source source, Read read, Segment segment) {
-    Position previous = read.getCursor();
+  private void onPage(
+      Source source, Position cursor, Segment segment, CompletableFuture<Void> done) {
+    if (closed || (segment.hasRestart() && !cursor.equals(log.published()))) {
+      done.complete(null);
+      return;
+    }
     if (segment.hasRestart()) {
-      if (!previous.equals(log.published())) {
-        return false;
-      }
       LOG.info("Copying the whole catalog from {}", source.node().name());
       log.restart(segment.getRestart());
-      previous = Positions.START;
     }
+    Position previous = segment.hasRestart() ? Positions.START : cursor;
+    if (segment.getMore()) {
+      target = segment.getPublished();
+      takeSlices(source, previous, segment.getEntriesList(), done);
+    } else {
+      takeLastPage(previous, segment);
+      done.complete(null);
+    }
+  }
+
+  private void takeSlices(
+      Source source, Position previous, List<Entry> published, CompletableFuture<Void> done) {
+    List<Entry> slice = published.subList(0, Math.min(SLICE_ENTRIES, published.size()));
+    List<Entry> rest = published.subList(slice.size(), published.size());
+    if (closed || !log.accept(previous, slice, target)) {
+      done.complete(null);
+    } else if (rest.isEmpty()) {
+      readPage(source, 0, done);
+    } else {
+      context
+          .loop()
+          .schedule(
+              Duration.ZERO, () -> takeSlices(source, Positions.of(slice.getLast()), rest, done));
+    }
+  }
+
+  private void takeLastPage(Position previous, Segment segment) {
     List<Entry> entries = segment.getEntriesList();
     if (!entries.isEmpty() && !Positions.isAfter(Positions.of(entries.getLast()), log.last())) {
       entries = entries.stream().filter(e -> e.getSequence() <= segment.getPublished()).toList();
     }
-    return log.accept(previous, entries, segment.getPublished());
+    log.accept(previous, entries, segment.getPublished());
   }
 }

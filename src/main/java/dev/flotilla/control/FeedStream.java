@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
+import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Positions;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.feed.Append;
@@ -139,7 +140,7 @@ final class FeedStream {
   private void send(int limit) {
     long published = log.published().getSequence();
     Append.Builder append = Append.newBuilder().setPublished(published);
-    Position previous = Positions.isPast(log.horizon(), sent) ? log.position(sent) : null;
+    Position previous = canContinue() ? log.position(sent) : null;
     if (previous == null || copying) {
       append.setTooFarBehind(true);
       flowing = false;
@@ -156,6 +157,12 @@ final class FeedStream {
       }
     }
     call(append);
+  }
+
+  /** A long way is for the replica's peers to send, or the sequencer would have no time left. */
+  private boolean canContinue() {
+    return Positions.isPast(log.horizon(), sent)
+        && log.published().getSequence() - sent <= FeedReader.FAR_BEHIND;
   }
 
   private void call(Append.Builder append) {
@@ -189,7 +196,7 @@ final class FeedStream {
     } else if (message.feeds() && message.generation() == generation) {
       generation++;
       sent = Math.min(standing.getPublished(), stored);
-      flowing = !copying && Positions.isPast(log.horizon(), sent);
+      flowing = !copying && canContinue();
     }
     if (standing.getCounts()) {
       // A log that ends in this epoch agrees with the sequencer's, whoever brought the entries.

@@ -133,7 +133,7 @@ public final class RoutingReplica {
         .serve(
             method,
             (from, request) -> {
-              if (!log.isWhole() || log.last().getSequence() == 0) {
+              if (!log.isWhole() || log.last().getSequence() == 0 || reader.isFarBehind()) {
                 throw Code.UNAVAILABLE.because("the routing replica does not have the catalog yet");
               }
               return handler.handle(from, request);
