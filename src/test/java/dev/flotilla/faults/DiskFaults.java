@@ -1,5 +1,7 @@
 package dev.flotilla.faults;
 
+import static java.util.Comparator.comparing;
+
 import dev.flotilla.check.history.Fault.Scope;
 import dev.flotilla.faults.Stage.Action;
 import dev.flotilla.faults.Switches.Switch;
@@ -240,7 +242,7 @@ final class DiskFaults {
     return copy.getFirst();
   }
 
-  /** In random order. Any three hosts stand in if no edge can say. */
+  /** In random order. Other hosts stand in for a guest, or if no edge can say. */
   private static List<Machine> membersOfAShard(Stage stage) {
     List<Machine> hosts = new ArrayList<>(stage.fleet().machines(DiskFaults::isHost));
     Collections.shuffle(hosts, stage.random());
@@ -250,9 +252,8 @@ final class DiskFaults {
         .status()
         .map(status -> status.path("shards"))
         .map(shards -> shards.path((int) (draw * shards.size())).path("members"))
-        .filter(members -> members.size() >= 3)
         .map(members -> members.valueStream().map(member -> member.asText()).toList())
-        .ifPresent(members -> hosts.removeIf(host -> !members.contains(host.name())));
+        .ifPresent(members -> hosts.sort(comparing(host -> !members.contains(host.name()))));
     return hosts.subList(0, 3);
   }
 
@@ -264,6 +265,11 @@ final class DiskFaults {
     for (Machine machine : machines) {
       machine.switches().set(which, value);
     }
+  }
+
+  /** Runs a fault that loses a disk. */
+  static void losing(Stage stage, Action fault) throws IOException, InterruptedException {
+    healing(stage, LOSS, fault);
   }
 
   private static void healing(Stage stage, Lock lock, Action fault)

@@ -1,6 +1,10 @@
 package dev.flotilla.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
@@ -15,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
 /** The machines, the central store and the network between them. */
@@ -38,25 +44,32 @@ final class Fleet implements AutoCloseable {
   private final Http http = new Http();
   private final CentralStore store;
   private final ClusterFile cluster;
+  private final List<Machine> guests = new CopyOnWriteArrayList<>();
+  private final FleetFile file;
+  private final Path run;
+
+  /** Its view of the founders' addresses is the catalog's. */
+  private Machine firstSequencer;
 
   Fleet(Layout layout, int firstPort, Path run) throws IOException, InterruptedException {
     List<NodeEntry> nodes = layout.nodes(firstPort);
     store = new CentralStore(firstPort + 3 * nodes.size(), run.resolve("store.log"));
-    FleetFile fleet =
+    this.run = run;
+    file =
         FleetFile.generate(nodes)
             .with("object_memory_bytes", OBJECT_MEMORY_BYTES)
             .with("host_lost_after_seconds", HOST_LOST_AFTER_SECONDS);
     for (NodeEntry node : nodes) {
       String catalogUrl = store.url(network.connect(node.name(), STORE, store.port()));
-      FleetFile view = fleet.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
+      FleetFile view = file.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
       machines.add(new Machine(node, view, run));
     }
     List<ClusterFile.Edge> edges =
         nodes.stream()
             .filter(node -> node.has(Role.EDGE))
-            .map(node -> new ClusterFile.Edge(node.site(), fleet.edgeUrl(node)))
+            .map(node -> new ClusterFile.Edge(node.site(), file.edgeUrl(node)))
             .toList();
-    cluster = new ClusterFile(fleet.secrets().adminToken(), edges, List.of());
+    cluster = new ClusterFile(file.secrets().adminToken(), edges, List.of());
     PrivateFiles.write(run.resolve(ClusterFile.NAME), cluster.toJson());
   }
 
@@ -80,6 +93,70 @@ final class Fleet implements AutoCloseable {
               node.publicUrl()));
     }
     return seen;
+  }
+
+  /** Starts every machine for the first time, and waits until all is well. */
+  void found() throws IOException, InterruptedException {
+    start(machines);
+    String sequencer = await("become ready", _ -> true).path("sequencer").asText();
+    firstSequencer = machines(machine -> machine.name().equals(sequencer)).getFirst();
+    awaitCaughtUp();
+  }
+
+  /**
+   * A machine that no founder's file lists, and that is not among {@link #machines}. One may run at
+   * a time. The founders reach it with no proxy between.
+   */
+  Machine newGuest(String site) throws IOException {
+    int port = store.port() + 1;
+    String name = "guest-" + (guests.size() + 1);
+    List<Role> roles = List.of(Role.EDGE, Role.ROUTING, Role.HOST);
+    NodeEntry entry =
+        new NodeEntry(name, site, Layout.REGION, roles, null, null, port, port + 1, port + 2, null);
+    List<NodeEntry> nodes = new ArrayList<>(file.nodes());
+    nodes.add(entry);
+    FleetFile view = file.with("catalog_url", store.url(store.port()));
+    guests.add(new Machine(entry, view.withNodes(seenFrom(entry, nodes)), run));
+    return guests.getLast();
+  }
+
+  /** Adds a node or drains it, at the address that the catalog has, so that the proxies stay. */
+  void register(Machine machine, boolean drain) throws IOException, InterruptedException {
+    NodeEntry node = guests.contains(machine) ? machine.entry() : firstSequencer.sees(machine);
+    ObjectNode body =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("site", node.site())
+            .put("region", node.region())
+            .put("host", node.host())
+            .put("port", node.port())
+            .put("drain", drain);
+    ArrayNode roles = body.putArray("roles");
+    node.roles().forEach(role -> roles.add(role.name().toLowerCase(Locale.ROOT)));
+    change("PUT", machine, body);
+  }
+
+  void remove(Machine machine) throws IOException, InterruptedException {
+    change("DELETE", machine, null);
+  }
+
+  private void change(String method, Machine machine, JsonNode body)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + HEALING_TIME.toNanos();
+    for (ClusterFile.Edge edge : Iterables.cycle(cluster.edges())) {
+      Reply<JsonNode> reply =
+          new EdgeClient(http, edge.url(), STATUS_TIME)
+              .call(method, "/admin/v1/nodes/" + machine, cluster.adminToken(), body)
+              .join();
+      if (reply.ok()) {
+        return;
+      }
+      boolean refusedForGood = reply.status() / 100 == 4 && reply.status() != 429;
+      if (refusedForGood || System.nanoTime() - deadline > 0) {
+        throw new IOException("%s of %s failed: %s".formatted(method, machine, reply));
+      }
+      Thread.sleep(250);
+    }
   }
 
   ClusterFile cluster() {
@@ -175,13 +252,14 @@ final class Fleet implements AutoCloseable {
         .path("nodes")
         .valueStream()
         .filter(node -> node.path("roles").toString().contains("routing"))
+        .filter(node -> !node.path("state").asText().equals("drained"))
         .allMatch(node -> node.path("feed_sequence").asLong(-1) >= head);
   }
 
   @Override
   public synchronized void close() {
     try {
-      for (Machine machine : machines) {
+      for (Machine machine : Iterables.concat(machines, guests)) {
         machine.kill();
         machine.forgetSharedMemory();
       }

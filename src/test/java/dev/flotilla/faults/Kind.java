@@ -43,7 +43,12 @@ enum Kind {
   SLOW_STORE(NetworkFaults::slowStore),
   HUNG_STORE(NetworkFaults::hangStore),
   OLD_STORE(StoreFaults::rollBack),
-  EMPTY_STORE(StoreFaults::wipe);
+  EMPTY_STORE(StoreFaults::wipe),
+
+  ADD_NODE(stage -> Membership.addAndDrain(stage, stage.anyInSites().entry().site())),
+  ADD_SITE(stage -> Membership.addAndDrain(stage, "new-site")),
+  DRAIN_DEAD_NODE(Membership::drainTheDead),
+  REPLACE_NODE(Membership::replace);
 
   private interface Script {
     void play(Stage stage) throws IOException, InterruptedException;

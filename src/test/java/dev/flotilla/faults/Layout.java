@@ -21,6 +21,7 @@ enum Layout {
   /** A site has a second routing replica to fall back on. */
   PAIRS(3, List.of(List.of(EDGE, ROUTING, HOST), List.of(EDGE, ROUTING, HOST)));
 
+  static final String REGION = "region-1";
   private static final String CENTRAL = "central";
 
   private final int sites;
@@ -35,7 +36,7 @@ enum Layout {
   List<NodeEntry> nodes(int firstPort) {
     List<NodeEntry> nodes = new ArrayList<>();
     for (int number = 1; number <= sites; number++) {
-      addSite(nodes, "site-" + number, "region-1", site, firstPort);
+      addSite(nodes, "site-" + number, REGION, site, firstPort);
     }
     addSite(nodes, CENTRAL, CENTRAL, List.of(List.of(CONTROL), List.of(CONTROL)), firstPort);
     return nodes;

@@ -26,6 +26,7 @@ final class Machine {
   final ReentrantLock owner = new ReentrantLock(/* fair= */ true);
 
   private final NodeEntry entry;
+  private final FleetFile fleet;
   private final Path log;
   private final Disk disk;
   private final Switches switches;
@@ -36,6 +37,7 @@ final class Machine {
   /** {@code run} holds the program, its JVM options and the compiled {@code faults.c}. */
   Machine(NodeEntry entry, FleetFile fleet, Path run) throws IOException {
     this.entry = entry;
+    this.fleet = fleet;
     Path home = Files.createDirectories(run.resolve("machines").resolve(entry.name()));
     Path fleetFile = home.resolve(FleetFile.NAME);
     fleet.write(fleetFile);
@@ -71,6 +73,11 @@ final class Machine {
 
   NodeEntry entry() {
     return entry;
+  }
+
+  /** Another machine, as this one's file has it. */
+  NodeEntry sees(Machine other) {
+    return fleet.node(other.name());
   }
 
   boolean isCentral() {

@@ -59,7 +59,7 @@ final class Soak implements Callable<Integer> {
   @Option(names = "--rate", description = "Transactions a second.")
   private int rate = 200;
 
-  @Option(names = "--port", description = "The first of up to 34 ports.")
+  @Option(names = "--port", description = "The first of up to 37 ports.")
   private int port = 7301;
 
   public static void main(String[] arguments) {
@@ -77,8 +77,7 @@ final class Soak implements Callable<Integer> {
         JsonLines<Fault> windows = new JsonLines<>(faults)) {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
       long start = Micros.now();
-      Fleet.start(fleet.machines());
-      fleet.awaitCaughtUp();
+      fleet.found();
       windows.add(new Fault("first start", Fault.Scope.SITES, start, Micros.now(), List.of()));
       Workload.Load load = shortForm ? SHORT_LOAD : new Workload.Load(rate, 24, 6);
       try (Workload workload = new Workload(fleet.cluster(), load, history)) {

@@ -80,6 +80,10 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
     }
   }
 
+  static void announce(String event) {
+    System.out.printf("%s %s%n", Micros.timeOfDay(Micros.now()), event);
+  }
+
   static Scope scopeOf(List<Machine> machines) {
     return machines.stream().allMatch(Machine::isCentral) ? Scope.CENTRE : Scope.SITES;
   }
@@ -92,12 +96,12 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
             .map(machine -> machine.entry().host() + ":" + machine.entry().httpPort())
             .toList();
     long start = Micros.now();
-    System.out.printf("%s begin %s%n", Micros.timeOfDay(start), description);
+    announce("begin " + description);
     try {
       action.run();
     } finally {
       long end = Micros.now();
-      System.out.printf("%s end   %s%n", Micros.timeOfDay(end), description);
+      announce("end   " + description);
       windows.add(new Fault(description, scope, start, end, edges));
     }
   }

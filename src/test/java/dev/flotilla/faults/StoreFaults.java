@@ -45,21 +45,27 @@ final class StoreFaults {
     outage(stage, "empty the store", stage.fleet().store()::restoreEmpty);
   }
 
-  private static void outage(Stage stage, String description, Action whileDown)
-      throws IOException, InterruptedException {
-    CentralStore store = stage.fleet().store();
+  /** For an action that holds a machine while it waits for the store, and so could deadlock. */
+  static void sparing(Action action) throws IOException, InterruptedException {
     OWNER.lock();
     try {
-      stage.window(
-          description,
-          Scope.CENTRE,
-          () -> {
-            store.kill();
-            whileDown.run();
-            store.start();
-          });
+      action.run();
     } finally {
       OWNER.unlock();
     }
+  }
+
+  private static void outage(Stage stage, String description, Action whileDown)
+      throws IOException, InterruptedException {
+    CentralStore store = stage.fleet().store();
+    sparing(() ->
+        stage.window(
+            description,
+            Scope.CENTRE,
+            () -> {
+              store.kill();
+              whileDown.run();
+              store.start();
+            }));
   }
 }

@@ -171,6 +171,15 @@ public sealed interface Operation {
   /** A query with a group's token, whose revocation was acknowledged at {@code rotated}. */
   record OldGroupToken(Exchange exchange, Name name, long rotated) implements Call {}
 
+  /**
+   * An operator's order to move a database, or a later question about it.
+   *
+   * @param arrived a move that was under way has brought it to {@code shard}
+   * @param calledOff the reason, if its last move was given up
+   */
+  record Move(Exchange exchange, Name name, int shard, boolean arrived, String calledOff)
+      implements Call {}
+
   /** The closing of a stream of the object {@code id}, after a statement has failed. */
   record Close(Exchange exchange, String id) implements Call {}
 

@@ -9,6 +9,7 @@ import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldGroupToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
@@ -43,6 +44,7 @@ final class ErrorRules {
             case Branch branch -> withId(lives, branch.id());
             case TokenUse use -> lives.named(use.name());
             case OldGroupToken use -> lives.named(use.name());
+            case Move move -> lives.named(move.name());
             case Lookup lookup -> lives.named(lookup.name());
             case LimitProbe probe -> lives.named(probe.name());
             default -> List.of();
@@ -144,7 +146,10 @@ final class ErrorRules {
                   mayBlock
                       ? exchange.blocked()
                       : nameWasReused(operation, exchange, evidence.lives());
-              case 409 -> operation instanceof Create || followsUnknownAttempt(operation);
+              case 409 ->
+                  operation instanceof Create
+                      || operation instanceof Move
+                      || followsUnknownAttempt(operation);
               default ->
                   exchange.ok()
                       || SQL_ERRORS.contains(exchange.code())

@@ -25,6 +25,7 @@ public enum Judge {
   AVAILABLE_WITHOUT_CENTRE(LivenessRules::availableWithoutCentre),
   MANAGEMENT_DEADLINE(LivenessRules::managementDeadline),
   NO_HUNG_CALL(LivenessRules::noHungCall),
+  MOVES(LivenessRules::moves),
   PROGRESS(LivenessRules::progress);
 
   @SuppressWarnings("ImmutableEnumChecker") // References to static methods have no state.

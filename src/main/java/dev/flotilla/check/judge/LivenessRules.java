@@ -12,6 +12,7 @@ import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
@@ -52,7 +53,7 @@ final class LivenessRules {
   static void availableWithoutCentre(Evidence evidence, Verdict verdict) {
     Timeline timeline = evidence.timeline();
     for (Operation operation : evidence.all(Operation.class)) {
-      if (isManagement(operation) || operation instanceof Chore) {
+      if (isManagement(operation) || operation instanceof Chore || operation instanceof Move) {
         continue;
       }
       boolean reads =
@@ -138,6 +139,17 @@ final class LivenessRules {
           kind.getSimpleName() + " calls",
           evidence.all(kind).stream().map(call -> call.exchange().ok()).toList(),
           verdict);
+    }
+  }
+
+  /** The other judges say nothing of moves unless some came to an end. */
+  static void moves(Evidence evidence, Verdict verdict) {
+    List<Move> moves = evidence.all(Move.class);
+    moves.stream()
+        .filter(Move::arrived)
+        .forEach(move -> verdict.expect(move.calledOff().isEmpty(), "arrived, yet %s", move));
+    if (moves.size() > LEAST_SHARE * LEAST_SUCCESSES) {
+      verdict.expect(moves.stream().anyMatch(Move::arrived), "no database arrived");
     }
   }
 

@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
+import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.client.Sql;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Takes an account over its storage limit and back, again and again, in one database, and watches
@@ -57,6 +59,10 @@ final class LimitCycle {
                     .exchange(),
             Exchange::ok);
     checkState(exchange.ok(), "cannot make the tables of %s: %s", database.name(), exchange);
+  }
+
+  Name anyDatabase() {
+    return (ThreadLocalRandom.current().nextBoolean() ? ballast : probes).name();
   }
 
   void run(Deadline end) {

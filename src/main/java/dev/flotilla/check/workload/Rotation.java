@@ -1,6 +1,7 @@
 package dev.flotilla.check.workload;
 
 import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.client.EdgeClient;
 
@@ -19,6 +20,10 @@ final class Rotation {
     this.edges = edges;
     this.tenant = tenant;
     this.database = database;
+  }
+
+  Name name() {
+    return database.name();
   }
 
   void run(Deadline end) {

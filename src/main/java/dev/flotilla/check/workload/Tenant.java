@@ -42,11 +42,13 @@ final class Tenant {
   private final String slug;
   private final String apiToken;
   private volatile String groupToken;
+  private volatile Name newest;
 
   /** Makes the account. A null limit means none. */
   Tenant(Edges edges, String adminToken, String purpose, @Nullable Long limitBytes) {
     this.edges = edges;
     this.slug = "check-" + purpose + "-" + newKey().substring(0, 8);
+    this.newest = name("none");
     this.apiToken =
         required(
             edges.chore(
@@ -84,6 +86,11 @@ final class Tenant {
 
   Name name(String database) {
     return new Name(slug, database);
+  }
+
+  /** The name of its latest database, which may be gone again. */
+  Name newest() {
+    return newest;
   }
 
   /** The database as the group's token reaches it: by its name. */
@@ -145,6 +152,9 @@ final class Tenant {
     String id = reply.map(created -> created.database().id(), "");
     edges.record(new Create(reply.exchange(), name, generation, key, id));
     Created created = reply.body();
+    if (created != null) {
+      newest = name;
+    }
     return new Creation(
         reply.exchange(), created == null ? null : new Database(name, id, created.token()));
   }

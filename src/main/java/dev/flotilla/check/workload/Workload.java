@@ -59,6 +59,7 @@ public final class Workload implements AutoCloseable {
   private final Rotation rotation;
   private final GroupRotation groupRotation;
   private final Database template;
+  private final Moving moving;
 
   /** Makes the accounts and the lasting databases, for which the cluster must be well. */
   public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
@@ -70,6 +71,7 @@ public final class Workload implements AutoCloseable {
     reusing = new Tenant(edges, cluster.adminToken(), "reusing", null);
     limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
     rotating = new Tenant(edges, cluster.adminToken(), "rotating", null);
+    moving = new Moving(edges, cluster.adminToken());
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
     rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
@@ -107,6 +109,8 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> branching.litters(template, end));
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));
+      clients.start(() -> moving.run(() -> anyDatabase().name(), end));
+      clients.start(() -> moving.run(this::anyOddity, end));
       for (int i = 0; i < load.names(); i++) {
         String prefix = "name-" + i + "-";
         clients.start(() -> reuseNames(prefix, end, onlookers));
@@ -145,6 +149,17 @@ public final class Workload implements AutoCloseable {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     Database database = databases.get((int) (Math.pow(random.nextDouble(), 3) * databases.size()));
     return random.nextBoolean() ? database : lasting.byName(database.name(), database.id());
+  }
+
+  /** A database to which something besides queries is likely to happen soon. */
+  private Name anyOddity() {
+    return switch (ThreadLocalRandom.current().nextInt(8)) {
+      case 0 -> template.name();
+      case 1 -> rotation.name();
+      case 2 -> limitCycle.anyDatabase();
+      case 3, 4 -> lasting.newest();
+      default -> reusing.newest();
+    };
   }
 
   private void readUsage() {

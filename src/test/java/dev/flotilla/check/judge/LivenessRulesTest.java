@@ -16,6 +16,7 @@ import static dev.flotilla.check.judge.Story.saw;
 import static dev.flotilla.check.judge.Story.status;
 
 import dev.flotilla.check.history.Operation.Lookup;
+import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.client.Reply;
 import java.util.List;
@@ -112,6 +113,16 @@ class LivenessRulesTest {
       story.attempt(status(i, 503), TURNED_AWAY, 100 + i);
     }
     story.breaks(Judge.PROGRESS, "only 1 of 99 writes");
+  }
+
+  @Test
+  void noMoveEverEnds() {
+    for (int i = 2; i < 100; i++) {
+      story.add(new Move(ok(i), NAME, 1000, /* arrived= */ false, ""));
+    }
+    story.breaks(Judge.MOVES, "no database arrived");
+
+    story.add(new Move(ok(100), NAME, 1000, /* arrived= */ true, "")).isSound();
   }
 
   @Test
