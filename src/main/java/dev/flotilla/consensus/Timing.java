@@ -20,7 +20,7 @@ final class Timing {
   static final long VOTE_HOLD_NANOS = Duration.ofMillis(600).toNanos();
 
   static final int MIN_ELECTION_TICKS = 8;
-  static final int MAX_ELECTION_TICKS = 12;
+  static final int MAX_ELECTION_TICKS = 9;
 
   /** A leader gives up on a follower, or on its quorum, after this much silence. */
   static final int SILENCE_TICKS = 15;
