@@ -19,12 +19,52 @@ runs each, alternating.
 The cache halves the start. The guess that its method profiles would remove most of the compiling was
 wrong: JDK 25 stores no machine code, and the first load costs only about 15% less.
 
-| Option | Verdict |
+That cache was first made by a script, which an operator had to run after each upgrade, and the fault harness ran without it.
+
+## A cold fleet that is short of CPU
+
+**Problem.** The checker saw 429s and late creates more than 10 s after a restart of every node. A fresh fleet of seven JVMs on 4 cores,
+given its 400 transactions a second, shows the same. Compilers took 46% of the nodes' CPU, and the loops waited for a core three times as
+long as they ran. So the guess was that compilers starve the loop, and that a lower priority would cure it. It was wrong: the code that
+the loop runs meanwhile is the trouble.
+
+One run each, on a machine whose other cores were busy, so only large differences count. All but the first two have the new
+[order of the write queue](write-queue.md#the-order-of-the-queue). Those two had load for 6 s, and the rest for 18.
+
+| JVM | Read p50 in ms: first 4 s; seconds 8 to 12 | 429s and 503s | Slowest create or delete |
+|---|---|---|---|
+| Plain | 1,944; 611 | 30 | 2.2 s |
+| Thresholds of C2 ten times as high | 2,457; 534 | 6 | 2.9 s |
+| Both compilers at nice 19 | 1,983; 2,960 | 895 | 4.1 s |
+| C2 at nice 10 | 2,702; 991 | 1,264 | 3.3 s |
+| The same, with unprofiled code while C2 has a queue | 2,171; 907 | 2 | 3.3 s |
+| C1 only, twice | 593; 102 and 973; 70 | 0 | 1.5 s |
+| A cache recorded with C2, twice | 1,611; 147 and 2,406; 507 | 1 and 5 | 3.0 s |
+| **A cache recorded without C2** | 1,578; 221 | 0 | 2.4 s |
+| The same, with the higher thresholds and less delay for unrecorded code | 848; 126 | 0 | 1.1 s |
+
+C1 alone wins because its code does not count calls and branches, but it gives up the peak. A cache gets near it: JDK 25 compiles a method that
+was recorded at tier 3 with no profiling, and profiles it only after 50,000 calls. The rehearsal's own profiles then also stay out of the final code.
+
+| Who makes the cache | Verdict |
 |---|---|
-| Train in every build | It takes a minute or more and needs ports, and the first `up` would wait for it. |
-| Ship the cache in the archive | It fits one exact JDK build, which the archive does not carry. |
-| `bin/warm`, once on each installation | Chosen. A node uses the cache if it is there. |
-| Rehearse a load before listening | Only reasoned about. It spends the same CPU sooner, and lengthens every recovery. |
+| Every build | Reasoned only. It takes most of a minute, and the first `up` would wait for it. |
+| The release | Reasoned only. It fits one exact JDK build, which the archive does not carry. |
+| A node records its own traffic | Reasoned only. What it happens to get may miss most features, and writing the cache stops the JVM for seconds. |
+| A node rehearses before it listens | Reasoned only. It spends the same CPU sooner, and lengthens every recovery. |
+| A node runs a rehearsal in a second JVM, five minutes after a start without one | Chosen. Nothing waits for it, and short-lived clusters never pay. Only the first start after an upgrade has none. |
+
+The first rehearsal began before the shards had leaders. Its load failed at once, and it still wrote a cache, of a fleet that had never run a query.
+Now an exception fails it.
+
+## Searching for a leader
+
+Eight restarts of everything in three minutes still gave turns of 2 s, and elections caused by them. Each query that had no leader asked all three members
+every 40 ms, with its whole payload: 75 calls a second for each waiting query, to the nodes that were trying to hold an election. In the simulator,
+1,000 queries that wait 2 s now make about 4,000 calls, because after its first pass a query leaves the search to one scout for the shard.
+
+The same runs showed 503s with nothing broken. The 5 s for the search ran from the start of the call, so a write that had queued for 9 s
+had none left when its leader handed the shard back to its home.
 
 ## A planned stop
 

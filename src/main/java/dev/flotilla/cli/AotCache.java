@@ -78,6 +78,8 @@ record AotCache(Path file) {
         .forEach(command::add);
     // Recorded with the optimising compiler, every node would run that at once, when CPU is scarce.
     command.add("-XX:TieredStopAtLevel=3");
+    // JDK 25 can confuse two of the adapters that it saves, and then warns at every start.
+    Collections.addAll(command, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
     Collections.addAll(command, "-XX:AOTCacheOutput=" + next, "-Djava.io.tmpdir=" + work);
     Collections.addAll(command, "-cp", System.getProperty("java.class.path"));
     Collections.addAll(command, Rehearsal.class.getName(), work.toString());
