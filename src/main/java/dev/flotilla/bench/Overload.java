@@ -2,6 +2,8 @@ package dev.flotilla.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -19,11 +21,15 @@ final class Overload extends Scenario {
 
   /**
    * @param goodput right answers a second, until the last request had ended
+   * @param answered the waits of the queries that were answered
+   * @param refused the waits of the queries that got 429
    * @param elections those that any shard held meanwhile
    */
   record Phase(
       double offered,
       double goodput,
+      Waits.Summary answered,
+      Waits.Summary refused,
       long elections,
       Tally.Summary traffic,
       Tally.Summary bystander) {}
@@ -31,7 +37,12 @@ final class Overload extends Scenario {
   /**
    * @param peak right answers a second, to clients that each wait for one before the next
    */
-  record Figures(int databases, double peak, Phase atSeventyPercent, Phase atTwice) {}
+  record Figures(
+      int databases,
+      double peak,
+      Map<String, Integer> errorsAtPeak,
+      Phase atSeventyPercent,
+      Phase atTwice) {}
 
   @Option(names = "--seconds", description = "How long each rate is offered.")
   int seconds = 30;
@@ -52,24 +63,30 @@ final class Overload extends Scenario {
 
   private Outcome measure(Stage stage, Crowd bystander) throws InterruptedException {
     terminal.progress("Finding the peak");
+    // The other phases have creates and the bystander beside them, so the peak must too.
+    workload.rate = 1;
+    Crowd.Run lifecycles = Crowd.of(stage, workload).start();
+    Crowd.Run beside = bystander.start();
     Tally.Summary warmUp = saturate(stage);
     long startNanos = System.nanoTime();
     Tally.Summary saturated = saturate(stage);
     double peak = saturated.queries() * 1e9 / (System.nanoTime() - startNanos);
+    long wrongBeside = lifecycles.stop().wrongAnswers() + beside.stop().wrongAnswers();
 
     Phase below = offer(stage, 0.7 * peak, bystander);
     Phase above = offer(stage, 2 * peak, bystander);
     return new Outcome(
-        new Figures(workload.databases, peak, below, above),
-        Stream.of(
-                warmUp,
-                saturated,
-                below.traffic(),
-                below.bystander(),
-                above.traffic(),
-                above.bystander())
-            .mapToLong(Tally.Summary::wrongAnswers)
-            .sum());
+        new Figures(workload.databases, peak, saturated.errors(), below, above),
+        wrongBeside
+            + Stream.of(
+                    warmUp,
+                    saturated,
+                    below.traffic(),
+                    below.bystander(),
+                    above.traffic(),
+                    above.bystander())
+                .mapToLong(Tally.Summary::wrongAnswers)
+                .sum());
   }
 
   private Tally.Summary saturate(Stage stage) {
@@ -104,10 +121,42 @@ final class Overload extends Scenario {
     long electionsBefore = elections(stage);
     long startNanos = System.nanoTime();
     Crowd.Run beside = bystander.start();
-    Tally.Summary traffic = Crowd.of(stage, workload).runFor(seconds);
+    Tally tally = new Tally(workload.timeout());
+    Waits answered = new Waits();
+    Waits refused = new Waits();
+    tally.begin();
+    Load load =
+        new Load(
+            stage.workers(),
+            workload,
+            stage.population(),
+            tally.andThen(sample -> time(sample, answered, refused)),
+            tally::sentLate);
+    Thread.sleep(Duration.ofSeconds(seconds));
+    load.stop();
+    Tally.Summary traffic = tally.summary();
     double goodput = traffic.queries() * 1e9 / (System.nanoTime() - startNanos);
     Tally.Summary besideTraffic = beside.stop();
-    return new Phase(rate, goodput, elections(stage) - electionsBefore, traffic, besideTraffic);
+    return new Phase(
+        rate,
+        goodput,
+        answered.summary(),
+        refused.summary(),
+        elections(stage) - electionsBefore,
+        traffic,
+        besideTraffic);
+  }
+
+  private static void time(Sample sample, Waits answered, Waits refused) {
+    if (!sample.kind().isQuery()) {
+      return;
+    }
+    if (sample.verdict() instanceof Verdict.Right) {
+      answered.add(sample.waitNanos());
+    } else if (sample.verdict() instanceof Verdict.Failed failed
+        && failed.code().startsWith("429")) {
+      refused.add(sample.waitNanos());
+    }
   }
 
   private static long elections(Stage stage) {

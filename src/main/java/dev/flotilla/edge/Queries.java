@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes pipelines to their databases. Nothing here calls the central region. */
@@ -110,18 +111,21 @@ public final class Queries {
    */
   public CompletableFuture<Result> run(
       Access access, String baton, List<StreamRequest> requests, Caller caller) {
+    Supplier<CompletableFuture<Result>> query = () -> start(access, baton, requests, caller);
     // A stream that is open may hold a lock, so it is let through to finish.
-    if (baton.isEmpty() && !shedder.admit(access.grant().getAccount())) {
-      return meter.watch(
-          failedFuture(Code.OVERLOADED.because("the account has its share of an overloaded edge")));
-    }
+    return meter.watch(
+        baton.isEmpty() ? shedder.run(access.grant().getAccount(), query) : query.get());
+  }
+
+  private CompletableFuture<Result> start(
+      Access access, String baton, List<StreamRequest> requests, Caller caller) {
     Query.Builder query =
         Query.newBuilder()
             .setGrant(access.grant())
             .setBaton(baton)
             .addAllRequests(requests)
             .setIdempotencyKey(fingerprint(caller.idempotencyKey(), requests));
-    return meter.watch(onObject(access, route -> send(query.setRoute(route), caller.waits())));
+    return onObject(access, route -> send(query.setRoute(route), caller.waits()));
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */

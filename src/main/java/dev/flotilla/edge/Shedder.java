@@ -1,66 +1,117 @@
 package dev.flotilla.edge;
 
-import dev.flotilla.runtime.FairShares;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /**
  * Refuses the queries that the node's loop has no time for, from the busiest accounts first.
  *
- * <p>Excess requests wait in the kernel's sockets, where no queue of ours can count them. But the
- * loop reads them all before it runs its timers, so they make its rounds long. One long round is a
- * pause or a burst, and is served in full. From the second on, a round admits little more than what
- * it had taken when its time was up.
+ * <p>It takes three signs together. Many queries are under way, which alone may mean a distant
+ * leader or an election. The loop's last turn was slow, which alone may mean a busy machine. And
+ * that has lasted, so it is not a pause, a burst or a new JVM, whose clients do better to wait.
  */
 final class Shedder {
-  private static final Duration SHORTEST_ROUND = Duration.ofMillis(10);
-  private static final Duration LONG_ROUND = Duration.ofMillis(80);
+  /** Enough to keep the loop busy and its batches full. With fewer, nothing is refused. */
+  private static final int CROWD = 512;
 
-  /** Refusing so few would save no time, whatever else is slowing the machine. */
-  private static final int MIN_CAPACITY = 512;
+  private static final Duration PROBE = Duration.ofMillis(1);
+  private static final Duration SLOW_TURN = Duration.ofMillis(5);
 
-  /** A new JVM is slow at any load, and soon catches up, so its clients do better to wait. */
-  private static final Duration COLD = Duration.ofSeconds(20);
+  /**
+   * The waiting in slow turns that is borne, summed over queries: a large crowd bears it briefly.
+   */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(1_500);
 
-  private static final int COLD_MIN_CAPACITY = 4_096;
+  /** After this long with no crowd in a slow turn, the overload is over. */
+  private static final Duration CALM = Duration.ofMillis(500);
 
-  private static final int UNLIMITED = Integer.MAX_VALUE;
+  /** Wrapped once, because a future would wrap each refusal anew, at the cost of a stack trace. */
+  private final CompletionException refusal =
+      new CompletionException(
+          Code.OVERLOADED.because("the account has its share of an overloaded edge"));
 
   private final Loop loop;
-  private final long bornNanos;
-  private FairShares admitted = new FairShares();
-  private int capacity = UNLIMITED;
-  private long startNanos;
-  private boolean lastWasLong;
+
+  /** The queries under way, by account. */
+  private final Multiset<Long> underWay = HashMultiset.create();
+
+  private boolean watching;
+  private boolean crowded;
+  private boolean behind;
+  private long turnStartNanos;
+  private long waitedNanos;
+  private long troubleNanos;
 
   Shedder(Loop loop) {
     this.loop = loop;
-    this.bornNanos = loop.nanoTime();
   }
 
-  boolean admit(long account) {
-    if (admitted.total() == 0) {
-      startNanos = loop.nanoTime();
-      loop.schedule(SHORTEST_ROUND, this::endRound);
-    } else if (lastWasLong && capacity == UNLIMITED && isLong()) {
-      // The margin is for the accounts that have had little so far.
-      int least = startNanos - bornNanos < COLD.toNanos() ? COLD_MIN_CAPACITY : MIN_CAPACITY;
-      capacity = Math.max(least, admitted.total() + admitted.total() / 2);
+  /** Starts the query, or fails with {@code OVERLOADED}. */
+  <T> CompletableFuture<T> run(long account, Supplier<CompletableFuture<T>> query) {
+    if (underWay.size() >= CROWD) {
+      onCrowd();
+      if (isOverloaded() && !isModest(account)) {
+        return failedFuture(refusal);
+      }
     }
-    if (!admitted.hasRoomFor(account, capacity)) {
-      return false;
+    CompletableFuture<T> result = query.get();
+    underWay.add(account);
+    result.whenComplete((_, _) -> underWay.remove(account));
+    return result;
+  }
+
+  private void onCrowd() {
+    crowded = true;
+    if (!watching) {
+      watching = true;
+      troubleNanos = loop.nanoTime();
+      probe();
     }
-    admitted.add(account, 1);
-    return true;
   }
 
-  private void endRound() {
-    lastWasLong = isLong();
-    admitted = new FairShares();
-    capacity = UNLIMITED;
+  /** The present turn counts, so that none grows long enough to cost a lease. */
+  private boolean isOverloaded() {
+    long lengthNanos = loop.nanoTime() - turnStartNanos;
+    return (behind || lengthNanos > SLOW_TURN.toNanos())
+        && waitedAfter(lengthNanos) >= PATIENCE_NANOS;
   }
 
-  private boolean isLong() {
-    return loop.nanoTime() - startNanos > LONG_ROUND.toNanos();
+  private long waitedAfter(long turnNanos) {
+    return waitedNanos + turnNanos * underWay.size();
+  }
+
+  /** It has clearly less than the mean account. Were the mean allowed, a crowd need not shrink. */
+  private boolean isModest(long account) {
+    return underWay.count(account) < 0.9 * underWay.size() / underWay.elementSet().size();
+  }
+
+  private void probe() {
+    turnStartNanos = loop.nanoTime();
+    loop.schedule(PROBE, this::endTurn);
+  }
+
+  private void endTurn() {
+    long lengthNanos = loop.nanoTime() - turnStartNanos;
+    behind = lengthNanos > SLOW_TURN.toNanos();
+    if (behind && crowded) {
+      waitedNanos = Math.min(PATIENCE_NANOS, waitedAfter(lengthNanos));
+      troubleNanos = loop.nanoTime();
+    }
+    crowded = false;
+    watching = loop.nanoTime() - troubleNanos < CALM.toNanos();
+    if (watching) {
+      probe();
+    } else {
+      waitedNanos = 0;
+    }
   }
 }
