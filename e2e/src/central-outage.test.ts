@@ -85,6 +85,14 @@ describe("with PostgreSQL and control killed", () => {
     });
   });
 
+  it("an API token that was revoked stays so, and no other can be", async () => {
+    await times(3, async (edge) => {
+      assertError(await account.call("/databases", { token: revoked }, edge), 401, /revoked/);
+    });
+    const url = `${cluster.edge(0)}/v1/auth/api-tokens/default`;
+    assertError(await call(url, { method: "DELETE", token: account.token }), 503);
+  });
+
   it("usage is counted, and a limit is enforced and lifted", async () => {
     await account.assertUsage({ writes: 5, rows_written: 3, databases: 3 });
     await exceedLimit(first, second);
