@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { Database } from "./support/account.js";
 import { Cluster } from "./support/cluster.js";
-import { assertError, ok, type Reply } from "./support/http.js";
+import { assertError, call, ok, type Reply } from "./support/http.js";
 import {
   assertBlockLifts,
   exceedLimit,
@@ -15,6 +15,8 @@ const cluster = await Cluster.startOnPostgres("outage");
 const control = cluster.withRole("control");
 const account = await cluster.newAccount(STORAGE_LIMIT);
 const groupToken = await account.groupToken();
+const revoked = (await account.api().apiTokens.create("revoked")).token;
+await account.api().apiTokens.revoke("revoked");
 const first = await account.create("first", FILES_TABLE, 0);
 const second = await account.create("second", FILES_TABLE, 1);
 

@@ -1,9 +1,11 @@
 import { openWs } from "@libsql/hrana-client";
 import assert from "node:assert/strict";
+import { readdir, readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { describe, it } from "node:test";
 import { Raw } from "../support/raw.js";
 import { eventually, sleep, times } from "../support/wait.js";
-import { besideNeighbour, database, DESCRIPTORS, node } from "./cluster.js";
+import { besideNeighbour, cluster, database, DESCRIPTORS, node } from "./cluster.js";
 
 describe("too many connections", () => {
   const kinds = {
@@ -20,6 +22,22 @@ describe("too many connections", () => {
       return opened;
     });
     assert.ok((await node.metric("flotilla_edge_connections")) <= DESCRIPTORS / 2);
+    raws.forEach(({ socket }) => socket.destroy());
+  });
+
+  it("do not take them at the port for other nodes either", async () => {
+    const fleet = JSON.parse(await readFile(join(cluster.dir, "fleet.json"), "utf8")) as {
+      nodes: { name: string; port: number }[];
+    };
+    const { port } = fleet.nodes.find(({ name }) => name === node.name) ?? assert.fail();
+    const raws: Raw[] = [];
+    await besideNeighbour(async () => {
+      while (raws.length < DESCRIPTORS + 200) {
+        raws.push(...(await times(100, () => Raw.open(`http://127.0.0.1:${port}`))));
+      }
+    });
+    assert.ok((await readdir(`/proc/${node.pid}/fd`)).length < DESCRIPTORS / 2);
+    await cluster.newDatabase("CREATE TABLE t (x)");
     raws.forEach(({ socket }) => socket.destroy());
   });
 

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
 
 /** Linux's priority of one thread. Without privileges it can be lowered, and never raised again. */
 final class Niceness {
@@ -28,6 +29,15 @@ final class Niceness {
     } catch (Throwable thrown) {
       throw new IllegalStateException(thrown);
     }
+  }
+
+  /** Makes threads of which this many weigh as much as one ordinary thread. */
+  static ThreadFactory sharing(int threads, ThreadFactory factory) {
+    return task ->
+        factory.newThread(() -> {
+          new Niceness().shareWith(threads);
+          task.run();
+        });
   }
 
   /** Makes {@code threads} threads like this one weigh no more than one ordinary thread. */

@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -163,13 +164,10 @@ public final class Node {
   }
 
   private Service api(Edge edge) {
+    ThreadFactory factory =
+        Thread.ofPlatform().name("transfer-", 1).stackSize(Sqlite.STACK_BYTES).daemon().factory();
     Executor threads =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform()
-                .name("transfer-", 1)
-                .stackSize(Sqlite.STACK_BYTES)
-                .daemon()
-                .factory());
+        Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
     Transfers transfers = new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
     return new TransferApi(new Api(context, edge), edge, transfers, context.limits());
   }

@@ -20,7 +20,7 @@ public final class Transfers {
   /** The most uploads and dumps at once. Each may keep a thread busy. */
   private static final int MAX_JOBS = 8;
 
-  private static final int MAX_JOBS_PER_ACCOUNT = MAX_JOBS / 2;
+  public static final int MAX_JOBS_PER_ACCOUNT = MAX_JOBS / 2;
 
   private final NodeContext context;
   private final Leaders leaders;

@@ -3,6 +3,7 @@ package dev.flotilla.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.NettyLoop;
@@ -10,11 +11,14 @@ import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
 import dev.flotilla.wire.transport.Hello;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 
 /** The production network: TCP on the node's loop. A node's calls to itself are never encoded. */
@@ -30,6 +34,11 @@ public final class NettyNetwork implements Network {
   private final String self;
   private final NettyLoop loop;
   private final Endpoint endpoint;
+
+  /** Accepted connections that have yet to prove that they are a peer's. */
+  private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
+
+  private final int maxStrangers = Descriptors.percent(10);
   private final Handlers handlers;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final OpenCalls ownCalls;
@@ -71,13 +80,18 @@ public final class NettyNetwork implements Network {
   /** Starts to accept connections. Call it once every handler is in place. */
   public ChannelFuture bind(InetSocketAddress address) {
     Identity.Tls tls = endpoint.tls();
-    return loop.listen(
-        address,
-        tls == null ? null : tls.accepting(),
-        channel ->
-            channel
-                .pipeline()
-                .addLast(new Inbound(endpoint, channel, this::onAccepted).connection()));
+    return loop.listen(address, tls == null ? null : tls.accepting(), this::accept);
+  }
+
+  /** A peer proves itself within two round trips, so it is the oldest stranger that makes way. */
+  private void accept(Channel channel) {
+    if (strangers.size() >= maxStrangers) {
+      strangers.removeFirst().abort();
+    }
+    Connection connection = new Inbound(endpoint, channel, this::onAccepted).connection();
+    channel.pipeline().addLast(connection);
+    strangers.add(connection);
+    channel.closeFuture().addListener(_ -> strangers.remove(connection));
   }
 
   @Override
@@ -140,6 +154,7 @@ public final class NettyNetwork implements Network {
   }
 
   private void onAccepted(Hello hello, Connection connection) {
+    strangers.remove(connection);
     Peer peer = peers.get(hello.getFrom());
     if (peer != null) {
       peer.onAccepted(hello.getLane(), connection);

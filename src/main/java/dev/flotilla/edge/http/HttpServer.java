@@ -1,13 +1,12 @@
 package dev.flotilla.edge.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,7 +40,8 @@ public final class HttpServer {
     this.service = service;
     this.log = new RequestLog(context);
 
-    this.crowd = new Crowd(context, service.budget(), affordableConnections());
+    this.crowd =
+        new Crowd(context, service.budget(), Math.min(MAX_CONNECTIONS, Descriptors.percent(40)));
     context.metrics().gauge("flotilla.edge.held.bytes", service.budget(), Budget::heldBytes);
   }
 
@@ -107,11 +107,5 @@ public final class HttpServer {
                     .metrics()
                     .counter("flotilla.edge.responses", "status", Integer.toString(status)))
         .increment();
-  }
-
-  /** Clients get at most about half of the descriptors, because a store that has none stops. */
-  private static int affordableConnections() {
-    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return (int) Math.min(MAX_CONNECTIONS, system.getMaxFileDescriptorCount() * 2 / 5);
   }
 }
