@@ -22,9 +22,7 @@ import dev.flotilla.wire.move.EndMove;
 import dev.flotilla.wire.move.MoveDatabase;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +49,7 @@ final class Moves {
   private final CatalogMap map;
   private final Sequencer sequencer;
 
-  /** Each by the sequence number of its start: this term's moves, and those being called off. */
-  private final Set<Long> started = new HashSet<>();
-
+  /** The moves that are being called off, by the sequence number of their start. */
   private final Map<Long, CompletableFuture<Void>> ending = new HashMap<>();
 
   Moves(Term term, Sequencer sequencer) {
@@ -77,11 +73,6 @@ final class Moves {
       start(request, order);
     });
     return request.answer();
-  }
-
-  /** How many of the moves that this term has started are open. */
-  int underWay() {
-    return started.size();
   }
 
   void start(Request<Database> request, MoveDatabase order) {
@@ -199,7 +190,6 @@ final class Moves {
             .setMoveStarted(moving)
             .setShard(shard),
         moving);
-    started.add(sequence);
   }
 
   private void bar(Entry start, String reason) {
@@ -243,7 +233,6 @@ final class Moves {
                 .setMoveEnded(MoveEnded.newBuilder().setDatabase(database).setVacated(vacated))
                 .setShard(vacated.getShard())));
     term.context.metrics().counter("flotilla.moves." + (moved ? "done" : "called.off")).increment();
-    started.remove(start.getSequence());
     CompletableFuture<Void> ended = ending.remove(start.getSequence());
     if (ended != null) {
       ended.complete(null);

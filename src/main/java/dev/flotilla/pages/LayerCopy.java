@@ -27,9 +27,8 @@ public final class LayerCopy {
   public static final int PARCEL_BYTES = 768 << 10;
 
   /** What it costs to look at an item, as a number of bytes. It bounds the time for a parcel. */
-  private static final int ITEM_COST = 24;
+  private static final int ITEM_COST = 128;
 
-  private static final int PAGE_COST = 128;
   private static final int NO_PAGE = 0;
   private static final byte[] NOTHING = {};
 
@@ -104,7 +103,7 @@ public final class LayerCopy {
         pack(page, floor.getVersion(), PageCodec.image(page, bytes));
       }
       at.clearKey();
-      room -= PAGE_COST;
+      room -= ITEM_COST;
     }
     at.clearPage();
     return true;
