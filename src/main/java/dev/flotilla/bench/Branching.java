@@ -86,7 +86,7 @@ final class Branching implements Callable<Integer> {
         Stream.concat(sourceMb.stream(), Stream.of(branches, depth, creates, clients))
             .allMatch(count -> count > 0),
         "every size and count must be at least 1");
-    try (Tenant tenant = new Tenant(terminal.cluster(), Duration.ofDays(1))) {
+    try (Tenant tenant = new Tenant(terminal.cluster(), Duration.ofDays(1), /* keyed= */ true)) {
       List<BySize> sizes = sourceMb.stream().map(size -> bySize(tenant, size)).toList();
       List<ByDepth> depths = byDepth(tenant);
       Tenant.Handle template = Stamps.fill(tenant.create(0), TEMPLATE_ROWS).database();

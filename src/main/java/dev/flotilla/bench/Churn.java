@@ -60,6 +60,9 @@ final class Churn implements Callable<Integer> {
   @Option(names = "--history-seconds", description = "The account's history period.")
   int historySeconds = 60;
 
+  @Option(names = "--keyed", description = "Give each change an idempotency key, kept for a day.")
+  boolean keyed;
+
   private final LongAdder branches = new LongAdder();
   private final LongAdder writtenRows = new LongAdder();
   private volatile boolean stopping;
@@ -69,7 +72,7 @@ final class Churn implements Callable<Integer> {
     checkArgument(minutes > 0 && sources > 0, "--minutes and --sources must be at least 1");
     ClusterFile cluster = terminal.cluster();
     List<Reading> readings = new ArrayList<>();
-    try (Tenant tenant = new Tenant(cluster, Duration.ofSeconds(historySeconds))) {
+    try (Tenant tenant = new Tenant(cluster, Duration.ofSeconds(historySeconds), keyed)) {
       CompletableFuture<Void> lanes = Lanes.start(sources, lane -> churn(tenant, lane));
       for (int minute = 1; minute <= minutes && !lanes.isDone(); minute++) {
         Thread.sleep(Duration.ofMinutes(1));

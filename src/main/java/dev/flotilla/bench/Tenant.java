@@ -21,8 +21,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A new account, with calls that block. Any thread may use it. A call that is refused or lost is
- * repeated under its idempotency key, so each takes effect once; any other error is thrown.
+ * A new account, with calls that block. Any thread may use it. A call that is refused is repeated.
+ * So is one that is lost, if changes have idempotency keys; any other error is thrown.
  */
 final class Tenant implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -35,6 +35,7 @@ final class Tenant implements AutoCloseable {
   private final List<EdgeClient> edges;
   private final AdminClient admin;
   private final String apiToken;
+  private final boolean keyed;
 
   /** A database, reached through the edge that made it. */
   final class Handle {
@@ -54,11 +55,11 @@ final class Tenant implements AutoCloseable {
 
     Handle branch(int through) {
       return make(
-          through, fresh -> account(through).createBranch(fresh, Account.GROUP, name, fresh));
+          through, fresh -> account(through).createBranch(fresh, Account.GROUP, name, key(fresh)));
     }
 
     void write(String sql, Object... arguments) {
-      run(client.withKey(UUID.randomUUID().toString()), Sql.of(sql, arguments));
+      run(keyed ? client.withKey(UUID.randomUUID().toString()) : client, Sql.of(sql, arguments));
     }
 
     /** The one integer that a query gives. */
@@ -72,11 +73,12 @@ final class Tenant implements AutoCloseable {
     }
 
     void delete() {
-      insist(() -> account(edge).deleteDatabase(name, "delete " + name));
+      insist(() -> account(edge).deleteDatabase(name, key("delete " + name)));
     }
   }
 
-  Tenant(ClusterFile cluster, Duration history) {
+  Tenant(ClusterFile cluster, Duration history, boolean keyed) {
+    this.keyed = keyed;
     edges =
         cluster.edges().stream().map(edge -> new EdgeClient(http, edge.url(), TIMEOUT)).toList();
     admin = edge(0).admin(cluster.adminToken());
@@ -86,7 +88,7 @@ final class Tenant implements AutoCloseable {
 
   /** Edges are counted round. */
   Handle create(int edge) {
-    return make(edge, fresh -> account(edge).createDatabase(fresh, Account.GROUP, fresh));
+    return make(edge, fresh -> account(edge).createDatabase(fresh, Account.GROUP, key(fresh)));
   }
 
   long repeats() {
@@ -118,8 +120,12 @@ final class Tenant implements AutoCloseable {
     return reply.value();
   }
 
-  private static boolean isPassing(Reply<?> reply) {
-    return reply.unknown() || reply.status() == 429 || reply.status() == 503;
+  private String key(String key) {
+    return keyed ? key : "";
+  }
+
+  private boolean isPassing(Reply<?> reply) {
+    return (keyed && reply.unknown()) || reply.status() == 429 || reply.status() == 503;
   }
 
   private AccountClient account(int edge) {
