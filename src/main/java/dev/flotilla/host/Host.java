@@ -44,13 +44,17 @@ import java.util.function.Function;
 
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
 public final class Host {
-  private static final Duration TICK = Duration.ofSeconds(1);
+  /** Each leader has a tick a second. They take turns, so that no query waits for all of them. */
+  private static final int PHASES = 7;
+
+  private static final Duration TICK = Duration.ofSeconds(1).dividedBy(PHASES);
 
   private final NodeContext context;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final Services services;
   private final Replicas replicas;
   private final Heartbeats heartbeats;
+  private int phase;
 
   public Host(
       NodeContext context,
@@ -208,8 +212,11 @@ public final class Host {
   }
 
   private void tick() {
+    phase = (phase + 1) % PHASES;
     for (Shard shard : shards.values()) {
-      if (shard instanceof DataShard data && data.replica().isLeading()) {
+      if (shard instanceof DataShard data
+          && data.replica().isLeading()
+          && data.replica().shard() % PHASES == phase) {
         data.leadership().tick();
       }
     }

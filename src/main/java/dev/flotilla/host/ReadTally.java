@@ -16,7 +16,8 @@ import java.util.function.Consumer;
  * write, here and in the ledger, so only a few of each take their turn.
  */
 final class ReadTally {
-  private static final int TURNS_PER_FLUSH = 64;
+  private static final int ACCOUNTS_PER_FLUSH = 64;
+  private static final int DATABASES_PER_FLUSH = 8;
 
   /** Past this many accounts or databases, flushes come early. */
   private static final int MAX_WAITING = 65_536;
@@ -56,10 +57,10 @@ final class ReadTally {
       return;
     }
     RowsRead.Builder read = RowsRead.newBuilder();
-    while (!accounts.isEmpty() && read.getAccountsCount() < TURNS_PER_FLUSH) {
+    while (!accounts.isEmpty() && read.getAccountsCount() < ACCOUNTS_PER_FLUSH) {
       read.addAccounts(accounts.pollFirstEntry().getValue());
     }
-    while (!databases.isEmpty() && read.getDatabasesCount() < TURNS_PER_FLUSH) {
+    while (!databases.isEmpty() && read.getDatabasesCount() < DATABASES_PER_FLUSH) {
       Map.Entry<Long, Long> database = databases.pollFirstEntry();
       read.putDatabases(database.getKey(), database.getValue());
     }
