@@ -41,6 +41,12 @@ final class Compare implements Callable<Integer> {
   List<Integer> sizes;
 
   @Option(
+      names = "--active",
+      split = ",",
+      description = "Query only this many of the databases. Each is measured.")
+  List<Integer> activeCounts = List.of(Integer.MAX_VALUE);
+
+  @Option(
       names = "--clients",
       split = ",",
       defaultValue = "32,256",
@@ -108,23 +114,30 @@ final class Compare implements Callable<Integer> {
         CREATORS,
         ClosedLoop.run(target, CREATORS, databases, Duration.ofHours(1), create));
 
-    Popularity popularity = new Popularity(databases, 0.99, 0);
     int warmUp = warmUpSeconds;
-    for (double writes : writeShares) {
-      LongFunction<CompletableFuture<?>> query =
-          _ -> {
-            ThreadLocalRandom random = ThreadLocalRandom.current();
-            return workload.query(popularity.draw(random, 0), random.nextDouble() < writes);
-          };
-      ClosedLoop.run(
-          target, clientCounts.getLast(), Long.MAX_VALUE, Duration.ofSeconds(warmUp), query);
-      warmUp = warmUpSeconds / 6;
-      for (int clients : clientCounts) {
-        var measured =
-            ClosedLoop.run(target, clients, Long.MAX_VALUE, Duration.ofSeconds(seconds), query);
-        print(kind, databases, "%.0f%% writes".formatted(100 * writes), clients, measured);
+    for (int wanted : activeCounts) {
+      int active = Math.min(wanted, databases);
+      for (double writes : writeShares) {
+        LongFunction<CompletableFuture<?>> query = queries(workload, active, writes);
+        ClosedLoop.run(
+            target, clientCounts.getLast(), Long.MAX_VALUE, Duration.ofSeconds(warmUp), query);
+        warmUp = warmUpSeconds / 6;
+        for (int clients : clientCounts) {
+          var measured =
+              ClosedLoop.run(target, clients, Long.MAX_VALUE, Duration.ofSeconds(seconds), query);
+          print(kind, active, "%.0f%% writes".formatted(100 * writes), clients, measured);
+        }
       }
     }
+  }
+
+  private static LongFunction<CompletableFuture<?>> queries(
+      Workload workload, int active, double writes) {
+    Popularity popularity = new Popularity(active, 0.99, 0);
+    return _ -> {
+      ThreadLocalRandom random = ThreadLocalRandom.current();
+      return workload.query(popularity.draw(random, 0), random.nextDouble() < writes);
+    };
   }
 
   private static void print(
