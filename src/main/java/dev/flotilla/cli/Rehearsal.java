@@ -27,7 +27,8 @@ final class Rehearsal {
   private static final List<String> NODES = List.of("a", "b", "c");
   private static final String BREADTH = "--seconds 4 --rate 100 --databases 8 --names 2";
   private static final String DEPTH =
-      "--databases 200 --rate 1000 --lifecycles 20 --warm-up 0 --seconds 8 --threads 1" + " --keep";
+      "--databases 200 --rate 1000 --lifecycles 20 --missing 50 --warm-up 0 --seconds 8 --threads 1"
+          + " --keep";
 
   private Rehearsal() {}
 
