@@ -93,11 +93,15 @@ final class Balancer {
     String region = members.getFirst().region();
     for (Node follower : members.subList(1, members.size())) {
       List<Node> rest = without(members, follower);
-      Node best = spread.follower(region, rest).orElse(follower);
-      int gain = Spread.cost(region, rest, follower) - Spread.cost(region, rest, best);
+      int cost = Spread.cost(region, rest, follower);
       long heavy = spread.weight(follower);
-      boolean evens = heavy - spread.weight(best) > weight + Math.max(slack, heavy / 10);
-      if (gain > 0 || (gain == 0 && evens)) {
+      long lightEnough = heavy - weight - Math.max(slack, heavy / 10);
+      if (cost == 0 && spread.leastWeight(region) >= lightEnough) {
+        continue; // Nearly always, which keeps a look at the whole fleet short.
+      }
+      Node best = spread.follower(region, rest).orElse(follower);
+      int gain = cost - Spread.cost(region, rest, best);
+      if (gain > 0 || (gain == 0 && spread.weight(best) < lightEnough)) {
         return Optional.of(with(rest, best));
       }
     }

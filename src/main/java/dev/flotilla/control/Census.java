@@ -29,6 +29,10 @@ final class Census {
   private final Policy policy;
   private final SharedRun<Void> rolls;
   private final Map<Integer, ShardLoad> loads = new HashMap<>();
+
+  /** Each shard's bytes, as of the last time that they changed by an eighth. */
+  private final Map<Integer, Long> steadyBytes = new HashMap<>();
+
   private Map<String, HostSummary> summaries = Map.of();
   private Map<String, Streak> streaks = Map.of();
 
@@ -78,7 +82,7 @@ final class Census {
 
   /** What one replica of the shard counts for in the balance between hosts. */
   long weight(int shard) {
-    return policy.replicaBytes() + bytes(shard);
+    return policy.replicaBytes() + steadyBytes.getOrDefault(shard, 0L);
   }
 
   private boolean hasBeen(String host, boolean present, Duration time) {
@@ -136,7 +140,13 @@ final class Census {
     streaks = next;
     summaries = answers;
     for (HostSummary host : answers.values()) {
-      host.getShardsList().forEach(load -> loads.put(load.getShard(), load));
+      for (ShardLoad load : host.getShardsList()) {
+        loads.put(load.getShard(), load);
+        steadyBytes.merge(
+            load.getShard(),
+            load.getBytes(),
+            (old, now) -> Math.abs(now - old) > old / 8 ? now : old);
+      }
     }
   }
 }

@@ -7,36 +7,38 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.Placement;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How shards lie on the hosts, and which of some candidates is best for one more replica. A shard's
  * first member is its leader. Its members belong in three sites of one region where there are
- * three, and otherwise on three nodes. A choice takes time in proportion to the sites, not the
- * hosts.
+ * three, and otherwise on three nodes. A choice looks only at a region's lightest hosts.
  */
 final class Spread {
   static final int MEMBERS = 3;
 
   private static final class Host {
     final Node node;
-    final Set<Node> partners = new LinkedHashSet<>();
+    final Set<Host> follows = new HashSet<>();
     long weight;
     int leaders;
 
     Host(Node node) {
       this.node = node;
+    }
+
+    boolean isNeighbour(Host other) {
+      return node.distanceTo(other.node) == 1;
     }
   }
 
@@ -92,8 +94,7 @@ final class Spread {
 
   void addFollower(Node leader, Node follower, long weight) {
     change(follower, weight, 0);
-    host(leader).partners.add(follower);
-    host(follower).partners.add(leader);
+    host(follower).follows.add(host(leader));
   }
 
   void remove(List<Node> members, long weight) {
@@ -113,47 +114,64 @@ final class Spread {
     return Optional.ofNullable(sites.get(site)).map(it -> it.byLeaders.first().node);
   }
 
-  /**
-   * The candidate that is best placed to join {@code others}, and the lightest of those. Among
-   * equals it takes one that the first of them already talks to, which saves heartbeats.
-   */
-  Optional<Node> follower(String region, List<Node> others) {
-    Comparator<Node> order =
-        comparingInt((Node node) -> cost(region, others, node)).thenComparingLong(this::weight);
-    Stream<Node> partners =
-        others.stream()
-            .limit(1)
-            .flatMap(first -> host(first).partners.stream())
-            .filter(node -> node.region().equals(region))
-            .filter(node -> siteOffering(host(node)) != null && !others.contains(node));
-    return Stream.concat(partners, lightest(regions.get(region), others))
-        .min(order)
-        .or(() -> lightest(sites.values(), others).min(order));
+  /** The weight of a region's lightest candidate. */
+  long leastWeight(String region) {
+    return regions.get(region).stream()
+        .mapToLong(site -> site.byWeight.first().weight)
+        .min()
+        .orElse(0);
   }
 
-  private static Stream<Node> lightest(Collection<Site> sites, List<Node> except) {
-    return sites.stream()
-        .flatMap(site ->
-            site.byWeight.stream().map(it -> it.node).filter(it -> !except.contains(it)).limit(1));
+  /**
+   * The candidate that is best placed to join {@code others}, and the lightest of those. Among
+   * equals it takes one that follows no neighbour of their leader, so that a site's loss burdens no
+   * host much, and then one that already talks to the leader, which saves heartbeats.
+   */
+  Optional<Node> follower(String region, List<Node> others) {
+    Comparator<Host> order =
+        comparingInt((Host it) -> cost(region, others, it.node)).thenComparingLong(it -> it.weight);
+    if (!others.isEmpty()) {
+      Host leader = host(others.getFirst());
+      order =
+          order
+              .thenComparingLong(it -> it.follows.stream().filter(leader::isNeighbour).count())
+              .thenComparing(it -> !it.follows.contains(leader) && !leader.follows.contains(it));
+    }
+    List<Host> near = lightest(regions.get(region), others);
+    return (near.isEmpty() ? lightest(sites.values(), others) : near)
+        .stream().min(order).map(it -> it.node);
+  }
+
+  /** In each site, those that share the least weight. */
+  private static List<Host> lightest(Collection<Site> sites, List<Node> except) {
+    List<Host> all = new ArrayList<>();
+    for (Site site : sites) {
+      long least = Long.MAX_VALUE;
+      for (Host host : site.byWeight) {
+        if (host.weight > least) {
+          break;
+        }
+        if (!except.contains(host.node)) {
+          least = host.weight;
+          all.add(host);
+        }
+      }
+    }
+    return all;
   }
 
   private void change(Node node, long weight, int leaders) {
     Host host = host(node);
-    Site site = siteOffering(host);
+    Site site = sites.get(node.site());
+    boolean offered = site != null && site.byWeight.remove(host);
     if (site != null) {
-      site.byWeight.remove(host);
       site.byLeaders.remove(host);
     }
     host.weight += weight;
     host.leaders += leaders;
-    if (site != null) {
+    if (offered) {
       offer(node);
     }
-  }
-
-  private @Nullable Site siteOffering(Host host) {
-    Site site = sites.get(host.node.site());
-    return site != null && site.byWeight.contains(host) ? site : null;
   }
 
   private Host host(Node node) {

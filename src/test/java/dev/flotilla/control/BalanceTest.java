@@ -2,8 +2,10 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
@@ -71,6 +73,26 @@ class BalanceTest {
     fleet.awaitRest();
     assertThat(changes).isEmpty();
     assertThat(settle("founded")).isEqualTo(founded);
+
+    SetMultimap<String, String> partners = HashMultimap.create();
+    Multiset<List<String>> heirs = HashMultiset.create();
+    for (Placement placement : founded) {
+      for (String follower : placement.getMembersList().subList(1, 3)) {
+        partners.put(placement.getMembers(0), follower);
+        partners.put(follower, placement.getMembers(0));
+        heirs.add(List.of(follower, placement.getHomeSite()));
+      }
+    }
+    int mostPartners =
+        partners.keys().entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
+    int mostFromASite =
+        heirs.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
+    System.out.printf(
+        "no changes: at most %d partners, and %d followers of one site's shards%n",
+        mostPartners, mostFromASite);
+    assertThat(mostFromASite)
+        .as("each may become a leader when that site is lost")
+        .isLessThanOrEqualTo(5);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.flotilla.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
@@ -77,6 +79,7 @@ final class FakeShards {
   /** What each sequence number has meant. It must never mean anything else. */
   private final Map<Long, Entry> seen = new HashMap<>();
 
+  private final SetMultimap<String, Integer> ledBy = TreeMultimap.create();
   private final Map<Integer, Integer> changeCalls = new HashMap<>();
 
   void serve(NodeContext context) {
@@ -110,15 +113,16 @@ final class FakeShards {
   }
 
   private List<ShardLoad> loads(String host) {
-    return shards.tailMap(Shards.FIRST_DATA_SHARD).entrySet().stream()
-        .filter(shard -> shard.getValue().members.getFirst().equals(host))
-        .map(shard -> load.apply(shard.getKey()))
+    return ledBy.get(host).stream()
+        .filter(shard -> !Shards.isLedger(shard))
+        .map(load::apply)
         .toList();
   }
 
   private Empty found(String host, Found found) {
     Shard shard = shards.computeIfAbsent(found.getShard(), _ -> new Shard(found));
     assertThat(found).as("a shard's number is used once").isEqualTo(shard.founding);
+    ledBy.put(shard.members.getFirst(), found.getShard());
     if (refusesToFound.test(host)) {
       throw Code.CONFLICT.because("the disk has changed");
     }
@@ -205,23 +209,31 @@ final class FakeShards {
     Shard shard = led(change.getShard());
     boolean settled = changeCalls.merge(change.getShard(), 1, Integer::sum) % 2 == 0;
     if (settled) {
+      ledBy.remove(shard.members.getFirst(), change.getShard());
       shard.members = change.getMembersList();
+      ledBy.put(shard.members.getFirst(), change.getShard());
     }
     return Members.newBuilder().addAllVoters(shard.members).setSettled(settled).build();
   }
 
   private void heartbeat(String host, RoutingClient routing, Duration timeout) {
     Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
-    shards.forEach((number, shard) -> {
-      if (shard.members.getFirst().equals(host) && !shard.leaderless) {
-        long digest =
-            shard.objects.values().stream()
-                .mapToLong(database -> Digests.of(database.getRoute()))
-                .reduce(0, (one, other) -> one ^ other);
-        heartbeat.addShards(
-            ShardDigest.newBuilder().setShard(number).setCursor(shard.cursor).setDigest(digest));
-      }
-    });
+    ledBy
+        .get(host)
+        .forEach(number -> {
+          Shard shard = shards.get(number);
+          if (!shard.leaderless) {
+            long digest =
+                shard.objects.values().stream()
+                    .mapToLong(database -> Digests.of(database.getRoute()))
+                    .reduce(0, (one, other) -> one ^ other);
+            heartbeat.addShards(
+                ShardDigest.newBuilder()
+                    .setShard(number)
+                    .setCursor(shard.cursor)
+                    .setDigest(digest));
+          }
+        });
     routing
         .call(RoutingCalls.HEARTBEAT, heartbeat.build(), timeout)
         .thenAccept(reply ->

@@ -64,12 +64,17 @@ final class Reshaper {
     plan.founders().nodes().forEach(founder -> machine(founder).restart());
   }
 
-  void start() {
+  /** A site is lost only from a fleet that {@code hasSettled} since its founding. */
+  void start(boolean hasSettled) {
     if (!started && !plan.isEmpty()) {
       started = true;
       plan.joiners().forEach(node -> unfinished.add("add " + node.name()));
       plan.leavers().forEach(node -> unfinished.add("drain " + node.name()));
-      add(plan.joiners());
+      if (hasSettled && !plan.lost().isEmpty()) {
+        soon(this::loseSite);
+      } else {
+        add(plan.joiners());
+      }
     }
   }
 
@@ -88,6 +93,16 @@ final class Reshaper {
       calmSince = remarks.isEmpty() ? calmSince : world.nanos();
       Check.PLACER_RESTS.require(calmSince < deadline, "still %s", remarks);
     }
+  }
+
+  private void loseSite() {
+    LOG.debug("Fault: {} is destroyed", plan.lost().getFirst().site());
+    fleet.expectTrouble();
+    for (Node node : plan.lost()) {
+      machine(node).uninstall();
+      fleet.edges().remove(machine(node));
+    }
+    soon(() -> add(plan.joiners()));
   }
 
   private List<String> remarks() {
@@ -129,7 +144,7 @@ final class Reshaper {
 
   private void drain(Node node) {
     Runnable forGood = () -> put(node, State.DRAINING, () -> awaitDrained(node));
-    if (world.random().nextInt(5) == 0) {
+    if (world.random().nextInt(5) == 0 && machine(node).isInstalled()) {
       put(
           node,
           State.DRAINING,

@@ -6,6 +6,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -15,8 +16,11 @@ import java.util.stream.Stream;
 /**
  * How one seed's fleet is to change. It never ends up with fewer hosts or sites than the fault
  * model needs.
+ *
+ * @param lost the leavers of one site, which are destroyed before they are drained
  */
-record Reshaping(Topology founders, List<Node> joiners, List<Node> leavers, Policy policy) {
+record Reshaping(
+    Topology founders, List<Node> joiners, List<Node> leavers, List<Node> lost, Policy policy) {
   /** One seed in three changes its fleet. */
   static Reshaping draw(RandomGenerator random, Scenario scenario) {
     Topology founders = scenario.topology();
@@ -44,12 +48,12 @@ record Reshaping(Topology founders, List<Node> joiners, List<Node> leavers, Poli
             cramped ? 1L << random.nextInt(17, 21) : Policy.DEFAULT.shardBytes(),
             cramped ? 2 : Policy.DEFAULT.hotRequestsPerSecond(),
             Duration.ofSeconds(random.nextInt(1, 4)));
-    return new Reshaping(founders, joiners, leavers, policy);
+    return new Reshaping(founders, joiners, leavers, lost(scenario, leavers), policy);
   }
 
   static Reshaping none(Scenario scenario) {
     Policy policy = Policy.DEFAULT.withLostAfter(scenario.hostLostAfter());
-    return new Reshaping(scenario.topology(), List.of(), List.of(), policy);
+    return new Reshaping(scenario.topology(), List.of(), List.of(), List.of(), policy);
   }
 
   boolean isEmpty() {
@@ -62,8 +66,33 @@ record Reshaping(Topology founders, List<Node> joiners, List<Node> leavers, Poli
 
   @Override
   public String toString() {
-    return "adding %s and draining %s, by %s"
-        .formatted(joiners, leavers.stream().map(Node::name).toList(), policy);
+    return "adding %s, draining %s and losing %s, by %s"
+        .formatted(joiners, names(leavers), names(lost), policy);
+  }
+
+  private static List<String> names(List<Node> nodes) {
+    return nodes.stream().map(Node::name).toList();
+  }
+
+  /**
+   * A lost site is the run's one victim. No other disk may be in doubt, and no shard may have been
+   * given two members there while another site was silent.
+   */
+  private static List<Node> lost(Scenario scenario, List<Node> leavers) {
+    Topology founders = scenario.topology();
+    boolean oneHostASite = founders.with(Role.HOST).size() == founders.sitesWith(Role.HOST).size();
+    if (leavers.isEmpty()
+        || founders.sitesWith(Role.ROUTING).size() < 3
+        || !Collections.disjoint(scenario.faults(), Fault.NEED_THREE_SITES)
+        || !Collections.disjoint(scenario.faults(), Set.of(Fault.POWER_LOSS, Fault.BLACKOUT))
+        || (!oneHostASite && scenario.hostLostAfter().toMinutes() == 0)) {
+      return List.of();
+    }
+    Node first = leavers.getFirst();
+    return leavers.stream()
+        .filter(it ->
+            it.distanceTo(first) <= 1 && founders.nodes().contains(it) && !it.has(Role.CONTROL))
+        .toList();
   }
 
   private static List<Node> drawJoiners(RandomGenerator random, Topology founders) {

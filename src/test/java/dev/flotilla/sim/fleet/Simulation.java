@@ -95,12 +95,13 @@ final class Simulation implements AutoCloseable {
   }
 
   private void storm() {
+    boolean hasSettled = fleet.healthySince() != Life.NEVER;
     if (!scenario.sparesSites()) {
       fleet.expectTrouble();
     }
     workload.start();
     nemesis.startStorm();
-    reshaper.start();
+    reshaper.start(hasSettled);
     if (scenario.isLong()) {
       Duration exile = Duration.ofSeconds(random.nextInt(30, 50));
       nemesis.exile(exile, scenario.sparesSites());

@@ -1,0 +1,28 @@
+# What the placer balances, and how it hears
+
+## The problem
+
+The placer founded four shards for each host, called every host every 2 s, knew no shard's bytes, and searched all hosts
+for each replica. It had to even out leaders, replicas, disk and load on 1,000 hosts, without moving anything back and forth.
+
+## Options
+
+All but the chosen ones were only reasoned about. [Placement](../docs/placement.md) has the measurements.
+
+| Question | Set aside | Chosen |
+|---|---|---|
+| Hearing of hosts | Their heartbeats to routing replicas, which cost no call. But those begin only once there is a catalog, and would delay a new fleet's first shards by a period or two. | One host answers for its site: 40 calls, not 1,000. A host that it cannot reach is called directly. |
+| Replicas against bytes | A rule for each. A host with few large replicas is then too light by one and too heavy by the other, for ever. | One weight: bytes, plus a fixed part. |
+| Load | Move leaders, which copies nothing. But the other members are in other sites, away from the database's users, and load changes faster than anything settles. | Leaders are only counted. Load moves single databases, within their site. |
+| A new host | Move shards to it, which copies gigabytes before it helps. | It founds four empty shards, and takes followers by weight. Hot databases then come to it. |
+| Whom a host shares shards with | Fixed triples, with the fewest heartbeats, but a lost host's load falls on two others. At random, with up to 16 partners. | The lightest host. Among equals, one that follows no other host of the leader's site, and then a partner. |
+| A shard that is too large | Split it, which rewrites thousands of routes at once. | It sheds its largest databases, by the move that load needs anyway. |
+
+## Wrong guesses
+
+- Preferring partners alone looked harmless. On 40 hosts it left one following 9 shards of a single site, whose loss
+  could have tripled its leaders. With the other rule first it is 5, for 6 partners in place of 5.
+- We thought that a margin on each move was hysteresis enough. With sizes that wobbled by 5%, some move always lay just under the
+  margin, and one still fired in the fourth minute. Weights now ignore changes of under an eighth.
+- One limit of two changes at a time served the whole fleet. A lost site of 25 hosts has 300 replicas, and would have stayed
+  short of a copy for 150 turns. The limit is now for each host that receives.
