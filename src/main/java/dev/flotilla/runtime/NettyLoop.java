@@ -44,21 +44,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
           EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
           /* maxPendingTasks= */ Integer.MAX_VALUE,
           RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MILLIS) {
-        private final long pace = Long.getLong("flotilla.pace", 0) * 1000;
-        private long last;
-
-        @Override
-        protected int runIo() {
-          long wait = last + pace - System.nanoTime();
-          if (pace > 0 && wait > 60_000 && !hasTasks()) {
-            java.util.concurrent.locks.LockSupport.parkNanos(wait - 50_000);
-          }
-          int events = super.runIo();
-          last = System.nanoTime();
-          return events;
-        }
-      };
+          TASK_QUANTUM_MILLIS);
 
   private final Consumer<Throwable> halt;
 
