@@ -60,6 +60,8 @@ final class Arrivals {
     for (long sequence : shard.state.moves.openArrivals()) {
       shard.state.records.get(sequence).ifPresent(this::add);
     }
+    // A source may be frozen, with queries waiting here.
+    context.loop().execute(this::startCopies);
   }
 
   /** Call it as the move's start is applied. */
