@@ -28,7 +28,8 @@ transaction holds the write lock until the idle limit.
 
 ## The long run
 
-100 s for each subject, on a machine at a load of about 50, after the two fixes above. It found nothing more.
+100 s for each subject, on a machine at a load of about 50, after the two fixes above. It found nothing more, nor did a
+further 55,386 dumps and 56,677 files on SQLite 3.54, and 301 damaged stores.
 
 | Tokens | Page records | HTTP | Handshakes | Management bodies | Node messages | Query bodies | Database files | Dumps | WebSocket conversations | The store's log |
 |---|---|---|---|---|---|---|---|---|---|---|
