@@ -54,6 +54,9 @@ public final class FakePeers {
   /** The databases that shards hold, by sequence number. */
   public final Map<Long, Database> objects = new LinkedHashMap<>();
 
+  /** What shards say of the databases that have moved away, by sequence number. */
+  public final Map<Long, Failure> gone = new HashMap<>();
+
   /** Creates that have not reached their shard. */
   public final Set<Long> unheard = new HashSet<>();
 
@@ -248,7 +251,8 @@ public final class FakePeers {
   private Database held(Route route) {
     checkLeader(route.getShard());
     return Optional.ofNullable(objects.get(route.getSequence()))
-        .orElseThrow(() -> Code.NOT_FOUND.because("not here"));
+        .orElseThrow(
+            () -> gone.getOrDefault(route.getSequence(), Code.NOT_FOUND.because("not here")));
   }
 
   private void checkLeader(int shard) {
