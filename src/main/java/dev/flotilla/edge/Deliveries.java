@@ -8,6 +8,7 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
@@ -165,7 +166,7 @@ final class Deliveries {
         result.completeExceptionally(unknown);
       } else if (heavy) {
         result.completeExceptionally(
-            Code.UNAVAILABLE.because(
+            Forwarding.notAgain(
                 "the database's leader was lost while it ran this long request, which changed"
                     + " nothing and was not sent again"));
       } else if (mayCall()) {

@@ -4,9 +4,10 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
 
-/** How a shard tells a caller that a database has gone to another. */
+/** The failures that tell a caller whether, and where, to look further for a database. */
 public final class Forwarding {
   private static final String MAY_HAVE_MOVED = "moved?";
+  private static final String NOT_AGAIN = "not again";
 
   private Forwarding() {}
 
@@ -31,10 +32,21 @@ public final class Forwarding {
     return new Failure(Code.NOT_FOUND, "the database does not exist", MAY_HAVE_MOVED);
   }
 
+  /** A refusal of a request that did reach its database, and must not be sent to it again. */
+  public static Failure notAgain(String message) {
+    return new Failure(Code.UNAVAILABLE, message, NOT_AGAIN);
+  }
+
+  /** Whether a route could not be tried, so that the request may be sent once more. */
+  public static boolean isOutOfReach(Failure failure) {
+    return failure.code() == Code.UNAVAILABLE && !failure.hint().equals(NOT_AGAIN);
+  }
+
   /** Whether the database may answer at another route than the one that gave this failure. */
   public static boolean mayBeElsewhere(Failure failure) {
     return switch (failure.code()) {
-      case MOVED, UNAVAILABLE -> true;
+      case MOVED -> true;
+      case UNAVAILABLE -> isOutOfReach(failure);
       case NOT_FOUND -> failure.hint().equals(MAY_HAVE_MOVED);
       default -> false;
     };

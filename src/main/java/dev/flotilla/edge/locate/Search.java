@@ -163,7 +163,7 @@ final class Search<T> {
         .apply(route)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
-          return failure.code() == Code.UNAVAILABLE
+          return Forwarding.isOutOfReach(failure)
               ? locator
                   .reads
                   .fromShardOnce(route.getShard(), ShardCalls.DESCRIBE, route, SETTLE_TIMEOUT)
@@ -182,7 +182,7 @@ final class Search<T> {
     }
     if (failure.code() == Code.NOT_FOUND) {
       locator.forget(name, route);
-    } else if (failure.code() != Code.UNAVAILABLE) {
+    } else if (!Forwarding.isOutOfReach(failure)) {
       return failedFuture(failure);
     }
     refusals.put(route.getSequence(), failure);

@@ -12,6 +12,7 @@ import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,17 @@ class MovedDatabaseTest {
     peers.delete(move(born, 1001));
     peers.roundsComplete = false;
     assertThat(rig.world.awaitFailure(rig.query(token, "app")).code()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aRequestThatMustNotRunAgainIsNotTakenForOneThatMissedItsDatabase() {
+    peers.roundsComplete = false;
+    peers.queryFailure = Optional.of(Forwarding.notAgain("it may have killed its leader"));
+    for (String bearer : List.of(token, rig.groupToken())) {
+      peers.queries.clear();
+      assertThat(rig.world.awaitFailure(rig.query(bearer, "app"))).hasMessageContaining("killed");
+      assertThat(peers.queries).hasSize(1);
+    }
   }
 
   private Database move(Database from, int shard) {
