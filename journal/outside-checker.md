@@ -16,6 +16,10 @@ The last read of each log settles every unknown outcome, which is what lets usag
 and not just within bounds. Names get the same treatment: their client numbers the generations, and
 retires a name when a request on it is left in doubt.
 
+A restore is judged like a read at its time, give or take 0.2 s between clocks. The checker cannot see a
+commit's time, so one clock jump leaves a database unjudged for good. Restores therefore also come from
+young branches, which keeps some judged all through a long run.
+
 ## Making faults
 
 Network namespaces were the plan, but the kernel at hand had no `netem`, and the tests should need no
@@ -27,6 +31,9 @@ One preloaded library of 100 lines replaces libfaketime, a small tmpfs and a fai
 (none of which was tried). It also gives power loss, by noting each file's size at each sync. The log
 is written just before it is synced, so at first sight a power loss has nothing to drop; the fault
 therefore slows the syncs before it strikes.
+
+Adding and draining nodes opens no fault window, so every refusal that it causes is a violation. A founder
+returns under its old name, which keeps its proxies and its place in the list of edges.
 
 ## Does it see anything?
 
@@ -52,7 +59,12 @@ No wrong answer; `docs/guarantees.md` has the runs. What it did find takes real 
 | Queued `BEGIN IMMEDIATE`s of a dead edge each held the write lock for 10 s | Commits came in bursts 10 s apart, and then reads got 429 | Fixed: [the write queue](write-queue.md) |
 | A busy edge accepted one connection a turn, so creates waited up to 12 s before their timer started | Late answers with status 200; `ss` showed up to 378 connections in the accept queue | 256 a turn: [the load generator](load-generator.md) |
 | Five JVMs' optimising compilers took both cores of a small machine | The short form failed 6 runs of 8 on 2 cores, and none of 4 with the quick compiler alone (but 1 of the next 4) | `flotilla up` picks the quick compiler there |
-| Cold nodes drain a hot database's backlog slowly | 429 for 36 writes, 10 s after a restart of everything; commits rose steadily from 3 to 100 a second | Open |
+| Cold nodes drain a hot database's backlog slowly | 429 for 36 writes, 10 s after a restart of everything; commits rose steadily from 3 to 100 a second | Fixed: [cold starts](cold-start.md). The same seed and rate then ran for 22 minutes with no violation. |
+| One commit under a fast clock gave its time to the database's later commits, so restores into the next hours silently gave an old state | Found by reading, while working out what the judge of restores could demand | Such a restore now gets 400 |
+
+Before the runs in the docs came 226 minutes and 6.9 million operations, on eight commits from 51d3bd0 to 267a7bd.
+They gave no wrong answer. Their violations were 36 refused writes, 36 late creates and deletes, and one
+database whose writes froze for 100 s, all from the first four findings.
 
 It never hit the bug that the simulator found in a resumed sequencer, though it paused sequencers
 in builds that had it. Real processes try few interleavings.
@@ -62,7 +74,10 @@ in builds that had it. Real processes try few interleavings.
 - A long lock wait ends in `SQLITE_BUSY` with status 200, which the judges first counted as service.
   The convoy was noticed only because its queue overflowed. `available` now objects to it.
 - The judges expected 404 for the token of a deleted database. If the name has been reused the answer
-  is 403, which says more, and the judge was changed.
+  is 403, which says more, and the judge was changed. That change went too far: it allowed any 403 once a
+  delete had been sent. A second reader narrowed it to names that a later create may have taken.
+- The first restores could reach back to before the workload had made its tables, which a run of 4 s showed
+  and runs of minutes did not.
 - The first late creates, with seven JVMs starting on four cores, were put down to the small machine, and
   the runs moved to larger ones. They came back there, and the accept queue turned out to be a cause.
 - Uploads make a database refuse queries for a moment, by design. `available` now allows that, only for a
