@@ -43,7 +43,8 @@ The edge sent it to the next leader, and the next, which would take a shard's ma
 | Have the host name each request that has run for 20 to 40 ms, and resend all but those | Chosen. |
 
 The JVM's other threads run on while the one that crashed writes its report, so even an instant crash looks like a long
-request. `crash.test.ts` shows it with a function that reads address 0. The client can still send the request again, and
+request. We guessed that the report alone takes long enough, but five of seven runs of `crash.test.ts`, whose function reads
+address 0, failed; in the one that we read, the next leader died too. So the JVM now also waits half a second, and six of six passed. The client can still send the request again, and
 nothing yet sets its database aside. An edge in the same process as the leader dies with it.
 
 ## VACUUM of a large database

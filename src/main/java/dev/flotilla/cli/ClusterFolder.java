@@ -83,6 +83,7 @@ record ClusterFolder(Path path) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))
+        .map(line -> line.replace("\"", "")) // As the JVM does when it reads the file itself.
         .forEach(command::add);
     if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
       // The optimising compilers would take every core after a start, and calls would miss their

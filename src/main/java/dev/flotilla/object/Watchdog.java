@@ -17,8 +17,8 @@ import java.util.List;
  *
  * <ul>
  *   <li>A heavy request's worker is demoted. Its edge is told, and will not send it again if this
- *       node is lost. One that crashes SQLite is heavy too, because the JVM runs on while it writes
- *       its report.
+ *       node is lost. One that crashes SQLite is heavy too, because the JVM is set to run on for
+ *       half a second.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
  * </ul>
