@@ -12,7 +12,7 @@ All but the chosen ones were only reasoned about.
 | Question | Set aside | Chosen |
 |---|---|---|
 | The unpublished tail | Acknowledge after a second round trip, which doubles the wait | Look-ups see the tail, and a round takes the best one by Raft's rule. Shards get only published entries. |
-| What a quorum counts | Sites, with one stream each. If only one of a site's two replicas has an entry, a 404 needs five replicas of six. | Replicas, with a stream to each. Three sites then survive the loss of one. The sequencer sends twice as much. |
+| What a quorum counts | Sites, with one stream each. If only one of a site's two replicas has an entry, a 404 needs five replicas of six. | Replicas. Three sites then survive the loss of one. In a [large fleet](large-fleets.md) most are fed by a peer. |
 | Unique epochs | The store's counter, which an empty store restarts | A strict promise from a majority of the replicas |
 | Finding a dead sequencer | A lease in the store, polled by every standby | The replicas say whom they have heard from. |
 | A replica with an old disk | Read the peers' logs | Fence the peers too, which costs the sequencer its term. Otherwise an acknowledgement from before the loss still counts. |

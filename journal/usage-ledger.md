@@ -21,8 +21,7 @@ has already applied before it proposes, so a failover with no unreported write c
 
 The first plan was a fixed tick of 250 ms. Sending at once after a quiet spell, and pausing only
 after a report, has the same worst rate, leaves an idle host with no timer, and shows a lone write
-in one round trip. In virtual time, 2,000 writes in 2 s took about 10 calls and the worst lag was
-under 220 ms (`ReporterTest`).
+in one round trip. In virtual time, 2,000 writes in 2 s take about 10 calls (`ReporterTest`).
 
 ## Spreading the set of accounts over their limit
 
@@ -33,7 +32,8 @@ These were only reasoned about, for 1,000 nodes and 8 ledger shards.
 | Put the set in the answer to a report | 0 | A host with no writes, and every edge, would never hear. |
 | Poll every 500 ms | 16,000 | Simple, but all of it is waste. |
 | The leader pushes to all nodes | 0 | A lost push needs acknowledgements and retries for each node, kept on the leader. |
-| A call that waits up to 2 s for a change | 3,600 | The watcher carries its own version, so the leader keeps nothing that matters. Chosen. |
+| A call that waits up to 2 s for a change | 3,600 | The watcher carries its own version, so the leader keeps nothing that matters. Built first (commit `7545816`). |
+| A relay in each site polls every 400 ms, and its nodes poll it | 800 at the ledger | Chosen, after [the census](large-fleets.md). |
 
 Sending the whole set on each change was the first idea. With 100,000 blocked accounts that is about
 400 KB to each of 1,000 nodes for each change, so replicas keep their last 4,096 changes in memory.
@@ -43,6 +43,5 @@ ignore a deposed leader without the leader having to confirm its lease.
 
 ## A trap
 
-One log entry can change many accounts under one version. Answering a waiting call at the first
-change would hand out half of that version, and the rest would never be sent. Watchers are answered
-in a later task.
+A node can hear of a block at one relay and then move to another, which saw the block and its end in
+one answer. So a relay records every account that an answer names, also one that it sees no change in.
