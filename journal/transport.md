@@ -17,6 +17,9 @@ A link pings after 100 ms of silence and gives up after 700 ms, plus the round t
 connected. From 250 ms on it holds new messages back, so that a peer's death makes only the first
 250 ms of calls "unknown". The cost of the choice: a loop that stalls for 700 ms is taken for dead.
 
+A call that arrives whole gets no sign of life besides its answer, and one-way messages get one every 250 ms.
+A link that carries only those is therefore given up 300 ms later. See [large fleets](large-fleets.md).
+
 **Time-outs.** One sweep of the open calls every 50 ms replaces a timer for each. Netty's map with
 `long` keys was set aside on reading it: it probes linearly, so with consecutive tags each removal
 walks all the calls in flight.

@@ -3,8 +3,10 @@ package dev.flotilla.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.catalog.FeedCalls;
+import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
@@ -15,6 +17,7 @@ import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
@@ -41,6 +44,39 @@ class RoutingTest {
 
     assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
     assertThat(rig.list("site-3-a")).containsExactly(app);
+  }
+
+  @Test
+  void anEmptiedReplicaTakesALargeCatalogFromAPeerAndGivesNoRoutesFromHalfOfIt() {
+    int entries = 2 * FeedReader.FAR_BEHIND;
+    String sequencer = rig.sequencer();
+    for (int first = 0; first < entries; first += 2_000) {
+      IntStream.range(first, first + 2_000)
+          .mapToObj(i -> CreateAccount.newBuilder().setSlug("account-" + i).build())
+          .map(create -> rig.call(sequencer, ControlCalls.CREATE_ACCOUNT, create))
+          .toList()
+          .forEach(world::await);
+    }
+    Database app = rig.create("app");
+    AtomicInteger bytesFromCentre = new AtomicInteger();
+    world
+        .network()
+        .observe(message -> {
+          if (rig.controls.contains(message.from()) && message.to().equals("site-3-a")) {
+            bytesFromCentre.addAndGet(message.body().getSerializedSize());
+          }
+        });
+    Machine emptied = world.machine("site-3-a");
+    emptied.powerLoss();
+    emptied.disk().wipe();
+    emptied.restart();
+
+    world.runUntil(() -> rig.status("site-3-a").getFeedSequence() > 1_000);
+    assertThat(world.awaitFailure(rig.askAfterRound("site-3-a", "app")).code())
+        .isEqualTo(Code.UNAVAILABLE);
+    rig.awaitHealth();
+    assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
+    assertThat(bytesFromCentre).hasValueLessThan(entries);
   }
 
   @Test

@@ -37,7 +37,7 @@ public final class Locator {
     this.reads = reads;
     this.map = new Lookups(context, reads, false);
     this.rounds = new Lookups(context, reads, true);
-    this.shardSearch = new ShardSearch(reads);
+    this.shardSearch = new ShardSearch(context.loop(), reads);
     this.misses = context.metrics().counter("flotilla.edge.route.misses");
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.FindByName;
 import java.time.Duration;
@@ -17,19 +18,28 @@ import java.util.concurrent.CompletableFuture;
 final class ShardSearch {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** No search starts while this many calls are out, so a flood of bad names is not multiplied. */
-  private static final int CALLS_IN_FLIGHT = 1_024;
+  /**
+   * An edge makes a thousand of these calls a second, after a first thousand at once. So a flood of
+   * bad names is not multiplied, however many shards and edges there are.
+   */
+  private static final long NANOS_PER_CALL = 1_000_000;
 
+  private static final Duration BURST = Duration.ofSeconds(1);
+
+  private final Loop loop;
   private final Reads reads;
-  private int inFlight;
+  private long paidUntilNanos;
 
-  ShardSearch(Reads reads) {
+  ShardSearch(Loop loop, Reads reads) {
+    this.loop = loop;
     this.reads = reads;
+    this.paidUntilNanos = loop.nanoTime();
   }
 
   /** The first answer that names a database, or empty. It does not fail. */
   CompletableFuture<Optional<Route>> find(DatabaseName name) {
-    if (inFlight >= CALLS_IN_FLIGHT) {
+    paidUntilNanos -= Math.min(0, paidUntilNanos - loop.nanoTime());
+    if (paidUntilNanos - loop.nanoTime() > BURST.toNanos()) {
       return completedFuture(Optional.empty());
     }
     CompletableFuture<Optional<Route>> found = new CompletableFuture<>();
@@ -50,10 +60,9 @@ final class ShardSearch {
             .setAccount(name.account())
             .setName(name.name())
             .build();
-    inFlight++;
+    paidUntilNanos += NANOS_PER_CALL;
     return reads
         .fromShardOnce(shard, ShardCalls.FIND_BY_NAME, request, TIMEOUT)
-        .whenComplete((_, _) -> inFlight--)
         .thenApply(object -> object.getDatabase().getRoute());
   }
 }

@@ -27,6 +27,9 @@ final class Branches {
   /** The source's share of a create's 3 s. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** Between the snapshots of one source. A near leader would answer too soon for any sharing. */
+  private static final Duration SNAPSHOT_PAUSE = Duration.ofMillis(2);
+
   private static final int TRACKED_SOURCES = 1_000;
 
   private record Wanted(DatabaseName source, Optional<Instant> at) {}
@@ -56,7 +59,7 @@ final class Branches {
     CompletableFuture<Seed> seed =
         requireNonNull(
                 snapshots.get(
-                    wanted, _ -> new SharedRun<>(loop, Duration.ZERO, () -> take(wanted))))
+                    wanted, _ -> new SharedRun<>(loop, SNAPSHOT_PAUSE, () -> take(wanted))))
             .join()
             .thenApply(snapshot -> templates.choose(account, group, snapshot))
             .thenApply(chosen -> chosen.toBuilder().setParent(source.name()).build());

@@ -1,0 +1,83 @@
+# What grew with the fleet
+
+**Problem.** Everything had been run on three to five sites. We built `bin/simulate census` to count each node's work at
+40 sites before paying for machines. A trial on virtual machines had shown about 50 µs of CPU for a packet, so packets
+are the unit. "Before" is commit `7545816`, and "after" `4342f16`.
+
+| Packets a second | Before | After |
+|---|---|---|
+| Sequencer, 122 nodes, 12,000 changes a second | 64,910, and 100 MB | 6,812, and 27 MB |
+| Sequencer, 1,002 nodes, half of that | 51,882, on 2,160 connections | 6,653, on 216 |
+| Ledger leader, 1,002 nodes, under load | 20,037, on 1,060 connections | 3,750, on 123 |
+| The same, idle | 1,184 | 617 |
+| The price: a create's p50 and p99 in ms, 122 nodes | 293; 515 | 325; 551 |
+| The price: the longest lag of usage in ms | 657 | 848 |
+
+## The feed: 30,000 of the sequencer's messages
+
+All but the last were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| A stream to each site, as designed | Halves it, which is not enough. |
+| Slow batches for the far replicas | Few packets, but still 80 copies of each entry: 100 MB a second through one loop's TLS. |
+| A relay in each region that collects acknowledgements | Every replica syncs for every batch, and the slowest of a region sets its pace. |
+| Only the quickest quorum is fed at once. The rest are fed by a peer, and acknowledge nothing. | Chosen. Safety needs no new argument, since a replica could already take entries from any peer. |
+
+## Calls and deliveries: four packets a change
+
+Waiting for company on each of the sequencer's connections would help with 120 nodes and not with 1,000. A gateway that
+bundles calls and answers them together lets one leaderless shard hold up the rest. Both were only reasoned about. A
+gateway instead makes ordinary calls on a connection that writes at a fixed pace, so tags, time-outs and failures stay
+the transport's. At 5 ms the sequencer had 9,847 packets a second and creates a p50 of 323 ms. At 10 ms, with the feed's
+batches 11 ms apart and not 8, it had 6,812 and 325 ms.
+
+Falling back to a direct call whenever a gateway fails would make 1,000 edges dial the centre during each outage, and
+shake hands with it all at once afterward. So a gateway's "I cannot reach it" is told apart from a gateway that is down.
+
+## A replica's cost for each entry
+
+`ReplicaBenchmark` with 3 million databases, at load averages from 35 to 65, so differences of a tenth mean nothing.
+
+| | CPU µs an entry under churn | On the loop |
+|---|---|---|
+| Before | 45 | 21 |
+| Tallies stored every 32,000 entries, an insert hint, and leveled compaction split by kind of key | 30 | 19 |
+| The same with universal compaction; memtables of 16 MiB, which was chosen | 27 to 31 | 18 |
+| Memtables of 32 MiB | 28 to 31 | 19 |
+
+More runs made a name dearer to look up, and the sequencer looks one up for each change. Whole filters in memory, in
+place of pieces in the cache, took a new name from 10 µs to 4.4 and an old one from 30 to 18, in runs side by side.
+
+Two fifths of the loop's time is still inserting into the memtable. Dropping the index of each shard's entries would save
+perhaps a fifth of the whole, but a comparison of digests would then scan the whole log. It was not tried.
+
+## What the census could not see
+
+These came from reading the code with large numbers in mind.
+
+- **A waiting call is not free.** The over-limit set came by a call that waited 2 s, chosen as the cheapest. But a link
+  with an open call pings ten times a second, so 1,000 idle watchers meant some 20,000 packets at each ledger leader.
+- Unused links pinged every 2 s: 1,800 packets a second on a node with 900 peers.
+- A copy counts as whole once it has passed the trimmed part, which is half way. The replica then answered from half a
+  map, and the sequencer began to stream it the other six million entries.
+- The search of every shard for a name was bounded by calls in flight, which is no bound on 1,000 edges' rate.
+- Reads were logged for every account every second, and each account's retention was a call of its own.
+- After a power cut every replica had to be back, so a site lost before it stopped all changes for good. In the simulator,
+  40 sites less one now take changes again after 12 s.
+
+## Wrong guesses
+
+- We took the idle fleet for the problem. An idle host was fine at 212 packets a second; the sequencer under load was not.
+- Nodes that found their relay stale all went on down the same list, and met at one relay. The test that compares two
+  sizes of fleet caught it. Each site now counts on from itself.
+
+## Left as it is
+
+- **A shard with no leader holds back trimming for all.** Exempting it would make a horizon depend on which shards were
+  down, and two logs with one horizon must have the same gaps. It costs disk only while the shard is down.
+- **Catch-up rounds** ask all 79 peers. They never overlap and take a round trip to the 70th, so a replica makes about 400
+  calls a second at most. With the centre cut off we counted 630 messages.
+- **Five times PostgreSQL's rate of create, migrate, seed and first answer.** In a profile of `bin/compare` with 120,000
+  databases, the control nodes took 14% of the CPU and applying the catalog at the sites about 5%. The rest is SQL,
+  replication and HTTP, so no change to the management path comes near it.
