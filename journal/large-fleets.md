@@ -49,7 +49,7 @@ shake hands with it all at once afterward. So a gateway's "I cannot reach it" is
 More runs made a name dearer to look up, and the sequencer looks one up for each change. Whole filters in memory, in
 place of pieces in the cache, took a new name from 10 µs to 4.4 and an old one from 30 to 18, in runs side by side.
 
-Two fifths of the loop's time is still inserting into the memtable. Dropping the index of each shard's entries would save
+Nearly half of the loop's time is still inserting into the memtable. Dropping the index of each shard's entries would save
 perhaps a fifth of the whole, but a comparison of digests would then scan the whole log. It was not tried.
 
 ## What the census could not see
@@ -68,7 +68,8 @@ These came from reading the code with large numbers in mind.
 
 ## Wrong guesses
 
-- We took the idle fleet for the problem. An idle host was fine at 212 packets a second; the sequencer under load was not.
+- We expected lazy tallies and the insert hint to halve the loop's time, since they spare two of four searches of the
+  memtable. It fell by a seventh: those two had been the cheap ones. Most of the gain came from compaction.
 - Nodes that found their relay stale all went on down the same list, and met at one relay. The test that compares two
   sizes of fleet caught it. Each site now counts on from itself.
 

@@ -15,10 +15,12 @@ import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
 import java.time.Duration;
@@ -58,12 +60,13 @@ class RoutingTest {
           .forEach(world::await);
     }
     Database app = rig.create("app");
-    AtomicInteger bytesFromCentre = new AtomicInteger();
+    AtomicInteger fromCentre = new AtomicInteger();
     world
         .network()
         .observe(message -> {
-          if (rig.controls.contains(message.from()) && message.to().equals("site-3-a")) {
-            bytesFromCentre.addAndGet(message.body().getSerializedSize());
+          if (message.body() instanceof Append append && message.to().equals("site-3-a")) {
+            fromCentre.addAndGet(
+                Records.parse(Stretch.parser(), append.getStretch()).getEntriesCount());
           }
         });
     Machine emptied = world.machine("site-3-a");
@@ -76,7 +79,7 @@ class RoutingTest {
         .isEqualTo(Code.UNAVAILABLE);
     rig.awaitHealth();
     assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
-    assertThat(bytesFromCentre).hasValueLessThan(entries);
+    assertThat(fromCentre).hasValueLessThanOrEqualTo(FeedReader.FAR_BEHIND);
   }
 
   @Test
