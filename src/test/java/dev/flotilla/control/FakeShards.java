@@ -72,6 +72,7 @@ final class FakeShards {
   Stage answerToBar = Stage.BARRED;
 
   Predicate<String> refusesToFound = _ -> false;
+  Predicate<ChangeMembers> neverSettles = _ -> false;
 
   /** What its leader says of a data shard. */
   IntFunction<ShardLoad> load = shard -> ShardLoad.newBuilder().setShard(shard).build();
@@ -207,7 +208,9 @@ final class FakeShards {
   /** Every second call finds the change done. */
   private Members change(ChangeMembers change) {
     Shard shard = led(change.getShard());
-    boolean settled = changeCalls.merge(change.getShard(), 1, Integer::sum) % 2 == 0;
+    boolean settled =
+        changeCalls.merge(change.getShard(), 1, Integer::sum) % 2 == 0
+            && !neverSettles.test(change);
     if (settled) {
       ledBy.remove(shard.members.getFirst(), change.getShard());
       shard.members = change.getMembersList();

@@ -133,6 +133,17 @@ class VotersTest {
   }
 
   @Test
+  void aNodeIsNotDrainedWhileOneShardHasYetToLetItGo() {
+    fleet.add(NEWCOMERS);
+    fleet.put("site-3-a", State.DRAINING);
+    rig.shards.neverSettles = change -> change.getShard() == 1;
+    rig.runSeconds(60);
+
+    assertThat(rig.status("central-a").getChangesList())
+        .contains("site-3-a is draining: it is still a member of 1 of the shards");
+  }
+
+  @Test
   void aLateRequestDoesNotUndoALaterOne() {
     NodeRecord.Builder node = NEWCOMERS.getFirst().toRecord();
     NodeRecord add = node.setRevision(1).build();

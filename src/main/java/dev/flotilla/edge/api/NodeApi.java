@@ -34,7 +34,7 @@ final class NodeApi {
     String host = body.string("host");
     long port = body.count("port").orElse(0);
     if (host.length() > MAX_HOST_LENGTH
-        || !host.matches("[\\w.:-]+")
+        || !host.matches("[\\w.:\\[\\]-]+")
         || port < 1
         || port > 65_535) {
       throw Code.BAD_REQUEST.because("a node needs a \"host\", and a \"port\" from 1 to 65535");
