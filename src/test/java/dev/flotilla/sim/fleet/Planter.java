@@ -38,6 +38,9 @@ final class Planter implements Callable<Integer> {
   @Option(names = "--threads", description = "How many seeds to run at once (one for each core).")
   private int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(names = "--reshaping", description = "Try only the seeds that add and drain nodes.")
+  private boolean reshaping;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logs.hide();
@@ -97,6 +100,7 @@ final class Planter implements Callable<Integer> {
             Simulate.class.getName(),
             "--max-failures=1",
             "--seeds=" + seeds,
+            "--reshaping=" + reshaping,
             "--threads=" + threads));
     Process simulator = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);
