@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -46,16 +45,11 @@ final class ApiTokenCommand implements Callable<Integer> {
   @Command(name = "revoke", description = "Revoke an API token, but not the tokens that it minted.")
   void revoke(
       @Parameters(paramLabel = "NAME", description = "The token's name.") String name,
-      @Option(
-              names = {"-y", "--yes"},
-              description = "Don't ask first.")
-          boolean yes,
+      @Mixin Prompt prompt,
       @Mixin Target target)
       throws IOException {
     Api api = tokens(target).at(name);
-    if (!yes) {
-      Prompt.confirm("Whoever holds the API token " + name + " will be locked out.", name);
-    }
+    prompt.confirm("Whoever holds the API token " + name + " will be locked out.", name);
     target.print(api.delete(), "Revoked the API token " + name + ".");
   }
 

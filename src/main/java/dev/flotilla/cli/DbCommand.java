@@ -127,16 +127,11 @@ final class DbCommand {
   @Command(name = "delete", description = "Delete a database and its history, for good.")
   void delete(
       @Parameters(paramLabel = "NAME", description = "The database.") String name,
-      @Option(
-              names = {"-y", "--yes"},
-              description = "Don't ask first.")
-          boolean yes,
+      @Mixin Prompt prompt,
       @Mixin Target target)
       throws IOException {
     Api database = target.account().at("databases", name);
-    if (!yes) {
-      Prompt.confirm("This deletes " + name + " and all its data, for good.", name);
-    }
+    prompt.confirm("This deletes " + name + " and all its data, for good.", name);
     target.print(database.idempotent(HttpMethod.DELETE, null), "Deleted database " + name + ".");
   }
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
@@ -63,18 +62,13 @@ final class KeyCommand {
   @Command(name = "retire", description = "Drop a key, and with it every token that it signed.")
   void retire(
       @Parameters(paramLabel = "KEY", description = "The key's id.") String id,
-      @Option(
-              names = {"-y", "--yes"},
-              description = "Don't ask first.")
-          boolean yes,
+      @Mixin Prompt prompt,
       @Mixin DirOption dir)
       throws IOException {
     List<String> keys = keysIn(dir);
     int position = positionOf(id, keys);
     checkArgument(position > 0, "the key %s signs new tokens; promote another first", id);
-    if (!yes) {
-      Prompt.confirm("Every token that the key " + id + " signed will stop working.", id);
-    }
+    prompt.confirm("Every token that the key " + id + " signed will stop working.", id);
     keys.remove(position);
     save(dir, keys);
     System.out.printf("Retired the key %s. %s%n", id, ROLL_OUT);

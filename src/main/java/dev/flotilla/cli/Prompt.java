@@ -4,17 +4,24 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.Console;
 import java.util.Optional;
+import picocli.CommandLine.Option;
 
-/** Asks before something that cannot be undone. */
+/** Asks before something that cannot be undone, unless its option says not to. */
 final class Prompt {
-  private Prompt() {}
+  @Option(
+      names = {"-y", "--yes"},
+      description = "Don't ask first.")
+  private boolean yes;
 
   static Optional<Console> terminal() {
     return Optional.ofNullable(System.console()).filter(Console::isTerminal);
   }
 
-  /** Throws unless a person at a terminal types {@code word}. */
-  static void confirm(String warning, String word) {
+  /** Throws unless the option is given, or a person at a terminal types {@code word}. */
+  void confirm(String warning, String word) {
+    if (yes) {
+      return;
+    }
     checkArgument(terminal().isPresent(), "%s Pass --yes to go ahead.", warning);
     String typed = terminal().orElseThrow().readLine("%s%nType %s to go ahead: ", warning, word);
     checkArgument(typed != null && typed.strip().equals(word), "nothing was changed");

@@ -54,20 +54,10 @@ final class TokenCommand {
   }
 
   @Command(name = "rotate", description = "Revoke every token of a database or group.")
-  void rotate(
-      @Mixin Owner owner,
-      @Option(
-              names = {"-y", "--yes"},
-              description = "Don't ask first.")
-          boolean yes,
-      @Mixin Target target)
-      throws IOException {
+  void rotate(@Mixin Owner owner, @Mixin Prompt prompt, @Mixin Target target) throws IOException {
     Api api =
         target.account().at(owner.group ? "groups" : "databases", owner.name, "auth", "rotate");
-    if (!yes) {
-      Prompt.confirm(
-          "Apps that hold a token of " + owner.name + " will be locked out.", owner.name);
-    }
+    prompt.confirm("Apps that hold a token of " + owner.name + " will be locked out.", owner.name);
     JsonNode answer = api.post(Api.object());
     target.print(answer, "Revoked the tokens of " + owner.name + ".");
   }
