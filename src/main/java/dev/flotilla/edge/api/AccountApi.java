@@ -21,35 +21,27 @@ final class AccountApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForAnyAccount(management, "GET /v1/locations", (_, _, _) -> locations());
-    routes.addForAnyAccount(
-        management, "GET /v1/organizations", (account, _, _) -> listOwn(account));
-    routes.addForAccount(management, "GET", "", (account, _, _) -> get(account));
-    routes.addForAccount(management, "GET", "/usage", (account, _, _) -> usage(account));
-    routes.addForAccount(management, "GET", "/groups", (account, _, _) -> listGroups(account));
+    routes.addForAnyAccount("GET /v1/locations", (_, _, _) -> locations());
+    routes.addForAnyAccount("GET /v1/organizations", (account, _, _) -> listOwn(account));
+    routes.addForAccount("GET", "", (account, _, _) -> get(account));
+    routes.addForAccount("GET", "/usage", (account, _, _) -> usage(account));
+    routes.addForAccount("GET", "/groups", (account, _, _) -> listGroups(account));
     routes.addForAccount(
-        management,
         "POST",
         "/groups",
         (account, _, body) ->
             view(groups.create(account, body.string("name"), body.string("location", ""))));
     routes.addForAccount(
-        management,
         "GET",
         "/groups/{group}",
         (account, call, _) -> view(groups.get(account, call.get("group"))));
     routes.addForAccount(
-        management,
         "DELETE",
         "/groups/{group}",
         (account, call, _) -> view(groups.delete(account, call.get("group"))));
     routes.addForAccount(
-        management,
-        "POST",
-        "/groups/{group}/auth/tokens",
-        (account, call, _) -> mint(account, call));
+        "POST", "/groups/{group}/auth/tokens", (account, call, _) -> mint(account, call));
     routes.addForAccount(
-        management,
         "POST",
         "/groups/{group}/auth/rotate",
         (account, call, _) ->

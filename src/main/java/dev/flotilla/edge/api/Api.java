@@ -17,7 +17,7 @@ public final class Api implements Service {
     Urls urls = new Urls(edge.settings());
     this.budget = new Budget(context);
     this.hrana = new HranaEndpoints(context, edge.queries(), urls, budget);
-    this.routes = new Routes(budget, new Auditor(context));
+    this.routes = new Routes(edge.management(), budget, new Auditor(context));
     new ConsoleFiles(context).addTo(routes);
     new WatchApi(context, edge.management()).addTo(routes);
     new SearchApi(edge.management()).addTo(routes);

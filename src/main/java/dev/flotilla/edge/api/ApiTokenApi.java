@@ -18,26 +18,22 @@ final class ApiTokenApi {
 
   private static final int NEVER = -1;
 
-  private final Management management;
   private final ApiTokenRegistry tokens;
 
   ApiTokenApi(Management management) {
-    this.management = management;
+
     this.tokens = management.apiTokens();
   }
 
   void addTo(Routes routes) {
+    routes.addForAnyAccount("GET /v1/auth/api-tokens", (account, _, _) -> list(account));
+    routes.addForAnyAccount("POST /v1/auth/api-tokens/{token}", this::create);
     routes.addForAnyAccount(
-        management, "GET /v1/auth/api-tokens", (account, _, _) -> list(account));
-    routes.addForAnyAccount(management, "POST /v1/auth/api-tokens/{token}", this::create);
-    routes.addForAnyAccount(
-        management,
-        "DELETE /v1/auth/api-tokens/{token}",
-        (account, call, _) -> revoke(account, call));
+        "DELETE /v1/auth/api-tokens/{token}", (account, call, _) -> revoke(account, call));
     // Turso's OpenAPI file has the first of these, and its client calls the second.
     for (String path : List.of("/v1/auth/validate", "/v1/auth/api-tokens/validate")) {
       routes.addForAnyAccount(
-          management, "GET " + path, (_, _, _) -> completedFuture(Json.object("exp", NEVER)));
+          "GET " + path, (_, _, _) -> completedFuture(Json.object("exp", NEVER)));
     }
   }
 

@@ -31,12 +31,11 @@ final class DatabaseApi {
   private static final List<String> UNSUPPORTED_SETTINGS =
       List.of("allow_attach", "allowed_ips", "allowed_aws_vpc_ids");
 
-  private final Management management;
   private final Databases databases;
   private final Urls urls;
 
   DatabaseApi(Management management, Urls urls) {
-    this.management = management;
+
     this.databases = management.databases();
     this.urls = urls;
   }
@@ -54,7 +53,7 @@ final class DatabaseApi {
   }
 
   private void add(Routes routes, String method, String path, Routes.AccountAction action) {
-    routes.addForAccount(management, method, "/databases" + path, action);
+    routes.addForAccount(method, "/databases" + path, action);
   }
 
   private CompletableFuture<?> create(Claims.Api account, Routes.Call call, Body body) {

@@ -22,9 +22,8 @@ final class MoveApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator(management, "POST", PATH, this::start);
+    routes.addForOperator("POST", PATH, this::start);
     routes.addForOperator(
-        management,
         "GET",
         PATH,
         (call, _) -> answer(call, it -> management.databases().watchMove(it, call.get("name"))));

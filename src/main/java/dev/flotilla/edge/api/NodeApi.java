@@ -26,8 +26,8 @@ final class NodeApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator(management, "PUT", "/nodes/{node}", this::put);
-    routes.addForOperator(management, "DELETE", "/nodes/{node}", (call, _) -> remove(call));
+    routes.addForOperator("PUT", "/nodes/{node}", this::put);
+    routes.addForOperator("DELETE", "/nodes/{node}", (call, _) -> remove(call));
   }
 
   private CompletableFuture<?> put(Routes.Call call, Body body) {

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 
 /** The calls below {@code /admin/v1}, which take the admin token. */
 final class OperatorApi {
@@ -31,25 +30,17 @@ final class OperatorApi {
   }
 
   void addTo(Routes routes) {
-    add(routes, "POST", "/organizations", (_, body) -> create(body));
-    add(routes, "GET", "/organizations/{org}", (call, _) -> get(call));
-    add(routes, "PATCH", "/organizations/{org}", this::update);
-    add(routes, "POST", "/organizations/{org}/auth/tokens", (call, _) -> mint(call));
-    add(routes, "GET", "/organizations/{org}/databases/{name}", (call, _) -> locate(call));
-    add(
-        routes,
+    routes.addForOperator("POST", "/organizations", (_, body) -> create(body));
+    routes.addForOperator("GET", "/organizations/{org}", (call, _) -> get(call));
+    routes.addForOperator("PATCH", "/organizations/{org}", this::update);
+    routes.addForOperator("POST", "/organizations/{org}/auth/tokens", (call, _) -> mint(call));
+    routes.addForOperator(
+        "GET", "/organizations/{org}/databases/{name}", (call, _) -> locate(call));
+    routes.addForOperator(
         "POST",
         "/organizations/{org}/databases/{name}/auth/tokens",
         (call, _) -> mintForDatabase(call));
-    add(routes, "POST", "/shards/{shard}/override", this::override);
-  }
-
-  private void add(
-      Routes routes,
-      String method,
-      String path,
-      BiFunction<Routes.Call, Body, CompletableFuture<?>> action) {
-    routes.addForOperator(management, method, path, action);
+    routes.addForOperator("POST", "/shards/{shard}/override", this::override);
   }
 
   private CompletableFuture<?> create(Body body) {

@@ -90,11 +90,13 @@ final class Routes {
 
   private static final int MAX_LIMIT = 200;
 
+  private final Management management;
   private final Budget budget;
   private final Auditor auditor;
   private final List<Row> rows = new ArrayList<>();
 
-  Routes(Budget budget, Auditor auditor) {
+  Routes(Management management, Budget budget, Auditor auditor) {
+    this.management = management;
     this.auditor = auditor;
     this.budget = budget;
   }
@@ -112,10 +114,7 @@ final class Routes {
 
   /** Adds a route below {@code /admin/v1}, for the admin token. */
   void addForOperator(
-      Management management,
-      String method,
-      String path,
-      BiFunction<Call, Body, CompletableFuture<?>> action) {
+      String method, String path, BiFunction<Call, Body, CompletableFuture<?>> action) {
     add(
         method + " /admin/v1" + path,
         call -> {
@@ -125,20 +124,19 @@ final class Routes {
   }
 
   /** Adds a route below {@code /v1/organizations/{org}}, for that account's API token. */
-  void addForAccount(Management management, String method, String path, AccountAction action) {
+  void addForAccount(String method, String path, AccountAction action) {
     add(
         method + " /v1/organizations/{org}" + path,
-        call ->
-            ifLive(management, management.authorize(call.token(), call.get("org")), call, action));
+        call -> ifLive(management.authorize(call.token(), call.get("org")), call, action));
   }
 
   /** Adds a route that takes any account's API token. */
-  void addForAnyAccount(Management management, String route, AccountAction action) {
-    add(route, call -> ifLive(management, management.authorize(call.token()), call, action));
+  void addForAnyAccount(String route, AccountAction action) {
+    add(route, call -> ifLive(management.authorize(call.token()), call, action));
   }
 
-  private static Function<ByteString, CompletableFuture<Response>> ifLive(
-      Management management, Claims.Api account, Call call, AccountAction action) {
+  private Function<ByteString, CompletableFuture<Response>> ifLive(
+      Claims.Api account, Call call, AccountAction action) {
     call.attribute(account);
     return body ->
         management
@@ -175,7 +173,7 @@ final class Routes {
             .with(HttpHeaderNames.ALLOW, allowed));
   }
 
-  static CompletableFuture<Response> respond(CompletableFuture<?> answer) {
+  private static CompletableFuture<Response> respond(CompletableFuture<?> answer) {
     return answer.thenApply(
         value -> value instanceof Response response ? response : Response.json(value));
   }

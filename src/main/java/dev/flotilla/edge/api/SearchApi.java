@@ -32,13 +32,10 @@ final class SearchApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator(management, "GET", "/organizations", (call, _) -> accounts(call));
-    routes.addForOperator(management, "GET", "/databases", (call, _) -> databases(call));
+    routes.addForOperator("GET", "/organizations", (call, _) -> accounts(call));
+    routes.addForOperator("GET", "/databases", (call, _) -> databases(call));
     routes.addForOperator(
-        management,
-        "GET",
-        "/organizations/{org}/databases/{name}/branches",
-        (call, _) -> branches(call));
+        "GET", "/organizations/{org}/databases/{name}/branches", (call, _) -> branches(call));
   }
 
   private CompletableFuture<?> accounts(Routes.Call call) {

@@ -33,13 +33,10 @@ final class WatchApi {
     routes.add(
         "GET /ready",
         _ -> _ -> management.fleet().reachRouting().thenApply(_ -> Response.json(ok)));
-    routes.addForOperator(management, "GET", "/status", (call, _) -> status(call));
-    routes.addForOperator(management, "GET", "/audit", (call, _) -> audit(call));
+    routes.addForOperator("GET", "/status", (call, _) -> status(call));
+    routes.addForOperator("GET", "/audit", (call, _) -> audit(call));
     routes.addForOperator(
-        management,
-        "GET",
-        "/routes",
-        (_, _) -> completedFuture(Json.object("routes", routes.list())));
+        "GET", "/routes", (_, _) -> completedFuture(Json.object("routes", routes.list())));
   }
 
   /** A large fleet's status is megabytes of JSON, so the loop neither writes nor packs it. */
