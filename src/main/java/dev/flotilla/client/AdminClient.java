@@ -45,12 +45,6 @@ public final class AdminClient {
         json -> json.required("api_token").asText());
   }
 
-  /** Gives the account. A null limit lifts it. */
-  public CompletableFuture<Reply<JsonNode>> setStorageLimit(String org, @Nullable Long bytes) {
-    ObjectNode body = Json.object().put("storage_limit_bytes", bytes);
-    return call(HttpMethod.PATCH, "/organizations/" + segment(org), body, json -> json);
-  }
-
   /** Gives the account. */
   public CompletableFuture<Reply<JsonNode>> setHistory(String org, Duration period) {
     ObjectNode body = Json.object().put("history_seconds", period.toSeconds());

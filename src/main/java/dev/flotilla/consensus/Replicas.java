@@ -53,10 +53,6 @@ public final class Replicas {
 
   private final AtomicLong cacheBytes = new AtomicLong();
 
-  public Replicas(NodeContext context, StateMachine.Factory factory) {
-    this(context, factory, Tuning.DEFAULT);
-  }
-
   public Replicas(NodeContext context, StateMachine.Factory factory, Tuning tuning) {
     this.context = context;
     this.factory = factory;
