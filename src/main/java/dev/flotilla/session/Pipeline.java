@@ -94,7 +94,7 @@ final class Pipeline implements Session.Run {
       case DESCRIBE -> {
         String sql = session.storedSql().resolve(request.getDescribe());
         yield response.setDescribe(
-            Described.newBuilder().setResult(session.engine(terms).describe(sql, terms)));
+            Described.newBuilder().setResult(session.runner(terms).describe(sql, terms)));
       }
       case STORE_SQL -> {
         session.storedSql().store(request.getStoreSql().getSqlId(), request.getStoreSql().getSql());
@@ -121,12 +121,12 @@ final class Pipeline implements Session.Run {
       return run(waiting);
     }
     String sql = session.storedSql().resolve(stmt);
-    return run(session.engine(terms).start(sql, stmt, terms));
+    return run(session.runner(terms).start(sql, stmt, terms));
   }
 
   private @Nullable StmtResult run(Execution execution) {
     waiting = null;
-    StmtResult result = session.engine(terms).advance(execution);
+    StmtResult result = session.runner(terms).advance(execution);
     if (result == null) {
       waiting = execution;
     }
@@ -157,7 +157,7 @@ final class Pipeline implements Session.Run {
     }
     long answerBytes = terms.answer().bytes();
     while (true) {
-      Execution next = waiting != null ? waiting : session.engine(terms).startNext(script, terms);
+      Execution next = waiting != null ? waiting : session.runner(terms).startNext(script, terms);
       if (next == null) {
         return true;
       }

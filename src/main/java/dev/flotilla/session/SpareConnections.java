@@ -32,9 +32,9 @@ final class SpareConnections {
     }
   }
 
-  record Spare(Sandbox sandbox, Engine engine) {
+  record Spare(Sandbox sandbox, Runner runner) {
     void close() {
-      engine.close();
+      runner.close();
       sandbox.trim();
     }
   }

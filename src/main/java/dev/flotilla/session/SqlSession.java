@@ -18,7 +18,7 @@ final class SqlSession implements Session {
   private final Backing backing;
   private final StoredSql storedSql;
   private Sandbox sandbox;
-  private @Nullable Engine engine;
+  private @Nullable Runner runner;
   private @Nullable Pipeline unfinished;
   private boolean closed;
 
@@ -52,45 +52,45 @@ final class SqlSession implements Session {
   void rest(boolean finished) {
     if (finished) {
       unfinished = null;
-      if (engine != null) {
-        engine.rest();
+      if (runner != null) {
+        runner.rest();
       }
     }
     sandbox.trim();
     running = false;
   }
 
-  Engine engine(Terms terms) {
-    if (engine == null) {
+  Runner runner(Terms terms) {
+    if (runner == null) {
       OlderSqliteException.check(backing, shared.library().versionNumber());
     }
-    if (engine == null && !shared.spares().isEmpty()) {
+    if (runner == null && !shared.spares().isEmpty()) {
       Kind.of(backing).map(shared.spares()::take).ifPresent(this::adopt);
     }
-    if (engine == null) {
+    if (runner == null) {
       try {
         sandbox.enforce(terms, null);
-        engine = new Engine(shared, sandbox);
+        runner = new Runner(shared, sandbox);
       } finally {
         sandbox.relax();
       }
     }
     if (carried != null) {
-      engine.unpack(carried);
+      runner.unpack(carried);
       carried = null;
     }
-    return engine;
+    return runner;
   }
 
   private void adopt(Spare spare) {
     sandbox = spare.sandbox();
-    engine = spare.engine();
+    runner = spare.runner();
     sandbox.moveTo(backing);
   }
 
   /** For any thread, while a run is under way. */
   void abandon() {
-    Engine open = engine;
+    Runner open = runner;
     if (open != null) {
       open.abandon();
     }
@@ -103,9 +103,9 @@ final class SqlSession implements Session {
   @Override
   public @Nullable StreamState pack() {
     StreamState state =
-        carried != null || engine == null
+        carried != null || runner == null
             ? requireNonNullElse(carried, StreamState.getDefaultInstance())
-            : engine.pack();
+            : runner.pack();
     return state == null
         ? null
         : state.toBuilder().clearStoredSql().putAllStoredSql(storedSql.texts()).build();
@@ -120,14 +120,14 @@ final class SqlSession implements Session {
   void endStream() {
     carried = null;
     storedSql.clear();
-    if (engine != null && engine.inTransaction()) {
-      engine.rollBack();
+    if (runner != null && runner.inTransaction()) {
+      runner.rollBack();
     }
   }
 
   @Override
   public boolean inTransaction() {
-    return engine != null && engine.inTransaction();
+    return runner != null && runner.inTransaction();
   }
 
   @Override
@@ -139,7 +139,7 @@ final class SqlSession implements Session {
     dropRun();
     endStream();
     rest(/* finished= */ true);
-    return engine == null || engine.forgetStream();
+    return runner == null || runner.forgetStream();
   }
 
   private void dropRun() {
@@ -151,22 +151,22 @@ final class SqlSession implements Session {
 
   @Override
   public long memoryBytes() {
-    long cacheBytes = engine == null ? 0 : engine.heapBytes();
+    long cacheBytes = runner == null ? 0 : runner.heapBytes();
     return OWN_HEAP_BYTES + sandbox.memoryBytes() + storedSql.bytes() + cacheBytes;
   }
 
   @Override
   public void retire() {
-    Kind kind = engine == null ? null : Kind.of(backing).orElse(null);
-    if (engine == null || kind == null) {
+    Kind kind = runner == null ? null : Kind.of(backing).orElse(null);
+    if (runner == null || kind == null) {
       close();
       return;
     }
-    engine.dropCachedPages();
+    runner.dropCachedPages();
     closed = true;
-    Spare spare = new Spare(sandbox, engine);
+    Spare spare = new Spare(sandbox, runner);
     // Another thread may adopt them at once, so this session must not reach them again.
-    engine = null;
+    runner = null;
     sandbox = new Sandbox(shared, backing);
     shared.spares().give(kind, spare);
   }
@@ -176,9 +176,9 @@ final class SqlSession implements Session {
     closed = true;
     dropRun();
     storedSql.clear();
-    if (engine != null) {
-      engine.close();
-      engine = null;
+    if (runner != null) {
+      runner.close();
+      runner = null;
     }
     sandbox.trim();
   }

@@ -44,7 +44,7 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  private final Tuning tuning = new Tuning();
+  private final RocksOptions settings = new RocksOptions();
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final RocksDB db;
 
@@ -52,11 +52,14 @@ final class Rocks implements AutoCloseable {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Space space : Space.values()) {
       descriptors.add(
-          new ColumnFamilyDescriptor(space.name().getBytes(UTF_8), tuning.family(space)));
+          new ColumnFamilyDescriptor(space.name().getBytes(UTF_8), settings.family(space)));
     }
-    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.facts()));
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.facts()));
     DBOptions options =
-        tuning.database().setWalRecoveryMode(recovery).setCreateIfMissing(access == Access.CREATE);
+        settings
+            .database()
+            .setWalRecoveryMode(recovery)
+            .setCreateIfMissing(access == Access.CREATE);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       db =
@@ -64,7 +67,7 @@ final class Rocks implements AutoCloseable {
               ? RocksDB.openReadOnly(options, folder.toString(), descriptors, handles)
               : RocksDB.open(options, folder.toString(), descriptors, handles);
     } catch (RocksDBException e) {
-      tuning.close();
+      settings.close();
       throw e;
     }
     for (Space space : Space.values()) {
@@ -102,6 +105,6 @@ final class Rocks implements AutoCloseable {
   @Override
   public void close() {
     db.close();
-    tuning.close();
+    settings.close();
   }
 }

@@ -1,6 +1,6 @@
 package dev.flotilla.storage;
 
-import static dev.flotilla.storage.Tuning.PREFIX_BYTES;
+import static dev.flotilla.storage.RocksOptions.PREFIX_BYTES;
 
 import java.util.Arrays;
 import java.util.function.Function;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * may already have sent its next statements, which must not run in autocommit. They fail until the
  * client's own ROLLBACK.
  */
-final class Engine {
+final class Runner {
   /** An idle connection drops its cached pages once it may hold more than this many. */
   private static final int IDLE_PAGES = 8;
 
@@ -38,7 +38,7 @@ final class Engine {
   private @Nullable SqlFailure lost;
   private long pagesAtLastRelease;
 
-  Engine(Sessions.Shared shared, Sandbox sandbox) {
+  Runner(Sessions.Shared shared, Sandbox sandbox) {
     this.limits = shared.limits();
     this.sandbox = sandbox;
     this.file = sandbox.database();

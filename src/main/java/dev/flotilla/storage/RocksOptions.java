@@ -22,7 +22,7 @@ import org.rocksdb.RocksObject;
  * MiB. The memtables take about as much, because the limit on the log flushes them. A catalog's
  * filters and indexes take about 7 bytes for each database.
  */
-final class Tuning implements AutoCloseable {
+final class RocksOptions implements AutoCloseable {
   /** A shard, a tag and an id: what the keys of one hot scan in {@link Space#STATE} share. */
   static final int PREFIX_BYTES = 13;
 
