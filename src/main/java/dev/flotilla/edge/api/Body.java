@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.http.Json;
+import dev.flotilla.runtime.ByteCounts;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -72,9 +73,9 @@ final class Body {
   Optional<Long> size(String field) {
     return optional(
             field,
-            value -> Sizes.parse(value.asText()).isPresent(),
+            value -> ByteCounts.parse(value.asText()).isPresent(),
             "a number of bytes, or a size such as 256mb")
-        .map(value -> Sizes.parse(value.asText()).orElseThrow());
+        .map(value -> ByteCounts.parse(value.asText()).orElseThrow());
   }
 
   Optional<Instant> time(String field) {

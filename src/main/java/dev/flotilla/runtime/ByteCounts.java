@@ -1,4 +1,4 @@
-package dev.flotilla.edge.api;
+package dev.flotilla.runtime;
 
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
@@ -9,20 +9,24 @@ import java.util.regex.Pattern;
 /**
  * Reads sizes as Turso's API takes them: bytes, or a number with a unit such as 256mb or 1.5 GiB.
  */
-final class Sizes {
+public final class ByteCounts {
+  /** The units' first letters, smallest first. */
+  public static final String PREFIXES = "KMGTP";
+
   private static final Pattern SIZE =
-      Pattern.compile("(\\d{1,18}(?:\\.\\d{1,9})?) ?(?:([kmgt])(i?))?b?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("(\\d{1,18}(?:\\.\\d{1,9})?) ?(?:([" + PREFIXES + "])(I?))?B?");
 
-  private Sizes() {}
+  private ByteCounts() {}
 
-  static OptionalLong parse(String text) {
-    Matcher parts = SIZE.matcher(text);
+  /** Empty if the text is no size. One that no long can hold gives the largest. */
+  public static OptionalLong parse(String text) {
+    Matcher parts = SIZE.matcher(Ascii.toUpperCase(text));
     if (!parts.matches()) {
       return OptionalLong.empty();
     }
     BigDecimal bytes = new BigDecimal(parts.group(1));
     if (parts.group(2) != null) {
-      int power = "kmgt".indexOf(Ascii.toLowerCase(parts.group(2))) + 1;
+      int power = PREFIXES.indexOf(parts.group(2)) + 1;
       bytes = bytes.multiply(BigDecimal.valueOf(parts.group(3).isEmpty() ? 1000 : 1024).pow(power));
     }
     return OptionalLong.of(bytes.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue());
