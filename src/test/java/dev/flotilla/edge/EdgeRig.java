@@ -1,6 +1,7 @@
 package dev.flotilla.edge;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
@@ -15,6 +16,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +66,13 @@ public final class EdgeRig {
 
   public Wire connect() {
     return new Wire(world, server);
+  }
+
+  /** Closes a connection, and checks that the edge then holds no memory for any client. */
+  public void hangUp(Wire wire) {
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(api.budget().heldBytes()).isZero();
   }
 
   public String apiToken() {

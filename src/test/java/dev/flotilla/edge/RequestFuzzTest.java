@@ -8,19 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.MemoryCatalogStore;
-import dev.flotilla.control.Policy;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.manage.Management;
-import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fuzz.Fuzz;
 import dev.flotilla.node.Roles;
-import dev.flotilla.session.Sessions;
+import dev.flotilla.sim.PlainServices;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
-import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import java.nio.file.Path;
@@ -56,8 +52,10 @@ class RequestFuzzTest {
   @BeforeEach
   void start(@TempDir Path temporary) {
     Map<String, Roles> roles = new HashMap<>();
-    world.boot(
-        context -> roles.put(context.name(), Roles.start(context, services(context, temporary))));
+    world.boot(context ->
+        roles.put(
+            context.name(),
+            Roles.start(context, PlainServices.of(context, catalog, temporary, 16 << 20))));
     world.runFor(Duration.ofSeconds(15));
     Edge edge = roles.get(NODE).edge().orElseThrow();
     Management management = edge.management();
@@ -246,17 +244,5 @@ class RequestFuzzTest {
     return "%s HTTP/1.1\r\nHost: edge:80\r\n%s\r\n\r\n"
         .formatted(line, String.join("\r\n", headers))
         .getBytes(ISO_8859_1);
-  }
-
-  private Roles.Services services(NodeContext context, Path temporary) {
-    return new Roles.Services(
-        () -> new Sessions(Sqlite.load(), context.limits(), context.loop()::nanoTime, temporary),
-        _ -> context.background(),
-        16 << 20,
-        Tuning.DEFAULT,
-        () -> catalog,
-        3_000,
-        Policy.DEFAULT,
-        new EdgeSettings("admin", List.of("secret"), "", ""));
   }
 }

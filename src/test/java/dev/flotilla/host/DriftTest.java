@@ -3,20 +3,15 @@ package dev.flotilla.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.MemoryCatalogStore;
-import dev.flotilla.control.Policy;
-import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.edge.manage.Management;
-import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.Roles;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.Sessions;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.PlainServices;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
-import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
@@ -47,8 +42,10 @@ class DriftTest implements ShardState.Listener {
 
   @BeforeEach
   void start(@TempDir Path temporary) {
-    world.boot(
-        context -> roles.put(context.name(), Roles.start(context, services(context, temporary))));
+    world.boot(context ->
+        roles.put(
+            context.name(),
+            Roles.start(context, PlainServices.of(context, catalog, temporary, 1 << 20))));
     world.runFor(Duration.ofSeconds(15));
     world.await(management().accounts().create("acme", OptionalLong.empty()));
     account = world.await(management().accounts().identify("acme"));
@@ -118,18 +115,6 @@ class DriftTest implements ShardState.Listener {
 
   private Management management() {
     return roles.get("site-1-a").edge().orElseThrow().management();
-  }
-
-  private Roles.Services services(NodeContext context, Path temporary) {
-    return new Roles.Services(
-        () -> new Sessions(Sqlite.load(), context.limits(), context.loop()::nanoTime, temporary),
-        _ -> context.background(),
-        1 << 20,
-        Tuning.DEFAULT,
-        () -> catalog,
-        3_000,
-        Policy.DEFAULT,
-        new EdgeSettings("admin", List.of("secret"), "", ""));
   }
 
   @Override

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Sqlite;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -80,6 +78,8 @@ class ConversionTest {
           "PRAGMA integrity_check");
 
   @TempDir Path dir;
+
+  private final Conversions convert = new Conversions(this::scratch);
   private Limits limits = Limits.DEFAULT;
   private long nanosPerClockReading;
   private long nowNanos;
@@ -102,7 +102,7 @@ class ConversionTest {
     assertThat(read(imported, List.of("PRAGMA page_size", "PRAGMA journal_mode")))
         .containsExactly("Integer 4096", "String delete");
 
-    String dump = new String(dump(imported), UTF_8);
+    String dump = new String(convert.dump(imported), UTF_8);
     assertThat(read(load(dump), CONTENTS)).isEqualTo(expected);
     assertThat(read(load("\ufeff" + dump.replace("\n", "\r\n")), CONTENTS)).isEqualTo(expected);
     assertThat(read(create(dump), CONTENTS)).isEqualTo(expected);
@@ -132,7 +132,7 @@ class ConversionTest {
     byte[] original = Files.readAllBytes(file);
     List<String> query = List.of("SELECT real, typeof(text), hex(text) FROM t");
     List<String> lost = new ArrayList<>(read(original, query));
-    lost.removeAll(new HashSet<>(read(load(dump(original)), query)));
+    lost.removeAll(new HashSet<>(read(load(convert.dump(original)), query)));
     assertThat(lost).isEmpty();
   }
 
@@ -285,7 +285,7 @@ class ConversionTest {
   void emptyDatabaseMakesTheRoundTrip() throws Exception {
     byte[] empty = load(FileHeader.emptyDatabase());
     assertThat(read(empty, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
-    assertThat(load(dump(empty))).isEmpty();
+    assertThat(load(convert.dump(empty))).isEmpty();
   }
 
   private void refuses(String dump, String... words) {
@@ -307,21 +307,7 @@ class ConversionTest {
   }
 
   private byte[] load(byte[] upload) throws IOException {
-    try (Scratch scratch = scratch()) {
-      DiskFile pages = DatabaseCheck.pagesOf(scratch, scratch.appendToInput(upload));
-      return pages.read(0, Integer.MAX_VALUE);
-    }
-  }
-
-  private byte[] dump(byte[] file) throws IOException {
-    try (Scratch scratch = scratch()) {
-      DumpWriter writer = DumpWriter.open(scratch, scratch.appendToInput(file));
-      ByteArrayOutputStream dump = new ByteArrayOutputStream();
-      while (writer.hasNext()) {
-        dump.write(writer.next());
-      }
-      return dump.toByteArray();
-    }
+    return convert.load(upload);
   }
 
   private byte[] create(String script) throws IOException, SQLException {

@@ -8,7 +8,6 @@ import dev.flotilla.fuzz.Fuzz;
 import dev.flotilla.fuzz.Mutator;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sqlite.Sqlite;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -39,9 +38,11 @@ class UploadFuzzTest {
 
   @TempDir private Path directory;
 
+  private final Conversions convert = new Conversions(this::scratch);
+
   @Test
   void dumps() throws IOException {
-    byte[] exported = dump(load(DUMP));
+    byte[] exported = convert.dump(convert.load(DUMP));
     Fuzz.run(
         "dumps",
         1_000,
@@ -50,15 +51,15 @@ class UploadFuzzTest {
 
   @Test
   void files() throws IOException {
-    byte[] file = load(DUMP);
+    byte[] file = convert.load(DUMP);
     Fuzz.run("database files", 1_000, random -> check(Mutator.overwrite(random, file)));
   }
 
   private void check(byte[] upload) throws IOException {
     try {
-      byte[] accepted = load(upload);
+      byte[] accepted = convert.load(upload);
       if (accepted.length > 0) {
-        dump(accepted);
+        convert.dump(accepted);
       }
     } catch (Failure refusal) {
       assertThat(refusal.code().httpStatus()).as(refusal.getMessage()).isIn(400, 413);
@@ -67,23 +68,5 @@ class UploadFuzzTest {
 
   private Scratch scratch() {
     return new Scratch(Sqlite.load(), Limits.DEFAULT, System::nanoTime, directory);
-  }
-
-  private byte[] load(byte[] upload) throws IOException {
-    try (Scratch scratch = scratch()) {
-      return DatabaseCheck.pagesOf(scratch, scratch.appendToInput(upload))
-          .read(0, Integer.MAX_VALUE);
-    }
-  }
-
-  private byte[] dump(byte[] file) throws IOException {
-    try (Scratch scratch = scratch()) {
-      DumpWriter writer = DumpWriter.open(scratch, scratch.appendToInput(file));
-      ByteArrayOutputStream dump = new ByteArrayOutputStream();
-      while (writer.hasNext()) {
-        dump.write(writer.next());
-      }
-      return dump.toByteArray();
-    }
   }
 }

@@ -29,9 +29,7 @@ class HttpServerTest {
 
   @AfterEach
   void nothingStaysHeld() {
-    wire.channel.close();
-    wire.runFor(Duration.ofSeconds(1));
-    assertThat(rig.api.budget().heldBytes()).isZero();
+    rig.hangUp(wire);
   }
 
   @Test

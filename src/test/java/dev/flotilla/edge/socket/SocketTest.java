@@ -59,9 +59,7 @@ class SocketTest {
 
   @AfterEach
   void nothingStaysHeld() {
-    wire.channel.close();
-    wire.runFor(Duration.ofSeconds(1));
-    assertThat(rig.api.budget().heldBytes()).isZero();
+    rig.hangUp(wire);
   }
 
   @Test

@@ -1,0 +1,30 @@
+package dev.flotilla.sim;
+
+import dev.flotilla.consensus.Tuning;
+import dev.flotilla.control.CatalogStore;
+import dev.flotilla.control.Policy;
+import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.node.Roles;
+import dev.flotilla.session.Sessions;
+import dev.flotilla.sqlite.Sqlite;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What a simulated node's roles need, with the default settings and the admin token "admin". */
+public final class PlainServices {
+  private PlainServices() {}
+
+  public static Roles.Services of(
+      NodeContext context, CatalogStore catalog, Path temporary, long objectMemoryBytes) {
+    return new Roles.Services(
+        () -> new Sessions(Sqlite.load(), context.limits(), context.loop()::nanoTime, temporary),
+        _ -> context.background(),
+        objectMemoryBytes,
+        Tuning.DEFAULT,
+        () -> catalog,
+        3_000,
+        Policy.DEFAULT,
+        new EdgeSettings("admin", List.of("secret"), "", ""));
+  }
+}
