@@ -73,3 +73,6 @@ off the requests that were inside the stopping edge, whose outcome the client co
 now stops accepting, answers for one more second with `Connection: close`, and waits up to 5 s for the
 last request. Closing idle connections at once was set aside, because that races with the client's next
 request. In `e2e/src/restart.test.ts` the only errors left are refused connections, which sent nothing.
+
+On a busy machine that test then saw two reset connections. They had been in the listener's queue when it closed, a whole turn after its last accept.
+The listener now closes just after an accept. That narrows the gap, but only a filter that drops new handshakes in the kernel would close it.

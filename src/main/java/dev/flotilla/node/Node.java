@@ -137,7 +137,7 @@ public final class Node {
           listen(
               requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
       farewells.add(() -> {
-        listener.close();
+        loop.stopListening(listener);
         return http.finish();
       });
     }

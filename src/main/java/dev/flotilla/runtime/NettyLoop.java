@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class NettyLoop implements Loop, AutoCloseable {
   /** How long a turn runs tasks. With Netty's default, they could delay heartbeats by a second. */
   private static final long TASK_QUANTUM_MILLIS = 1;
+
+  private static final Duration LAST_ACCEPT = Duration.ofMillis(200);
 
   private static final boolean EPOLL = Epoll.isAvailable();
 
@@ -75,6 +79,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
               }
             })
         .bind(address);
+  }
+
+  /**
+   * Closes a listener just after it has accepted, or soon if nobody comes. The kernel resets the
+   * connections that are still in its queue, whose clients may already have sent a request.
+   */
+  public void stopListening(Channel listener) {
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                context.close();
+              }
+            });
+    schedule(LAST_ACCEPT, listener::close);
   }
 
   public Class<? extends SocketChannel> clientChannel() {
