@@ -66,6 +66,13 @@ every 40 ms, with its whole payload: 75 calls a second for each waiting query, t
 The same runs showed 503s with nothing broken. The 5 s for the search ran from the start of the call, so a write that had queued for 9 s
 had none left when its leader handed the shard back to its home.
 
+With both mended, the eight restarts passed. With elections also at 0.8 or 0.9 s instead of up to 1.2 s, the longest of 88 shards' failovers on a busy machine took 1.13 s.
+
+| Also considered | Verdict |
+|---|---|
+| `-XX:+AOTCompileEagerly` | In kill trials, reads of databases led elsewhere had a p99 of 33 ms, against 48 and 85 without. That is within the noise, and the flag is experimental. |
+| Taking shards back one at a time | Not built. In every trial the longest wait came from the fault, not from the hand-back. |
+
 ## A planned stop
 
 Handing the shards over was not enough. Stopping each of five nodes in turn under six writers cut

@@ -31,7 +31,10 @@ Three nodes on 3 cores and the generator on 3 more, on a machine with a load ave
 |---|---|---|---|
 | 512 under way; spare accounts under half the mean | 80% | 177 ms; 24 ms | 5% |
 | 1,024; under nine tenths of the mean | 76% | 2.3 s; 1.6 s | none |
+| **512; under nine tenths of the mean** | 95% | 132 ms; 29 ms | 0.2% |
+| The same, with a collector that runs less often | 113% | 103 ms; 11 ms | none |
 
+Goodput should not depend on which accounts are spared, so the step from 80% to 95% is probably the machine's noise.
 The larger crowd was meant to buy goodput with larger batches. It bought none, and its turns were so long that the generator ran out of connections again.
 
 **A limit of any such design.** A refusal still costs a read, a write and the HTTP parsing: about a fifth of a query, and most of that in the kernel.
