@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingInt;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Entry;
@@ -121,7 +122,7 @@ public final class FeedReader {
 
   private void readPage(Source source, int failures, CompletableFuture<Void> done) {
     Read read = Read.newBuilder().setCursor(log.published()).setHorizon(log.horizon()).build();
-    Callbacks.on(
+    Futures.on(
         context.loop(),
         context.network().call(source.node().name(), source.method(), read, TIMEOUT),
         segment -> onPage(source, read.getCursor(), segment, done),

@@ -1,10 +1,10 @@
 package dev.flotilla.control;
 
 import com.google.common.collect.Multimaps;
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostSummary;
@@ -99,7 +99,7 @@ final class Census {
         Multimaps.index(hosts, Node::site).asMap().values().stream()
             .map(site -> callSite(site.stream().map(Node::name).toList(), answers))
             .toList();
-    return Callbacks.all(sites).thenRun(() -> note(hosts, answers));
+    return Futures.all(sites).thenRun(() -> note(hosts, answers));
   }
 
   /** A host that its site's speaker could not reach is asked directly, as all are if that fails. */
@@ -107,7 +107,7 @@ final class Census {
     String speaker = hosts.stream().filter(this::isPresent).findFirst().orElse(hosts.getFirst());
     return call(speaker, hosts, answers)
         .thenCompose(_ ->
-            Callbacks.all(
+            Futures.all(
                 hosts.stream()
                     .filter(host -> !host.equals(speaker) && !answers.containsKey(host))
                     .map(host -> call(host, List.of(), answers))

@@ -2,10 +2,10 @@ package dev.flotilla.control;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ final class Healer {
         nextBalanceNanos = term.nanoTime() + policy.patience().toNanos();
       }
     }
-    return Callbacks.all(review.begun);
+    return Futures.all(review.begun);
   }
 
   /** One look at all the shards. */

@@ -2,12 +2,12 @@ package dev.flotilla.control;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.control.Shortage.Wanted;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Founder;
@@ -207,7 +207,7 @@ final class Placer {
   }
 
   private CompletableFuture<Void> found(List<Founding> foundings) {
-    return Callbacks.all(foundings.stream().map(this::found).toList()).exceptionally(_ -> null);
+    return Futures.all(foundings.stream().map(this::found).toList()).exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> found(Founding founding) {
@@ -220,7 +220,7 @@ final class Placer {
             .build();
     CompletableFuture<Entry> placed = new CompletableFuture<>();
     term.after(
-        Callbacks.all(
+        Futures.all(
             members.stream()
                 .map(member -> network.call(member, ShardCalls.FOUND, found, FOUNDING_TIMEOUT))
                 .toList()),

@@ -2,7 +2,6 @@ package dev.flotilla.control;
 
 import static java.util.Comparator.comparingLong;
 
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
@@ -11,6 +10,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.feed.Standing;
@@ -70,7 +70,7 @@ final class Standby {
 
   private void survey() {
     List<Node> replicas = quorums().replicas(context.topology());
-    Callbacks.on(
+    Futures.on(
         context.loop(),
         Survey.take(context, replicas, /* fence= */ 0, this::isEnough, reader::offer),
         this::consider,
@@ -113,7 +113,7 @@ final class Standby {
     } else if (vacantSurveys++ < surveysToWait()) {
       waitBecause("");
     } else {
-      Callbacks.on(
+      Futures.on(
           context.loop(),
           reader
               .drained()

@@ -2,10 +2,10 @@ package dev.flotilla.control;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -92,7 +92,7 @@ final class StoreQueue {
     running = call;
     runningSinceNanos = loop.nanoTime();
     Loop.Timer timeout = loop.schedule(TIMEOUT, () -> giveUp(call));
-    Callbacks.on(
+    Futures.on(
         loop,
         call.start().apply(store),
         result -> finish(timeout, () -> call.result().complete(result)),

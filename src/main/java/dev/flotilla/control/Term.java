@@ -1,10 +1,10 @@
 package dev.flotilla.control;
 
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,7 +44,7 @@ final class Term {
 
   /** {@code action} runs at the very moment that the term ends. */
   void onEnd(Consumer<Failure> action) {
-    Callbacks.on(context.loop(), ending.thenAccept(action), _ -> {}, _ -> {});
+    Futures.on(context.loop(), ending.thenAccept(action), _ -> {}, _ -> {});
   }
 
   /** Goes on after {@code future}. If it fails, the term ends. */
@@ -53,7 +53,7 @@ final class Term {
   }
 
   <T> void after(CompletableFuture<T> future, Consumer<T> next, Consumer<Failure> otherwise) {
-    Callbacks.on(
+    Futures.on(
         context.loop(),
         future,
         result -> unlessOver(() -> next.accept(result)),

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.LayerCopy;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.host.DataCommand;
@@ -77,10 +78,8 @@ final class CutOver {
     }
     turnstile.close(sequence);
     long closedNanos = loop.nanoTime();
-    CompletableFuture<Boolean> drained = new CompletableFuture<>();
-    drain(sequence, closedNanos + DRAIN.toNanos(), drained);
     attempt =
-        drained
+        Futures.poll(loop, POLL, DRAIN, () -> isQuiet(sequence))
             .thenCompose(quiet ->
                 quiet && backlog.isWithin(MAX_DRAINED_BACKLOG_BYTES, progress)
                     ? freeze(depart)
@@ -98,15 +97,9 @@ final class CutOver {
     return streams;
   }
 
-  private void drain(long sequence, long deadlineNanos, CompletableFuture<Boolean> drained) {
-    boolean quiet =
-        !leadership.uploads.holds(sequence)
-            && leadership.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
-    if (quiet || loop.nanoTime() - deadlineNanos >= 0) {
-      drained.complete(quiet);
-    } else {
-      loop.schedule(POLL, () -> drain(sequence, deadlineNanos, drained));
-    }
+  private boolean isQuiet(long sequence) {
+    return !leadership.uploads.holds(sequence)
+        && leadership.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
   }
 
   private CompletableFuture<String> freeze(Depart depart) {

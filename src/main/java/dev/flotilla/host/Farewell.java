@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.placer.Bequest;
@@ -81,9 +82,7 @@ final class Farewell {
       reopening.cancel();
     }
     turnstile.close(SHARD);
-    CompletableFuture<Void> drained = new CompletableFuture<>();
-    drain(context.loop().nanoTime() + PATIENCE.toNanos(), drained);
-    return drained
+    return Futures.poll(context.loop(), POLL, PATIENCE, this::isQuiet)
         .thenCompose(_ -> bequeath(successor))
         .handle((_, _) -> {
           reopening = context.loop().schedule(HAND_OVER, this::stop);
@@ -95,14 +94,9 @@ final class Farewell {
     turnstile.openAll();
   }
 
-  private void drain(long deadlineNanos, CompletableFuture<Void> drained) {
-    boolean quiet =
-        streamsAtWork == 0 && awake.values().stream().noneMatch(DatabaseObject::hasIdleTransaction);
-    if (quiet || context.loop().nanoTime() - deadlineNanos >= 0) {
-      drained.complete(null);
-    } else {
-      context.loop().schedule(POLL, () -> drain(deadlineNanos, drained));
-    }
+  private boolean isQuiet() {
+    return streamsAtWork == 0
+        && awake.values().stream().noneMatch(DatabaseObject::hasIdleTransaction);
   }
 
   private CompletableFuture<?> bequeath(String successor) {

@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.placer.RollCall;
@@ -32,13 +33,13 @@ public final class RollCalls {
   private CompletableFuture<SiteSummary> answer(RollCall call) {
     SiteSummary.Builder site = SiteSummary.newBuilder().addHosts(own(call));
     RollCall alone = call.toBuilder().clearHosts().build();
-    CompletableFuture<?>[] others =
+    List<CompletableFuture<Void>> others =
         call.getHostsList().stream()
             .filter(host -> !host.equals(context.name()))
             .map(host -> context.network().call(host, FleetCalls.ROLL_CALL, alone, TIMEOUT))
             .map(answer -> answer.thenAccept(site::mergeFrom))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(others).handle((_, _) -> site.build());
+            .toList();
+    return Futures.all(others).handle((_, _) -> site.build());
   }
 
   private HostSummary.Builder own(RollCall call) {

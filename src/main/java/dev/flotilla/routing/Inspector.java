@@ -1,12 +1,12 @@
 package dev.flotilla.routing;
 
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.Drift;
 import dev.flotilla.wire.shard.ListObjects;
@@ -67,7 +67,7 @@ final class Inspector {
   private void fetch(Comparison comparison, String leader) {
     ListObjects list =
         ListObjects.newBuilder().setShard(comparison.shard()).setAfter(comparison.after()).build();
-    Callbacks.on(
+    Futures.on(
         context.loop(),
         context.network().call(leader, ShardCalls.LIST_OBJECTS, list, TIMEOUT),
         page -> context.loop().schedule(PAGE_PAUSE, () -> onPage(comparison, leader, page)),

@@ -6,6 +6,7 @@ import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -109,7 +110,7 @@ final class Listings {
       return completedFuture(found);
     }
     List<Database> all = new ArrayList<>(found);
-    CompletableFuture<?>[] answers =
+    List<CompletableFuture<Void>> answers =
         doubtful.stream()
             .filter(it -> found.size() <= limit || BY_NAME.compare(it, found.getLast()) < 0)
             .map(it ->
@@ -119,8 +120,8 @@ final class Listings {
                         all.add(it);
                       }
                     }))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(answers).thenApply(_ -> all.stream().sorted(BY_NAME).toList());
+            .toList();
+    return Futures.all(answers).thenApply(_ -> all.stream().sorted(BY_NAME).toList());
   }
 
   private CompletableFuture<Boolean> exists(Route route) {

@@ -1,12 +1,12 @@
 package dev.flotilla.routing;
 
-import dev.flotilla.wire.catalog.Quorum;
-import dev.flotilla.catalog.Callbacks;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.Survey;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.catalog.Quorum;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -69,9 +69,10 @@ final class Recovery {
   }
 
   private void survey(long fence, Consumer<Survey> next) {
-    Callbacks.on(
+    Futures.on(
         context.loop(),
-        Survey.take(context, rounds.peers(), fence, survey -> isEnough(survey, false), reader::offer)
+        Survey.take(
+                context, rounds.peers(), fence, survey -> isEnough(survey, false), reader::offer)
             .thenCompose(survey -> reader.drained().thenApply(_ -> survey)),
         survey -> {
           boolean overdue = context.loop().nanoTime() - startNanos > WAIT_FOR_ALL.toNanos();

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.catalog.Route;
@@ -65,7 +66,7 @@ public final class Transfers {
   public CompletableFuture<Download> dump(Snapshot snapshot, Grant grant, Whereabouts database) {
     Job job = startJob(grant);
     Download pages = file(snapshot, database);
-    return Repeat.whileTrue(
+    return Futures.whileTrue(
             pages::hasNext,
             () -> pages.next().thenCompose(part -> job.run(scratch -> scratch.appendToInput(part))))
         .thenCompose(_ -> job.run(scratch -> DumpWriter.open(scratch, scratch.input())))

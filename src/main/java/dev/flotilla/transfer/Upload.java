@@ -5,6 +5,7 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.shard.Grant;
@@ -75,7 +76,7 @@ public final class Upload {
     }
 
     CompletableFuture<Void> run() {
-      return Repeat.whileTrue(this::hasMore, () -> readPart().thenCompose(this::send));
+      return Futures.whileTrue(this::hasMore, () -> readPart().thenCompose(this::send));
     }
 
     private boolean hasMore() {

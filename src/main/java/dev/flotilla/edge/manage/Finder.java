@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.usage.FullestAccounts;
 import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.wire.catalog.Account;
@@ -78,7 +79,7 @@ public final class Finder {
 
   private static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> calls) {
     List<CompletableFuture<T>> started = calls.toList();
-    return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+    return Futures.all(started)
         .thenApply(_ -> started.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -12,6 +12,7 @@ import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.audit.AuditQuery;
@@ -140,14 +141,14 @@ public final class Fleet {
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> askAll(
       List<String> nodes, Method<Q, A> method, Q request, Duration timeout) {
     Map<String, A> answers = new TreeMap<>();
-    CompletableFuture<?>[] calls =
+    List<CompletableFuture<Void>> calls =
         nodes.stream()
             .map(node ->
                 context
                     .network()
                     .call(node, method, request, timeout)
                     .thenAccept(answer -> answers.put(node, answer)))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(calls).handle((_, _) -> answers);
+            .toList();
+    return Futures.all(calls).handle((_, _) -> answers);
   }
 }

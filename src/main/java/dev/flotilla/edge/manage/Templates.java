@@ -10,6 +10,7 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Seed;
@@ -100,10 +101,8 @@ final class Templates {
     template.spreading = true;
     group
         .thenCompose(found ->
-            CompletableFuture.allOf(
-                targets(found).stream()
-                    .map(shard -> copy(template, snapshot, shard))
-                    .toArray(CompletableFuture<?>[]::new)))
+            Futures.all(
+                targets(found).stream().map(shard -> copy(template, snapshot, shard)).toList()))
         .whenComplete((_, _) -> {
           template.spreading = false;
           template.nextSpreadNanos = context.loop().nanoTime() + RENEW.toNanos();

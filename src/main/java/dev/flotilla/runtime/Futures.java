@@ -1,0 +1,80 @@
+package dev.flotilla.runtime;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Ways to wait for futures on a {@link Loop}, by its clock. */
+public final class Futures {
+  private Futures() {}
+
+  /** Completes once all have, and fails if any did. */
+  public static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Continues in a task of the loop, where a broken invariant is not swallowed. */
+  public static <T> void on(
+      Loop loop, CompletableFuture<T> future, Consumer<T> onResult, Consumer<Failure> onFailure) {
+    future.whenComplete((result, thrown) ->
+        loop.execute(() -> {
+          if (thrown == null) {
+            onResult.accept(result);
+          } else {
+            onFailure.accept(Failure.of(thrown));
+          }
+        }));
+  }
+
+  /**
+   * Tests {@code condition} now and then every {@code period}. Gives true in the very task that
+   * finds it to hold, or false once {@code patience} has run out.
+   */
+  public static CompletableFuture<Boolean> poll(
+      Loop loop, Duration period, Duration patience, BooleanSupplier condition) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    long deadlineNanos = loop.nanoTime() + patience.toNanos();
+    new Runnable() {
+      @Override
+      public void run() {
+        boolean holds = condition.getAsBoolean();
+        if (holds || loop.nanoTime() - deadlineNanos >= 0) {
+          result.complete(holds);
+        } else {
+          loop.schedule(period, this);
+        }
+      }
+    }.run();
+    return result;
+  }
+
+  /**
+   * An asynchronous while loop. Unlike a chain of futures, it holds nothing of its past steps. Each
+   * step must complete later than it returns, or the stack would grow.
+   */
+  public static CompletableFuture<Void> whileTrue(
+      BooleanSupplier condition, Supplier<CompletableFuture<?>> step) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    proceed(condition, step, done);
+    return done;
+  }
+
+  private static void proceed(
+      BooleanSupplier condition,
+      Supplier<CompletableFuture<?>> step,
+      CompletableFuture<Void> done) {
+    if (!condition.getAsBoolean()) {
+      done.complete(null);
+      return;
+    }
+    step.get()
+        .thenRun(() -> proceed(condition, step, done))
+        .exceptionally(thrown -> {
+          done.completeExceptionally(thrown);
+          return null;
+        });
+  }
+}
