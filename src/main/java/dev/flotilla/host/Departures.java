@@ -5,8 +5,6 @@ import static dev.flotilla.host.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.pages.DamagedPageException;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -116,16 +114,9 @@ final class Departures {
       throw Code.UNAVAILABLE.because("the source's leader is behind the copy");
     }
     Packer packer = new Packer(context.store(), shard.state, record, from, database.backlog());
-    return context
-        .offload(packer::pack)
-        .handle((parcel, thrown) -> {
-          // Pages can vanish under the read, and a miss is damage only if they should be there.
-          leavingRecordOf(depart);
-          if (thrown != null) {
-            throw thrown.getCause() instanceof DamagedPageException damage
-                ? leadership.reportDamage(damage)
-                : Failure.of(thrown);
-          }
+    return leadership
+        .readPages(packer::pack, () -> leavingRecordOf(depart))
+        .thenApply(parcel -> {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
           if (parcel.hasHandover()) {
             pulled.addAllStreams(database.cutOver().streams());

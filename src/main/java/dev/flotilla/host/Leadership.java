@@ -74,7 +74,7 @@ final class Leadership implements Home {
     this.moves = new Moves(services, shard, this);
     this.farewell = new Farewell(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context().loop(), shard.state);
-    this.reclaimer = new Reclaimer(services, shard, this::oldestSnapshot, load::onSwept);
+    this.reclaimer = new Reclaimer(services, shard, this);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 
@@ -128,6 +128,35 @@ final class Leadership implements Home {
     }
   }
 
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Fails, but only as the true leader: one that was deposed unawares judges from old records. */
+  <T> CompletableFuture<T> refuse(Throwable refusal) {
+    return confirmLeadership().thenCompose(_ -> failedFuture(refusal));
+  }
+
+  /**
+   * Reads committed pages off the loop. They can vanish under the read, so a miss is damage only if
+   * they should still be there: {@code checkKept} runs afterward, and throws if they need not be.
+   */
+  <T> CompletableFuture<T> readPages(Supplier<T> read, Runnable checkKept) {
+    return services
+        .context()
+        .offload(read)
+        .handle((pages, thrown) -> {
+          checkLeading();
+          checkKept.run();
+          if (thrown == null) {
+            return pages;
+          }
+          throw thrown.getCause() instanceof DamagedPageException damage
+              ? reportDamage(damage)
+              : Failure.of(thrown);
+        });
+  }
+
   /** Does the leader's periodic work. */
   void tick() {
     reads.flush();
@@ -142,7 +171,7 @@ final class Leadership implements Home {
 
   void end(Failure cause) {
     ended = true;
-    reclaimer.stop();
+
     List<DatabaseObject> objects = List.copyOf(awake.values());
     awake.clear();
     objects.forEach(object -> object.stop(cause));
@@ -243,8 +272,7 @@ final class Leadership implements Home {
       Grants.checkRead(query.getGrant(), object.database());
       return repeats.run(query, object);
     } catch (Failure refusal) {
-      // A leader that has been deposed without knowing it would judge from an old record.
-      return confirmLeadership().thenCompose(_ -> failedFuture(refusal));
+      return refuse(refusal);
     }
   }
 
@@ -305,7 +333,8 @@ final class Leadership implements Home {
         .thenCompose(entries -> shard.follow(entries.getEntriesList()));
   }
 
-  private long oldestSnapshot(long sequence) {
+  /** The oldest version of a database that a stream, a branch or an export is reading. */
+  long oldestSnapshot(long sequence) {
     DatabaseObject object = awake.get(sequence);
     return Math.min(
         snapshots.oldest(sequence), object == null ? Long.MAX_VALUE : object.oldestSnapshot());

@@ -17,8 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,27 +33,19 @@ final class Reclaimer {
   private final NodeContext context;
   private final Retention retention;
   private final DataShard shard;
-  private final LongUnaryOperator oldestSnapshot;
-  private final Consumer<List<ObjectRecord>> onSwept;
+  private final Leadership leadership;
 
   private Position position;
   private long sweptUpTo;
   private boolean mayHaveGarbage = true;
   private boolean collecting;
   private boolean sweeping;
-  private boolean stopped;
 
-  /** {@code oldestSnapshot} gives the oldest version that a database's streams are reading. */
-  Reclaimer(
-      Services services,
-      DataShard shard,
-      LongUnaryOperator oldestSnapshot,
-      Consumer<List<ObjectRecord>> onSwept) {
+  Reclaimer(Services services, DataShard shard, Leadership leadership) {
     this.context = services.context();
     this.retention = services.retention();
     this.shard = shard;
-    this.oldestSnapshot = oldestSnapshot;
-    this.onSwept = onSwept;
+    this.leadership = leadership;
     this.position = Position.start(shard.replica().shard());
   }
 
@@ -75,16 +65,12 @@ final class Reclaimer {
     }
   }
 
-  void stop() {
-    stopped = true;
-  }
-
   private CompletableFuture<Void> collect() {
     Position from = position;
     return context
         .offload(() -> findGarbage(from))
         .thenCompose(found -> {
-          if (stopped || found.garbage().getKeysCount() == 0) {
+          if (leadership.hasEnded() || found.garbage().getKeysCount() == 0) {
             return goOn(found);
           }
           return shard
@@ -96,7 +82,7 @@ final class Reclaimer {
   private CompletableFuture<Void> goOn(GarbageFinder.Result found) {
     position = found.next();
     mayHaveGarbage |= found.garbage().getRevisitCount() > 0;
-    if (!found.exhausted() && !stopped) {
+    if (!found.exhausted() && !leadership.hasEnded()) {
       return collect();
     }
     return completedFuture(null);
@@ -118,7 +104,7 @@ final class Reclaimer {
         .offload(() -> shard.state.records.after(after, SWEPT_PER_TICK))
         .thenCompose(records -> {
           sweptUpTo = records.size() < SWEPT_PER_TICK ? 0 : sequenceOf(records.getLast());
-          onSwept.accept(records);
+          leadership.load.onSwept(records);
           return dueAmong(records.stream().filter(Reclaimer::hasHistory).toList());
         })
         .thenCompose(due ->
@@ -143,8 +129,8 @@ final class Reclaimer {
         .thenCompose(floors -> {
           floors
               .entrySet()
-              .removeIf(it -> oldestSnapshot.applyAsLong(it.getKey()) < it.getValue().getVersion());
-          return stopped || floors.isEmpty()
+              .removeIf(it -> leadership.oldestSnapshot(it.getKey()) < it.getValue().getVersion());
+          return leadership.hasEnded() || floors.isEmpty()
               ? completedFuture(null)
               : shard.propose(
                   DataCommand.newBuilder().setExpiry(Expiry.newBuilder().putAllFloors(floors)));

@@ -5,12 +5,10 @@ import static dev.flotilla.host.ObjectRecords.sequenceOf;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
@@ -71,10 +69,7 @@ final class Snapshots {
   CompletableFuture<Pages> read(ReadPages request) {
     return CompletableFuture.completedFuture(request)
         .thenCompose(this::readHere)
-        .exceptionallyCompose(refusal ->
-            leadership
-                .confirmLeadership()
-                .thenCompose(_ -> CompletableFuture.failedFuture(refusal)));
+        .exceptionallyCompose(leadership::refuse);
   }
 
   private CompletableFuture<Pages> readHere(ReadPages request) {
@@ -85,19 +80,7 @@ final class Snapshots {
     long sequence = snapshot.getRoute().getSequence();
     PageReader reader = shard.state.volumes.reader(sequence, volumeOf(snapshot));
     pin(sequence, snapshot.getRevision());
-    return context
-        .offload(() -> readPages(reader, request))
-        .handle((pages, thrown) -> {
-          // Pages can vanish under the read, and a miss is damage only if they should be there.
-          leadership.checkLeading();
-          volumeOf(snapshot);
-          if (thrown == null) {
-            return pages;
-          }
-          throw thrown.getCause() instanceof DamagedPageException damage
-              ? leadership.reportDamage(damage)
-              : Failure.of(thrown);
-        });
+    return leadership.readPages(() -> pagesOf(reader, request), () -> volumeOf(snapshot));
   }
 
   /** The oldest version of a database that is in use, or a number above every version. */
@@ -143,7 +126,7 @@ final class Snapshots {
     pins.put(new Pin(sequence, revision.getVersion()), context.loop().nanoTime());
   }
 
-  private static Pages readPages(PageReader reader, ReadPages request) {
+  private static Pages pagesOf(PageReader reader, ReadPages request) {
     long version = request.getSnapshot().getRevision().getVersion();
     ByteBuffer bytes = ByteBuffer.allocate(request.getCount() * Page.BYTES);
     for (int number = request.getFirst(); bytes.hasRemaining(); number++) {
