@@ -1,6 +1,7 @@
 package dev.flotilla.compare;
 
 import dev.flotilla.client.Sql;
+import dev.flotilla.faults.Postgres;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,16 +39,13 @@ final class PostgresTarget implements Target {
 
   private final Servers servers;
   private final Path data;
-  private final Path programs;
+
   private final List<Backend> backends = new ArrayList<>();
 
   PostgresTarget(Servers servers) throws IOException, SQLException {
     this.servers = servers;
     Files.setPosixFilePermissions(servers.dir(), PosixFilePermissions.fromString("rwxrwxrwx"));
     this.data = servers.dir().resolve("data");
-    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
-      this.programs = versions.max(Path::compareTo).orElseThrow().resolve("bin");
-    }
     run("initdb", "-A", "trust", "-U", "compare");
     run("pg_ctl", "start", "-w", "-o", SETTINGS + servers.firstPort());
     String url =
@@ -132,14 +130,7 @@ final class PostgresTarget implements Target {
     return statement.text().replace(" items", " " + schema + ".items");
   }
 
-  /** PostgreSQL refuses to run as root. */
-  private void run(String program, String... arguments) {
-    List<String> command = new ArrayList<>();
-    if (System.getProperty("user.name").equals("root")) {
-      command.addAll(List.of("runuser", "-u", "postgres", "--"));
-    }
-    command.addAll(List.of(programs.resolve(program).toString(), "-D", data.toString()));
-    command.addAll(List.of(arguments));
-    servers.run(command.toArray(String[]::new));
+  private void run(String program, String... options) {
+    servers.run(Postgres.command(program, data, options).toArray(String[]::new));
   }
 }

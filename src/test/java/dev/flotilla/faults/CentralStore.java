@@ -7,15 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A PostgreSQL server of the harness's own. Change its disk only while it is down. */
 public final class CentralStore {
-  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
-
   private final int port;
   private final Path log;
   private final Path home = Files.createTempDirectory(Path.of("/tmp"), "flotilla-postgres");
@@ -27,7 +22,7 @@ public final class CentralStore {
   public CentralStore(int port, Path log) throws IOException, InterruptedException {
     this.port = port;
     this.log = log;
-    if (IS_ROOT) {
+    if (Postgres.RUNS_AS_OWN_USER) {
       Shell.run("chown", "postgres", home);
     }
     Shell.run(command("initdb", "--username=postgres", "--auth=trust", "--no-sync").toArray());
@@ -89,17 +84,7 @@ public final class CentralStore {
     Shell.run("rm", "--recursive", "--force", home);
   }
 
-  private List<String> command(String program, String... options) throws IOException {
-    List<String> command = new ArrayList<>();
-    if (IS_ROOT) {
-      command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"));
-    }
-    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
-      Path newest = versions.max(Comparator.naturalOrder()).orElseThrow();
-      command.add(newest.resolve("bin").resolve(program).toString());
-    }
-    command.addAll(List.of("-D", disk.folder().toString()));
-    command.addAll(List.of(options));
-    return command;
+  private List<String> command(String program, String... options) {
+    return Postgres.command(program, disk.folder(), options);
   }
 }
