@@ -1,50 +1,78 @@
 # The cost of a query
 
 **Problem.** The target is half of PostgreSQL's CPU a query and a fifth of workerd's: about 47 µs, over all
-processes. [docs/performance.md](../docs/performance.md) has where Flotilla stands, which is about twice that.
+processes, with a p99 of 5 ms. [docs/performance.md](../docs/performance.md) has where Flotilla stands, which is
+at least twice that.
 
 ## Where it goes
 
-One site's node under `bin/compare`, 10,000 databases and 256 clients, at commit 2466ae1. It is one sample of 8 s with
-async-profiler on a busy machine, so only the shares mean anything.
+All five nodes under `bin/compare`, with 10,000 databases and 256 clients, in two samples of 8 s with async-profiler and
+kernel stacks. The machine was busy, so only the shares mean anything.
 
-| Part | Share of the node's CPU |
-|---|---|
-| System calls on the loop, mostly writing the answer, which on loopback includes delivering it | 19% |
-| SQL, with the calls between Java and SQLite | 16% |
-| RocksDB: seven puts and two gets for each write, on each replica | 12% |
-| Waking workers | 6% |
-| The collector | 5% |
-| The compiler, still at work after a minute | 5% |
-| fsync | 4% |
-| Java on the loop: HTTP, JSON, protobuf, Raft and futures, in pieces of at most 3% | the rest |
+| Part | At 03ce45c | After 2b18176 |
+|---|---|---|
+| The kernel, sending the answer; on loopback that includes delivering it and waking the client | 13% | 13% |
+| The kernel otherwise: reading, polling, messages between nodes, waking threads | 8% | 8% |
+| The thread that syncs | 7% | 7% |
+| The SQL threads, of which SQLite's own steps are 7% | 18% | 18% |
+| RocksDB's puts; gets; flushes | 8%; 4%; 1% | 5%; 4%; 3% |
+| The collector; the compiler | 3%; 2% | 2%; 4% |
+| Java on the loop: HTTP, JSON, protobuf, Raft and futures, in pieces of at most 2% | the rest | the rest |
 
-No part is large enough to give a factor of two. Three replicas make the 10% of queries that write cost about as much as
-the 90% that read: one database takes 58 µs a read and 474 µs a write.
+**What limits it.** The kernel, fsync, SQLite's steps and RocksDB add up to 47% before any of our Java runs. That alone is
+about the target. Three replicas make the 10% of queries that write cost about two fifths of the whole.
+
+The rest is flat because it waits for memory. On these virtual machines a pointer chase through 4 MB took 210 to 230 ns a
+step, so the shared cache gives nothing, and through 256 MB it took 500 to 650 ns, or 300 to 350 with huge pages. The
+profile's hottest lines are the first touch of an object. A query that arrives alone also finds the code cold: under `bench`,
+a node's loop spent 540 µs a query at 1,000 a second and 385 µs at 1,670. The same code takes about 110 µs under
+`bin/compare` on the same machine, with simpler queries that come in batches. Figures from a tight loop, such as Netty's
+11 µs a request, do not carry over.
 
 ## What was tried
 
-| Change | Why |
+| Change | Result |
 |---|---|
-| One worker takes a whole turn's queries, and another joins only on a stall (56d9b08) | Each query had woken a thread. |
-| Page 1's change counter is stored as its distance from the version (56d9b08) | Every commit had stored a delta of page 1. |
-| Recent receipts in blocks, not a map (56d9b08) | Each had been an object that lived long enough to be promoted. |
-| A sleeping database's connection goes to the next one with its schema (4c1dde7) | With 100,000 databases a tenth of queries woke one, and the SQL threads outspent the loop. It does nothing for databases whose schemas all differ. |
+| One worker takes a whole turn's queries; page 1's counters are stored as their distance from the version; recent receipts are kept in blocks (56d9b08). A sleeping database's connection goes to the next with its schema (4c1dde7). | Together 119 µs against 127 with 10,000 databases, within the baseline's spread, and 169 against 191 with 150,000, in single runs. |
+| Less inlining | Kept. 80 s into a load, the optimising compiler still had 39% of the nodes' CPU. Their compiling in two minutes fell from 154 s to about 60 s, and the cost of a query afterward was the same within noise. |
+| The quick compiler alone | 14 s of compiling, but a slower loop for good: it could not hold 4,000 queries a second on 3 cores, which the others did. |
+| Huge pages for the heap and the code | Kept, on the evidence of the pointer chase. Side by side it saved about 5%, which is within noise. For `malloc` too, no gain showed. |
+| Followers apply in runs of 16, and log entries are inserted by hint (2b18176) | Kept. RocksDB's puts fell from 8% to 5%. |
+| A connection that is passed on keeps its schema's hash, unless the header has changed | Kept. With most databases asleep, hashing it again had been 3% of the profile, mostly to read page 1 back from RocksDB. |
+| Turns of the loop at least 500 µs apart (a6f3aa5) | Removed. About 8% less CPU at a middling load, nothing at the peak, where turns are long anyway, and about 2 ms more at the median. |
+| Each node on a core of its own | Worse: 13,000 to 18,000 a second against 22,000 to 26,000. The sync thread waits behind the loop. |
+| Each loop on a core of its own, and the other threads elsewhere | 10 to 25% less CPU in the loop. Not kept, since a node cannot know that the core is its own. |
 | [Four other designs](trade-offs.md) | None was better. |
 
-Timed against the baseline, these changes together gave 119 µs against 127 with 10,000 databases, within the baseline's own
-spread, and 169 against 191 with 150,000, in single runs. So no gain is shown. The connection hand-over is the one that adds
-real complexity, and it should go if a longer trial with many sleeping databases shows none either.
+## Pauses
 
-**Wrong guesses.** The first profile, at 706 µs a query, was taken for a fault in the code. It was five cold JVMs on four
-busy cores, with the compiler starved: a node needs a minute of load before it can be measured. Running SQL on the loop and
-pacing fsyncs were expected to be the large wins, and neither showed under load.
+With 20,000 databases under `bench`, G1 stopped each node for 10 to 60 ms about twice a second. Its goal of 20 ms made that
+worse: it shrank the young generation, and the pauses stayed as long and came more often.
 
-## Not tried
+| Option | Pauses | Warm read's p99, in single runs at 3,000 a second |
+|---|---|---|
+| G1 with a goal of 20 ms, and the page cache off the heap | 10 to 25 ms every 2.6 s | 23 ms |
+| G1 with 640 MiB of young generation, and each object copied once | 24 to 75 ms, two or three a minute | 16 ms |
+| G1 told to spend 0.5% of the time, so that an idle node stays small | 22 to 60 ms every 9 s | 19 ms; chosen |
+| ZGC | under 1 ms | 34 and 18 ms |
 
-- A cache of database records and account totals in front of RocksDB: about 5% of the profile.
-- Followers that apply in batches every 100 ms, so that repeated keys are written once.
-- A collector that does not pause. With 100,000 databases G1 copies the page cache's arrays, and pauses for 16 to 54 ms about
-  once a second, which alone rules out a p99 of 5 ms.
-- `io_uring`, to write a turn's answers in one call.
-- Caching results was set aside on paper: with one write in ten, a database's results rarely live to be asked for again.
+The generator's own delay had a p99 of 8 to 14 ms in those runs, so they cannot rank the options finely. At 8,000 a second on
+another machine, ZGC and generational Shenandoah were no better than G1 either, and their threads took 1.4 to 6 times the CPU of G1 with a large young generation.
+
+Timing each task of the loop found a second pause, of our own making. Every second, all of a node's leaders logged the rows
+read by 64 databases each, and every replica applied them in one turn of up to 11 ms. Leaders now tick in turn, and log 8.
+
+## Wrong guesses
+
+- The first profile, at 706 µs a query, was taken for a fault in the code. It was five cold JVMs on four busy cores.
+- Running SQL on the loop, and pacing fsyncs, were expected to be the large wins. Neither showed under load.
+- A collector that does not pause was expected to give the p99. At 70% of its peak the loop is nearly always busy, because the peak
+  comes from batching, and so the queue sets the p99.
+- Running four set-ups side by side on one machine, to save time, measured the neighbours: the same build took from 147 to 181 µs.
+
+## Only reasoned about
+
+- A cache of records and totals in front of RocksDB: at most 4%, less its own misses.
+- Sending each entry at once to only one follower: about 4%, and a longer wait whenever that follower pauses.
+- `io_uring` saves entries into the kernel, which are a small part of its share.
+- Caching results: with one write in ten, a database's results rarely live to be asked for again.
