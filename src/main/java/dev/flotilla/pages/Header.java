@@ -1,6 +1,6 @@
 package dev.flotilla.pages;
 
-import com.google.common.hash.Hasher;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -42,11 +42,10 @@ public final class Header {
     return copy.putInt(LAST_WRITER, copy.getInt(LAST_WRITER) + (int) amount).array();
   }
 
-  /** Hashes all of the header but what changes with the data. */
-  public static void putSettings(byte[] page, Hasher hasher) {
-    hasher
-        .putBytes(page, 0, CHANGE_COUNTER)
-        .putBytes(page, SCHEMA_COOKIE, LAST_WRITER - SCHEMA_COOKIE);
+  /** All of the header but what changes with the data. It changes with the schema. */
+  public static ByteString settings(byte[] page) {
+    return ByteString.copyFrom(page, 0, CHANGE_COUNTER)
+        .concat(ByteString.copyFrom(page, SCHEMA_COOKIE, LAST_WRITER - SCHEMA_COOKIE));
   }
 
   /** Whether this is the page that merely locking an empty database creates. */

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A hash of everything that a connection remembers of its database once its page cache is empty:
- * the header's settings, and the bytes of the schema table's b-tree.
+ * A hash of the schema table's b-tree. With the header's settings, that is all that a connection
+ * remembers of its database once its page cache is empty.
  *
  * <p>There is none if the connection would remember more. Virtual tables keep state of their own,
  * and the statistics of {@code ANALYZE} are loaded with the schema.
@@ -34,13 +34,12 @@ final class SchemaHash {
 
   private SchemaHash() {}
 
-  /** Of the snapshot that {@code backing} holds. */
+  /** Of the snapshot that {@code backing} holds, which must have pages. */
   static Optional<HashCode> of(Backing backing) {
-    if (backing.pageCount() == 0 || Header.textEncoding(backing.header()) != UTF_8) {
+    if (Header.textEncoding(backing.header()) != UTF_8) {
       return Optional.empty();
     }
     Hasher hasher = Hashing.sha256().newHasher();
-    Header.putSettings(backing.header(), hasher);
     Deque<Integer> unread = new ArrayDeque<>(List.of(1));
     for (int pages = 0; !unread.isEmpty(); pages++) {
       int number = unread.remove();

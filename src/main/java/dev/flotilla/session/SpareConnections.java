@@ -2,6 +2,8 @@ package dev.flotilla.session;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
+import dev.flotilla.pages.Header;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +17,25 @@ final class SpareConnections {
   private static final int MAX_CONNECTIONS = 256;
 
   /** Databases of one kind can use each other's connections. No two accounts ever share one. */
-  record Kind(long account, HashCode schema) {
-    /** Empty if the database's connections cannot be shared. It must have no snapshot open. */
-    static Optional<Kind> of(Backing backing) {
+  record Kind(long account, ByteString settings, HashCode schema) {
+    /**
+     * Empty if the database's connections cannot be shared. It must have no snapshot open.
+     *
+     * @param earlier its kind at some earlier time, which spares reading an unchanged schema
+     */
+    static Optional<Kind> of(Backing backing, @Nullable Kind earlier) {
       if (backing.account() == 0) {
         return Optional.empty();
       }
       backing.beginRead();
       try {
-        return SchemaHash.of(backing).map(schema -> new Kind(backing.account(), schema));
+        if (backing.pageCount() == 0) {
+          return Optional.empty();
+        }
+        ByteString settings = Header.settings(backing.header());
+        return earlier != null && earlier.settings.equals(settings)
+            ? Optional.of(earlier)
+            : SchemaHash.of(backing).map(schema -> new Kind(backing.account(), settings, schema));
       } catch (RuntimeException unreadable) {
         return Optional.empty(); // The statement that needs the page will say so.
       } finally {

@@ -8,6 +8,7 @@ import dev.flotilla.session.SpareConnections.Spare;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.move.StreamState;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's life: its connection opens with the first statement, and may outlive the stream. */
@@ -19,6 +20,7 @@ final class SqlSession implements Session {
   private final StoredSql storedSql;
   private Sandbox sandbox;
   private @Nullable Runner runner;
+  private @Nullable Kind kind;
   private @Nullable Pipeline unfinished;
   private boolean closed;
 
@@ -65,7 +67,8 @@ final class SqlSession implements Session {
       OlderSqliteException.check(backing, shared.library().versionNumber());
     }
     if (runner == null && !shared.spares().isEmpty()) {
-      Kind.of(backing).map(shared.spares()::take).ifPresent(this::adopt);
+      kind = Kind.of(backing, kind).orElse(null);
+      Optional.ofNullable(kind).map(shared.spares()::take).ifPresent(this::adopt);
     }
     if (runner == null) {
       try {
@@ -157,7 +160,7 @@ final class SqlSession implements Session {
 
   @Override
   public void retire() {
-    Kind kind = runner == null ? null : Kind.of(backing).orElse(null);
+    kind = runner == null ? null : Kind.of(backing, kind).orElse(null);
     if (runner == null || kind == null) {
       close();
       return;
