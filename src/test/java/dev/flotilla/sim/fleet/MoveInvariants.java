@@ -22,7 +22,6 @@ import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.move.EndMove;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.pages.Revision;
-import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
@@ -160,15 +159,18 @@ final class MoveInvariants {
           && departure.getStage() == Stage.FROZEN;
     }
 
-    /** The revisions that a restore can reach, newest first. */
+    /** Every revision from the floor up, newest first. */
     List<Revision> history() {
-      Volume volume = record.getVolume();
+      Revision floor = record.getVolume().getFloor();
       List<Revision> revisions = new ArrayList<>();
-      var at = volumes().revisionAt(route.getSequence(), volume, Long.MAX_VALUE);
-      while (at.isPresent()) {
-        revisions.add(at.get());
-        at = volumes().revisionAt(route.getSequence(), volume, at.get().getTimeMillis() - 1);
+      byte[] prefix = Shard.key(route.getShard(), 'h').int64(route.getSequence()).bytes();
+      try (View.Scan scan = disk.scanPrefix(Space.STATE, prefix)) {
+        while (scan.next()) {
+          revisions.add(Records.parse(Revision.parser(), scan.value()));
+        }
       }
+      revisions.removeIf(revision -> revision.getVersion() <= floor.getVersion());
+      revisions.add(floor);
       return revisions;
     }
 
