@@ -51,5 +51,7 @@ dropped: `foreign_keys` does nothing in a transaction, `case_sensitive_like` can
   found it once it demanded that moves end. A barred target now asks at once.
 - The first target asked for the next round while it stored the last, so one that had just lost its majority could freeze a healthy
   database. Found by reading; it now commits first.
-- An invariant failed on a correct run, because it read a replica between two chunks of a snapshot.
+- An invariant twice failed on a correct run: it read a replica between two chunks of a snapshot, and it listed revisions by time, which
+  hides all but the last of a millisecond.
+- Looking further after any 503 sent a request again that may have killed its leader. That refusal now ends the search.
 - The handover listed the volume's fields one by one, and would have dropped a field that was added minutes later.
