@@ -12,7 +12,9 @@ import org.slf4j.LoggerFactory;
 public final class Failure extends RuntimeException {
   private static final Logger LOG = LoggerFactory.getLogger(Failure.class);
 
-  /** The kinds of failure. The name is what clients see, and the number is what nodes send. */
+  /**
+   * The kinds of failure. Clients see the name of {@link #forClients}, and nodes send the number.
+   */
   public enum Code {
     BAD_REQUEST(1, 400),
     STREAM_EXPIRED(2, 400),
@@ -51,6 +53,11 @@ public final class Failure extends RuntimeException {
 
     public int httpStatus() {
       return httpStatus;
+    }
+
+    /** What a client is told. The codes that send one node on to another mean nothing to it. */
+    public Code forClients() {
+      return httpStatus == UNAVAILABLE.httpStatus ? UNAVAILABLE : this;
     }
 
     /** A failure of this kind. {@code message} is for the user: it names the cause. */

@@ -81,9 +81,7 @@ public final class Response {
   }
 
   public static Response of(Failure failure) {
-    // These two tell one node to try another. To a client they mean the same as the third.
-    boolean internal = failure.code() == Code.UNREACHABLE || failure.code() == Code.NOT_LEADER;
-    Code code = internal ? Code.UNAVAILABLE : failure.code();
+    Code code = failure.code().forClients();
     Response response = error(code.httpStatus(), code.name(), failure.getMessage());
     return switch (code) {
       case OVERLOADED, UNAVAILABLE -> response.with(HttpHeaderNames.RETRY_AFTER, "1");

@@ -231,7 +231,7 @@ final class Conversation {
   private static SqlError error(Failure failure) {
     return SqlError.newBuilder()
         .setMessage(failure.getMessage())
-        .setCode(failure.code().name())
+        .setCode(failure.code().forClients().name())
         .build();
   }
 }

@@ -7,12 +7,14 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.Value;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +49,15 @@ class HttpServerTest {
         .forEach(_ -> assertThat(wire.receive().body()).isEqualTo("{\"ok\":true}"));
     assertThat(wire.receive().body()).contains("last");
     assertThat(wire.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aCodeMeantForOtherNodesReachesTheClientAsUnavailable() {
+    rig.peers.queryFailure = Optional.of(Code.FENCED.because("overtaken"));
+    wire.send(query("SELECT 1"));
+    Wire.Received answer = wire.receive();
+    assertThat(answer.json().get("code").asText()).isEqualTo("UNAVAILABLE");
+    assertThat(answer.head()).contains("503", "retry-after: 1");
   }
 
   @Test
