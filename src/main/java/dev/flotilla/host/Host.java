@@ -137,10 +137,10 @@ public final class Host {
         ShardCalls.SETTLE,
         (_, settle) -> leader(settle.getRoute().getShard()).repeats.settle(settle));
     network.serve(
-        ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.describe(route)));
+        ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.descriptions.at(route)));
     network.serve(
         ShardCalls.FIND_BY_NAME,
-        (_, find) -> leader(find.getShard()).describe(find.getAccount(), find.getName()));
+        (_, find) -> leader(find.getShard()).descriptions.named(find.getAccount(), find.getName()));
     network.serve(
         CopyCalls.SNAPSHOT,
         (_, take) -> atRest(take.getRoute(), leader -> leader.snapshots.take(take)));

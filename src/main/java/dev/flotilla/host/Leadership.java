@@ -24,9 +24,7 @@ import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.routing.EntriesQuery;
 import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Query;
-import dev.flotilla.wire.shard.Usage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +47,7 @@ final class Leadership implements Home {
   final Repeats repeats;
   final Uploads uploads;
   final ReadTally reads;
+  final Descriptions descriptions;
   final Moves moves;
   final LoadMeter load;
   final Farewell farewell;
@@ -71,6 +70,7 @@ final class Leadership implements Home {
     this.repeats = new Repeats(services.context().loop(), shard, this);
     this.uploads = new Uploads(services, shard, this);
     this.reads = new ReadTally(shard::propose);
+    this.descriptions = new Descriptions(services.context().name(), shard, reads);
     this.moves = new Moves(services, shard, this);
     this.farewell = new Farewell(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context().loop(), shard.state);
@@ -84,14 +84,6 @@ final class Leadership implements Home {
     }
     // The shard may be deposed meanwhile, so the query goes to whatever leads it afterward.
     return catchUp.join().handle((_, _) -> query).thenCompose(it -> shard.leadership().serve(it));
-  }
-
-  CompletableFuture<ObjectInfo> describe(Route route) {
-    return describe(() -> Optional.of(shard.state.records.require(route)));
-  }
-
-  CompletableFuture<ObjectInfo> describe(long account, String name) {
-    return describe(() -> shard.state.records.named(account, name));
   }
 
   /** A leader that has been deposed may not know the database, so a refusal is confirmed first. */
@@ -299,26 +291,6 @@ final class Leadership implements Home {
         services.residents().wake(this, record.getDatabase(), reader, volume.getHead());
     awake.put(sequence, object);
     return object;
-  }
-
-  private CompletableFuture<ObjectInfo> describe(Supplier<Optional<ObjectRecord>> find) {
-    return shard.readLatest(() -> find.get().map(this::info).orElseThrow(ObjectRecords::notFound));
-  }
-
-  private ObjectInfo info(ObjectRecord record) {
-    return ObjectInfo.newBuilder()
-        .setDatabase(record.getDatabase())
-        .setUsage(
-            Usage.newBuilder()
-                .setWrites(record.getWrites())
-                .setRowsWritten(record.getRowsWritten())
-                .setRowsRead(record.getRowsRead() + reads.unflushed(sequenceOf(record)))
-                .setStorageBytes(ShardState.storageBytes(record.getVolume()))
-                .setDatabases(1))
-        .setLeader(services.context().name())
-        .addAllReplicas(shard.replica().members())
-        .setHistoryFromMillis(record.getVolume().getFloor().getTimeMillis())
-        .build();
   }
 
   private CompletableFuture<Long> pullFeed() {

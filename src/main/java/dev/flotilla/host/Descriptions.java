@@ -1,0 +1,37 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.shard.ObjectInfo;
+import dev.flotilla.wire.shard.Usage;
+import java.util.concurrent.CompletableFuture;
+
+/** What a leader says of a database to those who manage it. No object wakes for that. */
+record Descriptions(String leader, DataShard shard, ReadTally reads) {
+  CompletableFuture<ObjectInfo> at(Route route) {
+    return shard.readLatest(() -> info(shard.state.records.require(route)));
+  }
+
+  CompletableFuture<ObjectInfo> named(long account, String name) {
+    return shard.readLatest(
+        () -> info(shard.state.records.named(account, name).orElseThrow(ObjectRecords::notFound)));
+  }
+
+  private ObjectInfo info(ObjectRecord record) {
+    return ObjectInfo.newBuilder()
+        .setDatabase(record.getDatabase())
+        .setUsage(
+            Usage.newBuilder()
+                .setWrites(record.getWrites())
+                .setRowsWritten(record.getRowsWritten())
+                .setRowsRead(record.getRowsRead() + reads.unflushed(sequenceOf(record)))
+                .setStorageBytes(ShardState.storageBytes(record.getVolume()))
+                .setDatabases(1))
+        .setLeader(leader)
+        .addAllReplicas(shard.replica().members())
+        .setHistoryFromMillis(record.getVolume().getFloor().getTimeMillis())
+        .build();
+  }
+}
