@@ -72,6 +72,9 @@ These came from reading the code with large numbers in mind.
   memtable. It fell by a seventh: those two had been the cheap ones. Most of the gain came from compaction.
 - Nodes that found their relay stale all went on down the same list, and met at one relay. The test that compares two
   sizes of fleet caught it. Each site now counts on from itself.
+- We thought that the first peer to answer would be the nearest. On real processes an emptied replica copied from another
+  site, with its own site's peer up. From another region, at 1,000 entries a round trip, it would never have caught up.
+  A long read now waits 2 s for offers, and pages between regions are four times as large.
 
 ## Left as it is
 

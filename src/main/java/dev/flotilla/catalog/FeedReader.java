@@ -36,6 +36,9 @@ public final class FeedReader {
   /** A long read takes this many entries in one turn of the loop, which also serves queries. */
   private static final int SLICE_ENTRIES = 200;
 
+  /** A long read waits this long for offers, since the first to come need not be the nearest. */
+  private static final Duration CHOOSING = Duration.ofSeconds(2);
+
   /** Another source has other gaps, so a copy that turned to it would begin again. */
   private static final int RETRIES_IN_COPY = 4;
 
@@ -49,7 +52,7 @@ public final class FeedReader {
   private final Map<Source, Standing> offers = new LinkedHashMap<>();
   private boolean closed;
 
-  /** What the source that is being read has published, or 0. */
+  /** What the sources that are being read have published, or 0. */
   private long target;
 
   public FeedReader(NodeContext context, CatalogLog log) {
@@ -97,6 +100,17 @@ public final class FeedReader {
   }
 
   private CompletableFuture<Void> pass() {
+    target = offers.values().stream().mapToLong(Standing::getPublished).max().orElse(0);
+    CompletableFuture<Void> chosen = new CompletableFuture<>();
+    if (isFarBehind()) {
+      context.loop().schedule(CHOOSING, () -> chosen.complete(null));
+    } else {
+      chosen.complete(null);
+    }
+    return chosen.thenCompose(_ -> readOffers()).thenRun(() -> target = 0);
+  }
+
+  private CompletableFuture<Void> readOffers() {
     List<Map.Entry<Source, Standing>> nearestFirst =
         offers.entrySet().stream()
             .map(Map.Entry::copyOf)
@@ -117,11 +131,16 @@ public final class FeedReader {
     } else {
       done.complete(null);
     }
-    return done.thenRun(() -> target = 0);
+    return done;
   }
 
   private void readPage(Source source, int failures, CompletableFuture<Void> done) {
-    Read read = Read.newBuilder().setCursor(log.published()).setHorizon(log.horizon()).build();
+    Read read =
+        Read.newBuilder()
+            .setCursor(log.published())
+            .setHorizon(log.horizon())
+            .setDistant(!source.node().region().equals(context.self().region()))
+            .build();
     Futures.on(
         context.loop(),
         context.network().call(source.node().name(), source.method(), read, TIMEOUT),

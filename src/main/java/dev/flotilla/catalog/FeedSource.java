@@ -10,6 +10,7 @@ import java.util.List;
 /** Serves a log to a {@link FeedReader}, a page at a time. */
 public final class FeedSource {
   private static final int PAGE_ENTRIES = 1_000;
+  private static final int DISTANT_PAGE_ENTRIES = 4_000;
 
   private final CatalogLog log;
   private final Trimmer trimmer;
@@ -21,14 +22,15 @@ public final class FeedSource {
 
   /** The last page also holds the whole tail, so that a reader can swap tails in one step. */
   public Segment readWithTail(Read read) {
-    return read(read, true);
+    return read(read, read.getDistant() ? DISTANT_PAGE_ENTRIES : PAGE_ENTRIES, true);
   }
 
+  /** For a sequencer, whose loop has no time for large pages. */
   public Segment readPublished(Read read) {
-    return read(read, false);
+    return read(read, PAGE_ENTRIES, false);
   }
 
-  private Segment read(Read read, boolean withTail) {
+  private Segment read(Read read, int limit, boolean withTail) {
     if (!log.isWhole()) {
       throw Code.UNAVAILABLE.because("the replica is copying the catalog");
     }
@@ -41,7 +43,7 @@ public final class FeedSource {
       return segment.build();
     }
     long published = log.published().getSequence();
-    List<Entry> page = log.entries(cursor.getSequence(), published, PAGE_ENTRIES);
+    List<Entry> page = log.entries(cursor.getSequence(), published, limit);
     segment.addAllEntries(page).setPublished(published);
     if (!page.isEmpty() && page.getLast().getSequence() < published) {
       trimmer.hold();

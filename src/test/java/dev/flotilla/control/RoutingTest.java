@@ -20,6 +20,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
@@ -50,15 +51,7 @@ class RoutingTest {
 
   @Test
   void anEmptiedReplicaTakesALargeCatalogFromAPeerAndGivesNoRoutesFromHalfOfIt() {
-    int entries = 2 * FeedReader.FAR_BEHIND;
-    String sequencer = rig.sequencer();
-    for (int first = 0; first < entries; first += 2_000) {
-      IntStream.range(first, first + 2_000)
-          .mapToObj(i -> CreateAccount.newBuilder().setSlug("account-" + i).build())
-          .map(create -> rig.call(sequencer, ControlCalls.CREATE_ACCOUNT, create))
-          .toList()
-          .forEach(world::await);
-    }
+    fillLog(rig);
     Database app = rig.create("app");
     AtomicInteger fromCentre = new AtomicInteger();
     world
@@ -69,10 +62,7 @@ class RoutingTest {
                 Records.parse(Stretch.parser(), append.getStretch()).getEntriesCount());
           }
         });
-    Machine emptied = world.machine("site-3-a");
-    emptied.powerLoss();
-    emptied.disk().wipe();
-    emptied.restart();
+    empty(world.machine("site-3-a"));
 
     world.runUntil(() -> rig.status("site-3-a").getFeedSequence() > 1_000);
     assertThat(world.awaitFailure(rig.askAfterRound("site-3-a", "app")).code())
@@ -80,6 +70,30 @@ class RoutingTest {
     rig.awaitHealth();
     assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
     assertThat(fromCentre).hasValueLessThanOrEqualTo(FeedReader.FAR_BEHIND);
+  }
+
+  @Test
+  void aLongCopyComesFromTheOwnSiteThoughOthersAnswerFirst() {
+    CatalogRig paired = new CatalogRig(1, Topologies.fleet(3, 2, 1), 3_000).withAccount();
+    fillLog(paired);
+    Set<String> sources = new HashSet<>();
+    paired
+        .world
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof Segment page
+              && page.getMore()
+              && message.to().equals("site-3-a")) {
+            sources.add(message.from());
+          }
+        });
+    paired.world.machine("site-3-b").pause();
+    empty(paired.world.machine("site-3-a"));
+    paired.world.runFor(Duration.ofMillis(500));
+    paired.world.machine("site-3-b").resume();
+    paired.awaitHealth();
+
+    assertThat(sources).containsExactly("site-3-b");
   }
 
   @Test
@@ -234,5 +248,23 @@ class RoutingTest {
     fresh.replicas.forEach(replica -> fresh.world.machine(replica).crash());
     fresh.runSeconds(5);
     assertThat(directory.known()).contains(placement);
+  }
+
+  private static void fillLog(CatalogRig rig) {
+    int entries = 2 * FeedReader.FAR_BEHIND;
+    String sequencer = rig.sequencer();
+    for (int first = 0; first < entries; first += 2_000) {
+      IntStream.range(first, first + 2_000)
+          .mapToObj(i -> CreateAccount.newBuilder().setSlug("account-" + i).build())
+          .map(create -> rig.call(sequencer, ControlCalls.CREATE_ACCOUNT, create))
+          .toList()
+          .forEach(rig.world::await);
+    }
+  }
+
+  private static void empty(Machine machine) {
+    machine.powerLoss();
+    machine.disk().wipe();
+    machine.restart();
   }
 }
