@@ -47,6 +47,9 @@ dropped: `foreign_keys` does nothing in a transaction, `case_sensitive_like` can
 
 ## What went wrong
 
+- The size first left the source's total at the freeze and joined the target's at the handover. The two reports travel apart, so the
+  outside checker saw an account that was over its limit grow for half a second. Overlapping them would block an account that is under
+  its limit. Now nothing is transferred: the target counts only later changes.
 - A sequencer barred a move and died. Its successor knew nothing, and the target waited out its minute of patience. The simulator
   found it once it demanded that moves end. A barred target now asks at once.
 - The first target asked for the next round while it stored the last, so one that had just lost its majority could freeze a healthy

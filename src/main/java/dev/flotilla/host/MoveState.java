@@ -26,7 +26,9 @@ import java.util.List;
  * What the steps of a move do to a data shard's replicated state.
  *
  * <p>A database joins and leaves the shard's digest with entries of the feed, as the catalog counts
- * it. Its size joins and leaves the account's usage at the cut-over, which needs no catalog.
+ * it. A move changes no total of its account: the source keeps what it has counted, and the target
+ * counts what happens afterward, which can take its own total below zero. So the ledger's sum is
+ * right whichever of the two reports first.
  *
  * <pre>
  * m sequence   the number again: a move to this shard that the catalog has not ended
@@ -58,7 +60,7 @@ record MoveState(View store, int shard, ShardState state) {
   }
 
   /** On the target. The parcel with the handover starts the database. */
-  void unpack(long index, Unpack unpack, Batch batch) {
+  void unpack(Unpack unpack, Batch batch) {
     long layer = unpack.getLayer();
     ObjectRecord before = state.records.get(layer).filter(ObjectRecord::hasArrival).orElse(null);
     if (before == null) {
@@ -76,7 +78,7 @@ record MoveState(View store, int shard, ShardState state) {
           .setWrites(handover.getWrites())
           .setRowsWritten(handover.getRowsWritten())
           .setRowsRead(handover.getRowsRead());
-      state.charge(index, before.getDatabase(), 1, storageBytes(handover.getVolume()), batch);
+      state.addBytes(storageBytes(handover.getVolume()), batch);
     } else {
       after.getArrivalBuilder().setProgress(parcel.getNext());
     }
@@ -84,7 +86,7 @@ record MoveState(View store, int shard, ShardState state) {
   }
 
   /** On the source, whose log thus decides between a move's freeze and its bar. */
-  void depart(long index, Depart depart, Batch batch) {
+  void depart(Depart depart, Batch batch) {
     ObjectRecord before = state.records.find(depart.getSource()).orElse(null);
     if (before == null || !mayFollow(before, depart.getDeparture())) {
       return;
@@ -95,7 +97,7 @@ record MoveState(View store, int shard, ShardState state) {
             .setRowsRead(before.getRowsRead() + depart.getRowsRead())
             .build();
     if (isFrozen(after)) {
-      state.charge(index, before.getDatabase(), -1, -storageBytes(before.getVolume()), batch);
+      state.addBytes(-storageBytes(before.getVolume()), batch);
     }
     state.records.update(after, batch);
   }

@@ -143,8 +143,8 @@ final class ShardState {
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
       case DROP_TEMPLATE ->
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
-      case DEPART -> moves.depart(index, command.getDepart(), batch);
-      case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
+      case DEPART -> moves.depart(command.getDepart(), batch);
+      case UNPACK -> moves.unpack(command.getUnpack(), batch);
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
@@ -254,11 +254,15 @@ final class ShardState {
         batch);
   }
 
-  /** Counts a database in or out of its account's usage. */
-  void charge(long index, Database database, int databases, long bytes, Batch batch) {
+  void addBytes(long bytes, Batch batch) {
     if (bytes != 0) {
       storeSummary(summary.toBuilder().setBytes(summary.getBytes() + bytes), batch);
     }
+  }
+
+  /** Counts a database in or out of its account's usage. */
+  private void charge(long index, Database database, int databases, long bytes, Batch batch) {
+    addBytes(bytes, batch);
     changeTotal(
         index,
         database,

@@ -76,7 +76,10 @@ enum PlantedBug {
   NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG(
       "host/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
   RECEIPTS_STAY_BEHIND("host/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
-  MOVED_SIZE_COUNTS_TWICE("host/MoveState", "-1, -storageBytes(before.getVolume())", "-1, 0"),
+  MOVED_SIZE_LEAVES_TWICE(
+      "host/ShardState",
+      "!record.hasArrival() && !ObjectRecords.isFrozen(record)",
+      "!record.hasArrival()"),
   OLD_TOKEN_IS_NOT_FOLLOWED("host/MoveState", "state.records.noteVacated(sequence, batch);", ""),
   ROUND_USES_FILE(
       "routing/Rounds",
