@@ -1,6 +1,7 @@
 package dev.flotilla.edge;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.EdgeCalls;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deliveries {
   /** Added to a request's running time, for finding a leader and for replication. */
-  private static final Duration SLACK = Duration.ofSeconds(8);
+  private static final Duration SLACK = Duration.ofSeconds(4);
 
   /** The calls that one pipeline may make, attempts and settlements together. */
   private static final int MAX_CALLS = 8;
@@ -68,9 +69,18 @@ final class Deliveries {
         .listen(EdgeCalls.HEAVY, (_, told) -> told.getAttemptsList().forEach(this::onHeavy));
   }
 
+  /** When a query that arrives now must be answered, however many routes it is sent along. */
+  long deadlineNanos() {
+    return loop.nanoTime() + timeout.toNanos();
+  }
+
   /** {@code clientWaits} says whether anyone would still get the answer. */
-  CompletableFuture<Answer> send(Query.Builder query, BooleanSupplier clientWaits) {
-    Delivery delivery = new Delivery(query.setEdgeNode(node), clientWaits);
+  CompletableFuture<Answer> send(
+      Query.Builder query, long deadlineNanos, BooleanSupplier clientWaits) {
+    Delivery delivery = new Delivery(query.setEdgeNode(node), deadlineNanos, clientWaits);
+    if (!delivery.mayCall()) {
+      return failedFuture(Forwarding.notAgain("the database was not reached in time"));
+    }
     delivery.attempt();
     return delivery.result;
   }
@@ -106,10 +116,10 @@ final class Deliveries {
     private int calls;
     private boolean heavy;
 
-    Delivery(Query.Builder query, BooleanSupplier clientWaits) {
+    Delivery(Query.Builder query, long deadlineNanos, BooleanSupplier clientWaits) {
       this.clientWaits = clientWaits;
       this.query = query;
-      this.deadlineNanos = loop.nanoTime() + timeout.toNanos();
+      this.deadlineNanos = deadlineNanos;
     }
 
     void attempt() {
@@ -119,7 +129,7 @@ final class Deliveries {
       underWay.put(number, this);
       query.setAttempt(Attempt.newBuilder().setEdge(edge).setNumber(number));
       shards
-          .call(query.getRoute().getShard(), ShardCalls.QUERY, query.build(), timeLeft())
+          .callAfresh(query.getRoute().getShard(), ShardCalls.QUERY, this::withPatience, timeLeft())
           .whenComplete((answer, thrown) -> {
             underWay.remove(number);
             if (thrown == null) {
@@ -128,6 +138,10 @@ final class Deliveries {
               onFailure(Failure.of(thrown));
             }
           });
+    }
+
+    private Query withPatience(Duration left) {
+      return query.setPatienceMillis(Math.clamp(left.toMillis(), 0, Integer.MAX_VALUE)).build();
     }
 
     private void onFailure(Failure failure) {

@@ -125,7 +125,8 @@ public final class Queries {
             .setBaton(baton)
             .addAllRequests(requests)
             .setIdempotencyKey(fingerprint(caller.idempotencyKey(), requests));
-    return onObject(access, route -> send(query.setRoute(route), caller.waits()));
+    long deadlineNanos = deliveries.deadlineNanos();
+    return onObject(access, route -> send(query.setRoute(route), deadlineNanos, caller.waits()));
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
@@ -173,8 +174,11 @@ public final class Queries {
     return hasher.hash().toString();
   }
 
-  private CompletableFuture<Result> send(Query.Builder query, BooleanSupplier clientWaits) {
+  private CompletableFuture<Result> send(
+      Query.Builder query, long deadlineNanos, BooleanSupplier clientWaits) {
     String databaseId = query.getRoute().getId();
-    return deliveries.send(query, clientWaits).thenApply(answer -> new Result(databaseId, answer));
+    return deliveries
+        .send(query, deadlineNanos, clientWaits)
+        .thenApply(answer -> new Result(databaseId, answer));
   }
 }

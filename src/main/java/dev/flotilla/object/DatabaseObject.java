@@ -36,6 +36,9 @@ public final class DatabaseObject {
    */
   private static final int FEW_PAGES = 8;
 
+  /** Left for replicating a commit, and for the answer's way back. */
+  private static final long REPLY_MILLIS = 2_000;
+
   private final Residents node;
   private final Home home;
   private final OutputGate gate;
@@ -91,7 +94,7 @@ public final class DatabaseObject {
     if (stream == null) {
       return failedFuture(node.streamExpired());
     }
-    long runningNanos = Duration.ofMillis(node.context.limits().requestMillis()).toNanos();
+    long runningNanos = Duration.ofMillis(runningMillis(query)).toNanos();
     Request request = new Request(query, stream, node.context.loop().nanoTime() + runningNanos);
     requests.add(request);
     node.onAdmitted(this, request);
@@ -287,6 +290,15 @@ public final class DatabaseObject {
     requests.remove(request);
     node.onAnswered(this, request);
     sleepIfWanted();
+  }
+
+  /** A request that was sent again ends before its edge gives up, or it could keep the lock. */
+  private long runningMillis(Query query) {
+    long limit = node.context.limits().requestMillis();
+    long patience = query.getPatienceMillis();
+    return query.hasPatienceMillis()
+        ? Math.min(limit, patience - Math.min(REPLY_MILLIS, patience / 2))
+        : limit;
   }
 
   private void sleepIfWanted() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -70,6 +71,12 @@ public final class ShardClient {
    */
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       int shard, Method<Q, A> method, Q request, Duration timeout) {
+    return callAfresh(shard, method, _ -> request, timeout);
+  }
+
+  /** Makes the request anew for each member that it is sent to, from the time that is left. */
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> callAfresh(
+      int shard, Method<Q, A> method, Function<Duration, Q> request, Duration timeout) {
     Call<Q, A> call = new Call<>(shard, method, request, timeout);
     call.start();
     return call.result;
@@ -121,14 +128,14 @@ public final class ShardClient {
     private final CompletableFuture<A> result = new CompletableFuture<>();
     private final int shard;
     private final Method<Q, A> method;
-    private final Q request;
+    private final Function<Duration, Q> request;
     private final long deadlineNanos;
     private long searchStartNanos;
     private long sentNanos;
     private int membersTried;
     private boolean redirected;
 
-    Call(int shard, Method<Q, A> method, Q request, Duration timeout) {
+    Call(int shard, Method<Q, A> method, Function<Duration, Q> request, Duration timeout) {
       this.shard = shard;
       this.method = method;
       this.request = request;
@@ -169,7 +176,7 @@ public final class ShardClient {
       sentNanos = context.loop().nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
       caller
-          .call(node, method, request, left)
+          .call(node, method, request.apply(left), left)
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
               onLeaderFound(shard, node);

@@ -151,6 +151,16 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void aQueuedWriteEndsBeforeItsEdgeGivesUp() {
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    long start = world.nanos();
+    Answer answer = world.await(rig.send(rig.query(database, INSERT).setPatienceMillis(600)));
+
+    assertThat(answer.getResults(0).getError().getCode()).isEqualTo("SQLITE_BUSY");
+    assertThat(Duration.ofNanos(world.nanos() - start)).isLessThan(Duration.ofMillis(600));
+  }
+
+  @Test
   void aLargeCommitThatLosesItsLeaderHalfWayLeavesNoTrace() {
     rig.send(rig.query(database, fill(5000)));
     world.runUntil(() -> rig.pageRecords("b", SHARD) > 100);
