@@ -44,3 +44,8 @@ The old design showed 127% because it refused nothing. Building the error's body
 **70% of the peak was not.** Reads had a p99 of 908 ms there, and the accept queue was blamed. But the peak was taken without the creates and deletes that
 ran in the later phases. In a run with 20 a second, the nodes' cores were all busy at "70%", and the collector's pauses were under 30 ms.
 The peak now has the same company as the phases. What remains is that an open loop forms smaller batches than a closed one, so its cores are nearly full sooner.
+
+**A collapse on a quiet machine.** With cores to spare, the peak is set by the loop alone, and a refusal is a far larger part of the loop's work on a
+query. At d16d863, twice a peak of 27,456 left a goodput of 7,114: every turn refused thousands and let in only the 512. On another machine the same
+build kept 80%. Now each query that is let in earns two refusals, so a flood cannot take the whole loop; what is beyond that waits at its client.
+That gave 85% on the second machine.

@@ -34,6 +34,11 @@ final class Shedder {
   /** After this long with no crowd in a slow turn, the overload is over. */
   private static final Duration CALM = Duration.ofMillis(500);
 
+  /** Refusing takes time too, and a flood must not leave the loop time for nothing else. */
+  private static final int REFUSALS_PER_QUERY = 2;
+
+  private static final int MAX_REFUSALS = 16 * CROWD;
+
   /** Wrapped once, because a future would wrap each refusal anew, at the cost of a stack trace. */
   private final CompletionException refusal =
       new CompletionException(
@@ -47,6 +52,7 @@ final class Shedder {
   private boolean watching;
   private boolean crowded;
   private boolean behind;
+  private int refusalsLeft;
   private long turnStartNanos;
   private long waitedNanos;
   private long troubleNanos;
@@ -59,10 +65,12 @@ final class Shedder {
   <T> CompletableFuture<T> run(long account, Supplier<CompletableFuture<T>> query) {
     if (underWay.size() >= CROWD) {
       onCrowd();
-      if (isOverloaded() && !isModest(account)) {
+      if (refusalsLeft > 0 && isOverloaded() && !isModest(account)) {
+        refusalsLeft--;
         return failedFuture(refusal);
       }
     }
+    refusalsLeft = Math.min(refusalsLeft + REFUSALS_PER_QUERY, MAX_REFUSALS);
     CompletableFuture<T> result = query.get();
     underWay.add(account);
     result.whenComplete((_, _) -> underWay.remove(account));

@@ -48,6 +48,19 @@ class ShedderTest implements Loop {
   }
 
   @Test
+  void aFloodLeavesTheLoopTimeToAnswer() {
+    int admitted = 0;
+    for (int turn = 0; turn < 100; turn++) {
+      for (int connection = 0; connection < 4_000; connection++) {
+        admitted += take(GREEDY) ? 1 : 0;
+      }
+      runTimers();
+      answer(underWay);
+    }
+    assertThat(admitted).isBetween(400_000 * 3 / 10, 400_000 * 4 / 10);
+  }
+
+  @Test
   void pausesAreWorkedOffWithoutRefusing() {
     for (int i = 0; i < 10; i++) {
       now += 200 * MILLI;
