@@ -111,6 +111,7 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> groupRotation.run(end));
       clients.start(() -> moving.run(() -> anyDatabase().name(), end));
       clients.start(() -> moving.run(this::anyOddity, end));
+      clients.start(() -> moving.run(limitCycle::anyDatabase, end));
       for (int i = 0; i < load.names(); i++) {
         String prefix = "name-" + i + "-";
         clients.start(() -> reuseNames(prefix, end, onlookers));
@@ -153,11 +154,10 @@ public final class Workload implements AutoCloseable {
 
   /** A database to which something besides queries is likely to happen soon. */
   private Name anyOddity() {
-    return switch (ThreadLocalRandom.current().nextInt(8)) {
+    return switch (ThreadLocalRandom.current().nextInt(7)) {
       case 0 -> template.name();
       case 1 -> rotation.name();
-      case 2 -> limitCycle.anyDatabase();
-      case 3, 4 -> lasting.newest();
+      case 2, 3 -> lasting.newest();
       default -> reusing.newest();
     };
   }
