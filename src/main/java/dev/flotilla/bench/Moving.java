@@ -157,10 +157,16 @@ final class Moving extends Scenario {
     AdminClient.Move move =
         stage.workers().insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
     int target = shards.get((shards.indexOf(move.shard()) + 1) % shards.size());
-    move = stage.workers().insist(HOTTEST, () -> admin.move(org, database.name, target)).join().value();
+    move =
+        stage
+            .workers()
+            .insist(HOTTEST, () -> admin.move(org, database.name, target))
+            .join()
+            .value();
     while (move.movingTo() != null) {
       Thread.sleep(POLL);
-      move = stage.workers().insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
+      move =
+          stage.workers().insist(HOTTEST, () -> admin.watchMove(org, database.name)).join().value();
     }
     return move.shard() == target;
   }

@@ -59,7 +59,8 @@ public final class CatalogLog {
     this.map = new CatalogMap(context, space, tail);
     this.publishedAtNanos = loop.nanoTime();
     if (header.getUntallied() != 0) {
-      scan(header.getUntallied() - 1, published().getSequence(), Integer.MAX_VALUE).forEach(tallies::count);
+      scan(header.getUntallied() - 1, published().getSequence(), Integer.MAX_VALUE)
+          .forEach(tallies::count);
     }
     scan(header.getPublished().getSequence(), Long.MAX_VALUE - 1, Integer.MAX_VALUE)
         .forEach(tail::add);

@@ -27,7 +27,8 @@ final class FeedTree {
   static void arrange(Collection<FeedStream> streams, Quorums quorums, Topology topology) {
     List<FeedStream> quickestFirst =
         streams.stream()
-            .sorted(comparing((FeedStream it) -> !it.isAnswering()).thenComparingLong(FeedTree::delay))
+            .sorted(
+                comparing((FeedStream it) -> !it.isAnswering()).thenComparingLong(FeedTree::delay))
             .toList();
     Set<String> core = new HashSet<>();
     Map<String, List<FeedStream>> othersByRegion = new LinkedHashMap<>();
@@ -52,7 +53,9 @@ final class FeedTree {
     }
   }
 
-  /** A replica keeps its place unless another is clearly quicker, since each change costs a resend. */
+  /**
+   * A replica keeps its place unless another is clearly quicker, since each change costs a resend.
+   */
   private static long delay(FeedStream stream) {
     long nanos = stream.delayNanos();
     return switch (stream.feeding()) {

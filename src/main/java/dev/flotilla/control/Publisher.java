@@ -1,11 +1,12 @@
 package dev.flotilla.control;
 
-import dev.flotilla.runtime.SharedRun;
-import dev.flotilla.control.FeedStream.Feeding;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.catalog.Quorums;
+import dev.flotilla.control.FeedStream.Feeding;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.catalog.Entry;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -46,7 +46,8 @@ public final class Gateway {
         (_, passage) -> {
           Method<?, ?> method = ONWARD.get(passage.getMethod());
           if (method == null) {
-            throw Code.UNAVAILABLE.because("the gateway does not pass method " + passage.getMethod());
+            throw Code.UNAVAILABLE.because(
+                "the gateway does not pass method " + passage.getMethod());
           }
           return pass(network, method, passage);
         });

@@ -2,7 +2,6 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.flotilla.wire.feed.Standing;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Positions;
@@ -14,6 +13,7 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.feed.Standing;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;

@@ -2,9 +2,6 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
-import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
@@ -13,13 +10,16 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Promise;
 import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.Stretch;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A routing replica's part in publishing: it promises epochs, and puts entries on its disk. */
@@ -119,7 +119,8 @@ final class Voter {
 
   private boolean accept(Append append) {
     List<Entry> entries = Records.parse(Stretch.parser(), append.getStretch()).getEntriesList();
-    boolean accepted = log.isWhole() && log.accept(append.getPrevious(), entries, append.getPublished());
+    boolean accepted =
+        log.isWhole() && log.accept(append.getPrevious(), entries, append.getPublished());
     if (accepted) {
       acceptedNanos = context.loop().nanoTime();
     }

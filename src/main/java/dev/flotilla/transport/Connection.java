@@ -1,6 +1,5 @@
 package dev.flotilla.transport;
 
-import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;

@@ -60,9 +60,9 @@ final class QuotaSet {
   }
 
   /**
-   * Takes another copy's answer to this one's version, unless it is older, as a deposed leader's may
-   * be. An account that has changed and changed back is recorded too, for the sake of a node that
-   * heard of the first change elsewhere.
+   * Takes another copy's answer to this one's version, unless it is older, as a deposed leader's
+   * may be. An account that has changed and changed back is recorded too, for the sake of a node
+   * that heard of the first change elsewhere.
    */
   void follow(QuotaUpdate update) {
     if (update.getVersion() <= version) {

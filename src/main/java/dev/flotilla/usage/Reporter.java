@@ -1,10 +1,8 @@
 package dev.flotilla.usage;
 
-import java.util.stream.Stream;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
@@ -17,12 +15,14 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a host's committed totals to the ledger, by way of a {@link Relay}. It holds only the latest from each source, so
- * neither its memory nor its calls grow with the number of writes. It needs no disk: the totals are
- * in the data shards' state, and each new leader records them all again.
+ * Carries a host's committed totals to the ledger, by way of a {@link Relay}. It holds only the
+ * latest from each source, so neither its memory nor its calls grow with the number of writes. It
+ * needs no disk: the totals are in the data shards' state, and each new leader records them all
+ * again.
  */
 public final class Reporter implements Meter {
   /** The gap between reports to one ledger shard. A change after a quiet spell leaves at once. */
@@ -119,7 +119,8 @@ public final class Reporter implements Meter {
       }
       Report.Builder report = Report.newBuilder().setLedgerShard(ledgerShard);
       batch.forEach(each -> report.addTotals(each.total()));
-      relays.call(RelayCalls.REPORT, report.build())
+      relays
+          .call(RelayCalls.REPORT, report.build())
           .whenComplete((_, thrown) -> {
             if (thrown == null) {
               onCommitted();

@@ -120,7 +120,9 @@ final class Link {
       return world.random().nextLong(MAX_RECONNECT_NANOS);
     }
     boolean closed = !to.isUp() && to.isPowered() && !isCut(to, from);
-    return closed ? world.network().drawLatencyNanos(from.node(), to.node()) : SimNetwork.SILENCE.toNanos();
+    return closed
+        ? world.network().drawLatencyNanos(from.node(), to.node())
+        : SimNetwork.SILENCE.toNanos();
   }
 
   private void breakConnections() {

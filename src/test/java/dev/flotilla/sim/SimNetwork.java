@@ -1,13 +1,12 @@
 package dev.flotilla.sim;
 
-import dev.flotilla.fleet.Topology.Node;
-import java.util.function.ToLongBiFunction;
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,8 @@ public final class SimNetwork {
   private final Multiset<Direction> cuts = HashMultiset.create();
   private final List<Consumer<Message>> observers = new ArrayList<>();
   private Predicate<Message> doomed = _ -> false;
-  private ToLongBiFunction<Node, Node> latencyNanos = (from, to) -> LATENCY_NANOS[from.distanceTo(to)];
+  private ToLongBiFunction<Node, Node> latencyNanos =
+      (from, to) -> LATENCY_NANOS[from.distanceTo(to)];
   private double lossRate;
   private double delayRate;
   private long delayNanos;

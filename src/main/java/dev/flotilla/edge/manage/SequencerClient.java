@@ -2,11 +2,11 @@ package dev.flotilla.edge.manage;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.flotilla.routing.Gateways;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.routing.Gateways;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Method;
@@ -79,7 +79,8 @@ final class SequencerClient {
         return;
       }
       int position = (first + attempts++) % nodes.size();
-      gateways.call(nodes.get(position).name(), method, request, DEADLINE.minus(elapsed))
+      gateways
+          .call(nodes.get(position).name(), method, request, DEADLINE.minus(elapsed))
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
               active = position;

@@ -57,7 +57,8 @@ final class Census implements Runnable {
     Logs.hide();
     try (Fleet fleet = new Globe(regions, sites, nodes).boot(1)) {
       World world = fleet.world();
-      System.out.printf("%d nodes were ready after %.0f s%n", world.machines().size(), world.nanos() / 1e9);
+      System.out.printf(
+          "%d nodes were ready after %.0f s%n", world.machines().size(), world.nanos() / 1e9);
       Demand demand = new Demand(fleet, accounts, databases);
       world.runFor(IDLE);
       print("Idle", new Traffic(world, IDLE), fleet);
@@ -68,7 +69,8 @@ final class Census implements Runnable {
       demand.stop();
       world.runFor(Duration.ofSeconds(3));
       System.out.printf(
-          "%nA create took %d ms at p50 and %d ms at p99. Usage lagged by %.0f ms at most. Failures: %s%n",
+          "%nA create took %d ms at p50 and %d ms at p99. Usage lagged by %.0f ms at most."
+              + " Failures: %s%n",
           demand.createMillis.getValueAtPercentile(50),
           demand.createMillis.getValueAtPercentile(99),
           longestUsageLagMillis(world),
@@ -80,12 +82,14 @@ final class Census implements Runnable {
   static Map<String, List<String>> kinds(Fleet fleet) {
     Map<String, NodeStatus> reports = fleet.reports();
     return reports.keySet().stream()
-        .collect(groupingBy(node -> kindOf(fleet, node, reports.get(node)), TreeMap::new, toList()));
+        .collect(
+            groupingBy(node -> kindOf(fleet, node, reports.get(node)), TreeMap::new, toList()));
   }
 
   static double longestUsageLagMillis(World world) {
     return world.machines().stream()
-        .flatMap(machine -> machine.context().metrics().find("flotilla.usage.lag").timers().stream())
+        .flatMap(
+            machine -> machine.context().metrics().find("flotilla.usage.lag").timers().stream())
         .mapToDouble(timer -> timer.max(MILLISECONDS))
         .max()
         .orElse(0);

@@ -93,8 +93,8 @@ final class Demand {
     Machine machine = any(edges);
     Claims.Api account = any(accounts);
     create(machine, account)
-        .thenAccept(
-            it -> at(machine, edge -> edge.management().databases().delete(account, it.getName(), "")));
+        .thenAccept(it ->
+            at(machine, edge -> edge.management().databases().delete(account, it.getName(), "")));
   }
 
   private CompletableFuture<Database> create(Machine machine, Claims.Api account) {
@@ -113,7 +113,9 @@ final class Demand {
             Grant.newBuilder().setAccount(database.getAccount()).build(),
             database.getRoute(),
             0);
-    at(home.edge(), edge -> edge.queries().run(access, "", WRITE, new Queries.Caller("", () -> true)));
+    at(
+        home.edge(),
+        edge -> edge.queries().run(access, "", WRITE, new Queries.Caller("", () -> true)));
   }
 
   private <T> CompletableFuture<T> at(Machine machine, Function<Edge, CompletableFuture<T>> call) {

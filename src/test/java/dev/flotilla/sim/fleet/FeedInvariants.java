@@ -38,12 +38,14 @@ final class FeedInvariants {
         NO_FALSE_ALARM.require(reply.getMismatchedCount() == 0, "digests differ: %s", reply);
         onPublished(reply.getMissedList());
       }
-      case Database database when message.method().number() == ControlCalls.CREATE_DATABASE.number() ->
+      case Database database
+          when message.method().number() == ControlCalls.CREATE_DATABASE.number() ->
           ONE_FEED.require(
               created.contains(database.getRoute()),
               "no shard was given the create of %s",
               database);
-      case Database database when message.method().number() == ControlCalls.DELETE_DATABASE.number() ->
+      case Database database
+          when message.method().number() == ControlCalls.DELETE_DATABASE.number() ->
           ONE_FEED.require(
               deleted.contains(database.getRoute()),
               "no shard was given the delete of %s",

@@ -71,11 +71,13 @@ class LargeFleetTest {
         Map<String, NodeStatus> reports = fleet.reports();
         long published = reports.get("control-1").getFeedSequence();
         world.runFor(ofSeconds(1));
-        fleet.reports().forEach((node, status) -> {
-          if (world.topology().node(node).has(Role.ROUTING)) {
-            assertThat(status.getFeedSequence()).as(node).isGreaterThanOrEqualTo(published);
-          }
-        });
+        fleet
+            .reports()
+            .forEach((node, status) -> {
+              if (world.topology().node(node).has(Role.ROUTING)) {
+                assertThat(status.getFeedSequence()).as(node).isGreaterThanOrEqualTo(published);
+              }
+            });
         world.machine(victim).restart();
       }
       assertThat(demand.failures).isEmpty();
@@ -120,7 +122,8 @@ class LargeFleetTest {
       assertThat(Census.longestUsageLagMillis(world)).isLessThan(2_000);
       Map<String, Double> packets = new TreeMap<>();
       Census.kinds(fleet)
-          .forEach((kind, nodes) -> packets.put(kind, traffic.busiest(nodes, it -> it.packets).packets));
+          .forEach(
+              (kind, nodes) -> packets.put(kind, traffic.busiest(nodes, it -> it.packets).packets));
       return packets;
     }
   }

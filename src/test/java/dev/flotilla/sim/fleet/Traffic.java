@@ -15,7 +15,10 @@ import java.util.function.ToDoubleFunction;
 
 /** What each node sent, received and ran in a stretch of time. Rates are for one second. */
 final class Traffic {
-  /** One node's share. A packet is what a connection carries one way at one instant, or in one step of its pace. */
+  /**
+   * One node's share. A packet is what a connection carries one way at one instant, or in one step
+   * of its pace.
+   */
   static final class Load {
     final Map<String, Double> messagesByMethod = new HashMap<>();
     double messages;
