@@ -82,4 +82,6 @@ last request. Closing idle connections at once was set aside, because that races
 request. In `e2e/src/restart.test.ts` the only errors left are refused connections, which sent nothing.
 
 On a busy machine that test then saw two reset connections. They had been in the listener's queue when it closed, a whole turn after its last accept.
-The listener now closes just after an accept. That narrows the gap, but only a filter that drops new handshakes in the kernel would close it.
+Closing just after an accept (f9cd090) only narrowed the gap. A filter that drops SYNs would close it, but each client that met it would
+wait a second to send again (reasoned only). Instead, the listener is bound to an interface that does not exist. The kernel then
+refuses new connections at once and keeps the queue, which the node accepts for half a second more.

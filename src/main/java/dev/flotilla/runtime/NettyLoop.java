@@ -5,9 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -20,6 +19,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -28,16 +28,29 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The production loop: one Netty event loop, which also carries all of the node's sockets. Each
  * turn reads from the sockets, runs tasks, and ends with the tasks of {@link #atEndOfTurn}.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
+
   /** How long a turn runs tasks. With Netty's default, they could delay heartbeats by a second. */
   private static final long TASK_QUANTUM_MILLIS = 1;
 
-  private static final Duration LAST_ACCEPT = Duration.ofMillis(200);
+  /**
+   * Time for the handshakes that have begun to end. It is shorter than a stopping edge's notice.
+   */
+  private static final Duration LAST_ACCEPT = Duration.ofMillis(500);
+
+  /** A listener that is bound to a missing interface matches no new SYN, but keeps its queue. */
+  private static final ChannelOption<Integer> SO_BINDTOIFINDEX =
+      new IntegerUnixChannelOption("SO_BINDTOIFINDEX", /* level= */ 1, /* optname= */ 62);
+
+  private static final int NO_SUCH_INTERFACE = Integer.MAX_VALUE;
 
   private static final boolean EPOLL = Epoll.isAvailable();
 
@@ -82,19 +95,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   /**
-   * Closes a listener just after it has accepted, or soon if nobody comes. The kernel resets the
-   * connections that are still in its queue, whose clients may already have sent a request.
+   * Refuses new connections at once, and closes the listener after those under way are accepted.
+   * Closing alone would reset them, though their clients may already have sent a request.
    */
   public void stopListening(Channel listener) {
-    listener
-        .pipeline()
-        .addFirst(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void channelReadComplete(ChannelHandlerContext context) {
-                context.close();
-              }
-            });
+    try {
+      listener.config().setOption(SO_BINDTOIFINDEX, NO_SUCH_INTERFACE);
+    } catch (ChannelException e) {
+      LOG.warn("This kernel cannot refuse new connections early, so a few may be reset", e);
+    }
     schedule(LAST_ACCEPT, listener::close);
   }
 

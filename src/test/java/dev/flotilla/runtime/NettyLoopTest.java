@@ -1,11 +1,15 @@
 package dev.flotilla.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +67,32 @@ class NettyLoopTest {
     connected.complete(null);
 
     assertThat(inOneTurn.join()).isEqualTo(10);
+  }
+
+  @Test
+  void stoppedListenerRefusesNewConnectionsButServesThoseInItsQueue() throws IOException {
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Consumer<Channel> greet = channel -> channel.writeAndFlush(Unpooled.copyInt(1));
+    Channel listener = loop.listen(anyPort, null, greet).syncUninterruptibly().channel();
+    CompletableFuture<Void> busy = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    loop.execute(() -> {
+      busy.complete(null);
+      released.join();
+    });
+
+    busy.join();
+    try (SocketChannel queued = SocketChannel.open(listener.localAddress())) {
+      loop.stopListening(listener);
+      assertThatExceptionOfType(ConnectException.class)
+          .isThrownBy(() -> SocketChannel.open(listener.localAddress()).close());
+      released.complete(null);
+
+      assertThat(queued.read(ByteBuffer.allocate(Integer.BYTES))).isEqualTo(Integer.BYTES);
+      listener.closeFuture().syncUninterruptibly();
+    } finally {
+      released.complete(null);
+    }
   }
 
   @Test
