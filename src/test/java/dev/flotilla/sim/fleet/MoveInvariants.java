@@ -118,17 +118,7 @@ final class MoveInvariants {
   private void compare(Copy left, Copy there) {
     List<Revision> history = left.history();
     List<Revision> brought = there.history();
-    // The target may have committed since, and a restore gives the last commit of a millisecond.
-    Revision head = history.isEmpty() ? Revision.getDefaultInstance() : history.getFirst();
-    boolean headIsHidden =
-        brought.stream()
-            .anyMatch(it ->
-                it.getTimeMillis() == head.getTimeMillis() && it.getVersion() > head.getVersion());
-    MOVE_KEEPS_HISTORY.require(
-        brought.containsAll(history.stream().skip(headIsHidden ? 1 : 0).toList()),
-        "%s became %s",
-        history,
-        brought);
+    MOVE_KEEPS_HISTORY.require(brought.containsAll(history), "%s became %s", history, brought);
     int step = Math.ceilDiv(history.size(), COMPARED_REVISIONS);
     for (int i = 0; i < history.size(); i += step) {
       Revision revision = history.get(i);
