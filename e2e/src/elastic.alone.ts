@@ -1,3 +1,4 @@
+// The checker judges deadlines, so this file runs while no other test competes for the processors.
 import assert from "node:assert/strict";
 import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
