@@ -47,7 +47,7 @@ final class Branching {
     for (int i = 0; !end.passed(); i++) {
       Database source = tip == null || i % CHAIN == 0 ? roots.get() : tip;
       boolean disposable = source.equals(tip);
-      tip = branch(edges::any, "branch-" + i, source, momentOf(source));
+      tip = branch(edges::any, "branch-" + i, source, momentOf(source), end);
       for (int j = 0; j < TRANSACTIONS; j++) {
         transactions.any(tip != null && j % 2 == 0 ? tip : source);
         Deadline.dawdle(PAUSE_MILLIS);
@@ -67,7 +67,7 @@ final class Branching {
           transactions.migrate(template);
         }
         Database branch =
-            branch(() -> edge, "copy-%d-%d".formatted(litter, i), template, Micros.NEVER);
+            branch(() -> edge, "copy-%d-%d".formatted(litter, i), template, Micros.NEVER, end);
         if (branch != null) {
           transactions.any(branch);
           if (i != LITTER - 1) {
@@ -97,9 +97,9 @@ final class Branching {
 
   /** It outlasts the run if it must, because an audit cannot judge a branch of unknown origin. */
   private @Nullable Database branch(
-      Supplier<EdgeClient> via, String database, Database source, long time) {
+      Supplier<EdgeClient> via, String database, Database source, long time, Deadline end) {
     Name name = tenant.name(database);
-    Deadline patience = Deadline.after(Workload.PATIENCE);
+    Deadline patience = end.plus(Workload.PATIENCE);
     String key = Tenant.newKey();
     long requested = Micros.now();
     Creation creation =

@@ -1,5 +1,6 @@
 package dev.flotilla.check.workload;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,6 +15,12 @@ record Deadline(BooleanSupplier reached) {
   static Deadline after(Duration duration) {
     long nanos = System.nanoTime() + duration.toNanos();
     return new Deadline(() -> System.nanoTime() - nanos >= 0);
+  }
+
+  /** Passes {@code duration} after it was first seen that this one has. */
+  Deadline plus(Duration duration) {
+    Supplier<Deadline> grace = Suppliers.memoize(() -> after(duration));
+    return new Deadline(() -> passed() && grace.get().passed());
   }
 
   /** Sleeps for a random time, up to {@code millis}. */
