@@ -31,7 +31,7 @@ they would add a hop to the fifth of the queries that leave their site, and noth
 node made 290 to 500 fsyncs a second, for 750 writes, and its loop took 64% of its CPU against 21% for SQL. A fleet spreads a load thinly, so
 the cost at saturation says little about it.
 
-**Collections on two cores.** Young collections took 11 to 87 ms, about once a second. That alone rules out a p99 of 5 ms at that commit.
+**Collections on two cores.** In a sample of eight, young collections took 11 to 87 ms, about once a second. That alone would miss a p99 of 5 ms. The collector's options have changed since, and were not measured there again.
 
 **The ledger's place.** With 40 sites at a light load, the first eight nodes used 39 to 49% of a core and most others 20 to 26%. The ledger's
 shards are founded at the first eight sites, which is the likely cause; the probes' reads of usage are part of that load. Those sites are in two regions. Not changed.
