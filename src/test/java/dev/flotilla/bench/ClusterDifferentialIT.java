@@ -110,7 +110,7 @@ class ClusterDifferentialIT {
     Interleaving beforeHandover = new Interleaving(random, edges, file).run(STEPS);
     fleet.start(leader);
     fleet.awaitHealth();
-    beforeHandover.assertLost();
+    beforeHandover.assertHandedOver();
 
     new Interleaving(random, edges, file).run(STEPS).close();
     try (Twins last = new Twins(edges.getFirst(), file)) {

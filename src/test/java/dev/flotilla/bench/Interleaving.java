@@ -68,6 +68,12 @@ final class Interleaving {
     }
   }
 
+  void assertHandedOver() throws SQLException {
+    for (Twins stream : streams) {
+      stream.assertHandedOver();
+    }
+  }
+
   private void act(int position) throws SQLException {
     Twins stream = streams.get(position);
     if (random.nextInt(40) == 0) {

@@ -28,6 +28,7 @@ final class Twins implements AutoCloseable {
   private final Connection reference;
   private String baton;
   private String sql;
+  private boolean hasSettings;
   private CompletableFuture<Reply<Answer>> reply;
 
   Twins(DatabaseClient client, Path file) throws SQLException {
@@ -61,6 +62,7 @@ final class Twins implements AutoCloseable {
    */
   boolean run(String next, boolean mayQueue) throws SQLException {
     sql = next;
+    hasSettings |= next.startsWith("PRAGMA recursive_triggers =");
     Optional<Result> expected = runOnReference();
     if (expected.isPresent() || mayQueue) {
       reply = client.stream(baton, List.of(Sql.of(sql)), /* close= */ false);
@@ -76,7 +78,7 @@ final class Twins implements AutoCloseable {
     return expected.isPresent();
   }
 
-  /** The leader has changed, so the stream must refuse to go on. Its twin rolls back. */
+  /** The leader has died, so the stream must refuse to go on. Its twin rolls back. */
   void assertLost() throws SQLException {
     if (baton != null) {
       Reply<Answer> late =
@@ -86,10 +88,28 @@ final class Twins implements AutoCloseable {
     reference.close();
   }
 
+  /** The leader has handed over. A plain stream must go on as it was, and any other be lost. */
+  void assertHandedOver() throws SQLException {
+    if (inTransaction() || hasSettings || hasTemporaryDatabase()) {
+      assertLost();
+      return;
+    }
+    assertThat(run("SELECT last_insert_rowid(), total_changes()", false)).isTrue();
+    assertThat(run("PRAGMA foreign_keys", false)).isTrue();
+    close();
+  }
+
   @Override
   public void close() throws SQLException {
     client.stream(baton, List.of(), /* close= */ true).join().value();
     reference.close();
+  }
+
+  /** SQLite opens one for a temporary table, and for some kinds of ALTER TABLE. */
+  private boolean hasTemporaryDatabase() throws SQLException {
+    try (Statement statement = reference.createStatement()) {
+      return rows(statement.executeQuery("PRAGMA database_list")).size() > 1;
+    }
   }
 
   private void compare(Result expected) {
