@@ -62,13 +62,25 @@ another machine, ZGC and generational Shenandoah were no better than G1 either, 
 Timing each task of the loop found a second pause, of our own making. Every second, all of a node's leaders logged the rows
 read by 64 databases each, and every replica applied them in one turn of up to 11 ms. Leaders now tick in turn, and log 8.
 
+## The other misses
+
+| Miss | What was tried | What limits it |
+|---|---|---|
+| The p99 at 70% of the peak | The pauses above; [accepting in bursts](load-generator.md) | A query takes 270 to 540 µs of its loop when it comes alone, so the loop is nearly full long before 70% of a peak that batches. A p99 of 5 ms holds up to somewhere between a tenth and a third of the peak. |
+| 400,000 active of 1 million | Passing connections on, and keeping their hash | About 17,000 databases a node stay open. In a profile with most asleep, reading pages back from RocksDB was 12%: a new iterator for each page, over every level. The page cache forgets a database that sleeps. |
+| Creates | The [AOT cache](cold-start.md), less inlining and [a cheaper catalog](large-fleets.md), which together took a cold fleet from 438 to 800 a second | Warm, one costs 2.5 ms of CPU, and five times PostgreSQL would be 1.1. A quarter is SQLite opening a connection and compiling the migration, and a quarter is RocksDB's puts and compactions, for three replicas and five copies of the catalog. |
+| Goodput at twice the peak | See [overload](overload.md) | A refusal is mostly the kernel's read and write, on the same loop as the queries. |
+
+All of this together left the CPU of a query where the baseline had it: 114 µs (103 to 128) against 120 (117 to 124).
+
 ## Wrong guesses
 
 - The first profile, at 706 µs a query, was taken for a fault in the code. It was five cold JVMs on four busy cores.
 - Running SQL on the loop, and pacing fsyncs, were expected to be the large wins. Neither showed under load.
 - A collector that does not pause was expected to give the p99. At 70% of its peak the loop is nearly always busy, because the peak
   comes from batching, and so the queue sets the p99.
-- Running four set-ups side by side on one machine, to save time, measured the neighbours: the same build took from 147 to 181 µs.
+- Running four set-ups side by side on one machine, to save time, gave 147 to 181 µs for the new build and 104 to 125 for the old,
+  under different neighbours. Alone on a machine, no such loss showed.
 
 ## Only reasoned about
 

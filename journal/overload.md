@@ -48,4 +48,5 @@ The peak now has the same company as the phases. What remains is that an open lo
 **A collapse on a quiet machine.** With cores to spare, the peak is set by the loop alone, and a refusal is a far larger part of the loop's work on a
 query. At d16d863, twice a peak of 27,456 left a goodput of 7,114: every turn refused thousands and let in only the 512. On another machine the same
 build kept 80%. Now each query that is let in earns two refusals, so a flood cannot take the whole loop; what is beyond that waits at its client.
-That gave 85% on the second machine.
+That gave 85% on the second machine, and 53% on one like the first, where the excess then waited for 4.7 s. Reaching 90% there
+needs refusals on another thread than the queries, which has not been tried.

@@ -39,3 +39,6 @@ with 10,000 branches that much at each of their expiries (reasoned about). Only 
 
 **Left out.** A running checksum of the whole database, as LTX keeps. Each record has its page's CRC and
 the scrub compares replicas, so it would have caught nothing more.
+
+**Disk under churn.** Two hours of `bench churn` each grew by about 90 MiB, and a leak was suspected. Every change in them had an idempotency key,
+which is kept for a day: the routing replica's tables alone reached 39 MiB. The same hour without keys, as Turso's clients send it, is flat.
