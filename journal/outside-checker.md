@@ -52,7 +52,7 @@ The first runs passed, which proved little. Seven bugs were planted in a scratch
 
 ## What it found
 
-No wrong answer; `docs/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
+No lost write or stale read; `docs/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
 
 | Finding | How it showed | Outcome |
 |---|---|---|
@@ -61,6 +61,8 @@ No wrong answer; `docs/guarantees.md` has the runs. What it did find takes real 
 | Five JVMs' optimising compilers took both cores of a small machine | The short form failed 6 runs of 8 on 2 cores, and none of 4 with the quick compiler alone (but 1 of the next 4) | `flotilla up` picks the quick compiler there |
 | Cold nodes drain a hot database's backlog slowly | 429 for 36 writes, 10 s after a restart of everything; commits rose steadily from 3 to 100 a second | Fixed: [cold starts](cold-start.md). The same seed and rate then ran for 22 minutes with no violation. |
 | One commit under a fast clock gave its time to the database's later commits, so restores into the next hours silently gave an old state | Found by reading, while working out what the judge of restores could demand | Such a restore now gets 400 |
+| A move lifted its account's block for 0.4 s, since the source reported the size gone before the target reported it | 3 violations of `storage-limits` in 12 minutes on ca63c59, and 6 in 2 minutes once the workload aimed at it | A move now changes no account's total. None in the next 63 minutes. |
+| An edge waited 38 s, and a resent query got a fresh 30 s, so it could win the write lock for a client that had gone | 65 violations of `no-hung-call` in the same run, at a load average of 80, which made a queue 30 s long | One deadline for each query. No later run had such a queue on purpose. |
 
 Before the runs in the docs came 226 minutes and 6.9 million operations, on eight commits from 51d3bd0 to 267a7bd.
 They gave no wrong answer. Their violations were 36 refused writes, 36 late creates and deletes, and one
@@ -76,6 +78,8 @@ in builds that had it. Real processes try few interleavings.
 - The judges expected 404 for the token of a deleted database. If the name has been reused the answer
   is 403, which says more, and the judge was changed. That change went too far: it allowed any 403 once a
   delete had been sent. A second reader narrowed it to names that a later create may have taken.
+- The workload stopped asking for a branch after two minutes. In a longer central outage one was made all the
+  same, and its inherited rows were taken for values that nobody wrote. It now asks until the run is over.
 - The first restores could reach back to before the workload had made its tables, which a run of 4 s showed
   and runs of minutes did not.
 - The first late creates, with seven JVMs starting on four cores, were put down to the small machine, and
