@@ -135,12 +135,16 @@ final class Databases {
         () -> {
           Entry latest =
               database.hasSeed() ? map.database(database.getAccount(), database.getName()) : null;
-          if (latest != null && latest.getUnborn() && isAbout(latest, database)) {
+          if (latest == null || !latest.hasDatabaseDeleted() || !isAbout(latest, database)) {
+            request.answer().complete(database);
+          } else if (latest.getUnborn()) {
             request.refuse(
                 latest,
                 Code.UNAVAILABLE.because("the branch's source went away before it was made"));
           } else {
-            request.answer().complete(database);
+            // A caller's delete hides whether the branch was made, and may yet be lost.
+            request.decideAfter(
+                sequencer.settling(latest), () -> request.answer().complete(database));
           }
         });
   }
