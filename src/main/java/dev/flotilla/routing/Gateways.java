@@ -84,7 +84,7 @@ public final class Gateways implements Caller {
             .toList();
     Map<String, String> bySite = new LinkedHashMap<>();
     for (Node node : region) {
-      if (node.has(Role.ROUTING)) {
+      if (node.has(Role.ROUTING) && context.topology().isActive(node.name())) {
         bySite.put(node.site(), node.name());
       }
     }
