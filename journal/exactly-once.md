@@ -28,3 +28,6 @@ than 2 MiB of receipts have come since, the answer is still 504.
 
 **A trap.** A recorded answer has no live stream. Given a null baton, `@libsql/client` opens a new stream and would
 run the rest of a transaction in autocommit, so such an answer carries a baton that is already dead.
+
+**One deadline.** An attempt that was sent again got a fresh 30 s at its object, while its edge waited 38 s in all. In a soak, 65 calls took over 35 s, and one
+such attempt took the write lock after its edge had given up. A query now has one deadline of 34 s, and each sending says how much of it is left.

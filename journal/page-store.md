@@ -42,3 +42,7 @@ the scrub compares replicas, so it would have caught nothing more.
 
 **Disk under churn.** Two hours of `bench churn` each grew by about 90 MiB, and a leak was suspected. Every change in them had an idempotency key,
 which is kept for a day: the routing replica's tables alone reached 39 MiB. The same hour without keys, as Turso's clients send it, is flat.
+
+**Restores after a clock jump.** A commit's time is never before the last one's, so one commit under a fast clock gave its time to all that followed.
+A restore into those hours then gave the state from before the jump, with no error. Stamping the raw clock, and restamping the earlier commits, were
+only reasoned about: a leader cannot tell which of the two clocks was wrong. So the volume notes the span that is in doubt, and a restore into it gets 400.

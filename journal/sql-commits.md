@@ -26,3 +26,7 @@ and the update hook is silent for `WITHOUT ROWID` tables.
 - **A commit that is dropped or refused leaves its change counter in SQLite,** and the next real commit reuses the number, so SQLite
   trusts a stale cache. The belief that reading page 1 again always mends this was wrong: an empty database has no page 1.
   The fleet simulator found it, as "file is not a database" after a refused first write.
+
+**Trigger rows under OR FAIL.** SQLite does not say whether a failed statement kept the rows of its triggers. Comparing pages before and after was only
+reasoned about: it costs every statement, and a reused free page would count rows that were undone. So after such a failure the statement's program is read,
+and the instruction that stops with the error's message gives the rule. If two rules share one message, the rows are not counted.
