@@ -10,7 +10,6 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Sample;
 import io.micrometer.core.instrument.Counter;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -101,7 +100,7 @@ public final class Mender {
           nextName = Keys.NAMES;
           return;
         }
-        nextName = Arrays.copyOf(scan.key(), scan.key().length + 1);
+        nextName = Key.next(scan.key());
         Entry entry = Records.parse(Entry.parser(), scan.value());
         if (suspects.size() < MAX_SUSPECTS && log.entry(entry.getSequence()) == null) {
           suspects.put(entry.getSequence(), entry);

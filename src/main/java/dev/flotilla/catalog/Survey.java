@@ -2,10 +2,12 @@ package dev.flotilla.catalog;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +35,9 @@ public record Survey(Map<String, Standing> standings) {
     Map<String, Standing> standings = new LinkedHashMap<>();
     CompletableFuture<Survey> result = new CompletableFuture<>();
     Runnable finish = () -> result.complete(new Survey(new LinkedHashMap<>(standings)));
-    CompletableFuture<?>[] calls = new CompletableFuture<?>[replicas.size()];
-    for (int i = 0; i < calls.length; i++) {
-      Node replica = replicas.get(i);
-      calls[i] =
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (Node replica : replicas) {
+      calls.add(
           context
               .network()
               .call(replica.name(), FeedCalls.INQUIRE, inquiry, TIMEOUT)
@@ -46,9 +47,9 @@ public record Survey(Map<String, Standing> standings) {
                 if (!result.isDone() && enough.test(new Survey(standings))) {
                   finish.run();
                 }
-              });
+              }));
     }
-    CompletableFuture.allOf(calls).whenComplete((_, _) -> finish.run());
+    Futures.all(calls).whenComplete((_, _) -> finish.run());
     return result;
   }
 

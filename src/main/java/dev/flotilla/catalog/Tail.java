@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a log that are not known to be published, by sequence number and by subject. */
@@ -32,12 +33,7 @@ final class Tail {
 
   void add(Entry entry) {
     entries.put(entry.getSequence(), entry);
-    for (byte[] subject : Keys.subjects(entry)) {
-      subjects.put(subject, entry);
-    }
-    if (!entry.getRequestKey().isEmpty()) {
-      subjects.put(Keys.request(entry.getRequestKey()), entry);
-    }
+    forEachSubject(entry, subjects::put);
   }
 
   /** Takes out the entries up to {@code sequence}. */
@@ -45,14 +41,7 @@ final class Tail {
     Collection<Entry> head = entries.headMap(sequence, true).values();
     List<Entry> removed = List.copyOf(head);
     head.clear();
-    for (Entry entry : removed) {
-      for (byte[] subject : Keys.subjects(entry)) {
-        subjects.remove(subject, entry);
-      }
-      if (!entry.getRequestKey().isEmpty()) {
-        subjects.remove(Keys.request(entry.getRequestKey()), entry);
-      }
-    }
+    removed.forEach(entry -> forEachSubject(entry, subjects::remove));
     return removed;
   }
 
@@ -64,5 +53,15 @@ final class Tail {
     subjects.clear();
     kept.forEach(this::add);
     return removed;
+  }
+
+  /** Here a request's key counts as a subject too. */
+  private static void forEachSubject(Entry entry, BiConsumer<byte[], Entry> action) {
+    for (byte[] subject : Keys.subjects(entry)) {
+      action.accept(subject, entry);
+    }
+    if (!entry.getRequestKey().isEmpty()) {
+      action.accept(Keys.request(entry.getRequestKey()), entry);
+    }
   }
 }

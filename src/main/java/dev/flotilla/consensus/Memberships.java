@@ -57,7 +57,7 @@ final class Memberships {
   }
 
   static boolean isSettled(Membership membership) {
-    return learners(membership).findAny().isEmpty() && leavers(membership).findAny().isEmpty();
+    return !hasLearners(membership) && leavers(membership).findAny().isEmpty();
   }
 
   static boolean hasLearners(Membership membership) {

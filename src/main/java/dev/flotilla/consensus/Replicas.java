@@ -8,6 +8,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** All the Raft replicas of one node. Use it on the loop only. */
 public final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
-  private static final int HANDOVER_WAIT_TICKS = 15;
+  private static final Duration HANDOVER_WAIT = Duration.ofMillis(1_500);
 
   private final NodeContext context;
   private final StateMachine.Factory factory;
@@ -60,9 +61,9 @@ public final class Replicas {
         new Raft.Node(context.name(), context.store().incarnation(), tuning, context.random());
     this.cache = new Entries.Budget(tuning.cacheBytes());
     this.turns = new Turns(context, tuning);
-    this.sender = new SnapshotSender(context, turns, tuning);
+    this.sender = new SnapshotSender(context, tuning);
     this.receiver = new SnapshotReceiver(context);
-    this.hashes = new StateHashes(context, turns, tuning);
+    this.hashes = new StateHashes(context, tuning);
     this.scrubber = new Scrubber(context, turns, tuning);
   }
 
@@ -161,7 +162,9 @@ public final class Replicas {
   public CompletableFuture<Void> handOver() {
     members.values().forEach(member -> member.raft.leave());
     CompletableFuture<Void> done = new CompletableFuture<>();
-    awaitSuccessors(done, HANDOVER_WAIT_TICKS);
+    // One tick more, because the successors may still need this node's votes.
+    Futures.poll(context.loop(), Timing.TICK, HANDOVER_WAIT, () -> !leadsOthers())
+        .thenRun(() -> context.loop().schedule(Timing.TICK, () -> done.complete(null)));
     return done;
   }
 
@@ -263,15 +266,8 @@ public final class Replicas {
     return completedFuture(Empty.getDefaultInstance());
   }
 
-  private void awaitSuccessors(CompletableFuture<Void> done, int ticksLeft) {
-    boolean leads =
-        members.values().stream()
-            .anyMatch(each -> each.raft.role() instanceof Leader && each.members().size() > 1);
-    if (leads && ticksLeft > 0) {
-      context.loop().schedule(Timing.TICK, () -> awaitSuccessors(done, ticksLeft - 1));
-    } else {
-      // The successors may still need this node's votes.
-      context.loop().schedule(Timing.TICK, () -> done.complete(null));
-    }
+  private boolean leadsOthers() {
+    return members.values().stream()
+        .anyMatch(each -> each.raft.role() instanceof Leader && each.members().size() > 1);
   }
 }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.status.NodeStatus;
@@ -108,23 +109,27 @@ final class Scrubber {
     /** Asks the voters in turn, each until it has its hash. */
     void collect() {
       String voter = voters.get(hashes.size());
-      turns.after(
+      Futures.on(
+          context.loop(),
           context.network().call(voter, PeerCalls.HASH, point, TIMEOUT),
-          (answer, _) -> {
-            if (answer == null || member.leader() != leader) {
-              end();
-            } else if (answer.getHash().isEmpty()) {
-              context.loop().schedule(POLL, this::collect);
-            } else {
-              hashes.put(voter, answer.getHash());
-              if (hashes.size() < voters.size()) {
-                collect();
-              } else {
-                judge();
-                end();
-              }
-            }
-          });
+          answer -> onHash(voter, answer.getHash()),
+          _ -> end());
+    }
+
+    private void onHash(String voter, ByteString hash) {
+      if (member.leader() != leader) {
+        end();
+      } else if (hash.isEmpty()) {
+        context.loop().schedule(POLL, this::collect);
+      } else {
+        hashes.put(voter, hash);
+        if (hashes.size() < voters.size()) {
+          collect();
+        } else {
+          judge();
+          end();
+        }
+      }
     }
 
     private void judge() {

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
@@ -23,13 +24,11 @@ final class SnapshotSender {
   private record Destination(int shard, String node) {}
 
   private final NodeContext context;
-  private final Turns turns;
   private final int chunkBytes;
   private final Set<Destination> busy = new HashSet<>();
 
-  SnapshotSender(NodeContext context, Turns turns, Tuning tuning) {
+  SnapshotSender(NodeContext context, Tuning tuning) {
     this.context = context;
-    this.turns = turns;
     this.chunkBytes = tuning.chunkBytes();
   }
 
@@ -88,30 +87,30 @@ final class SnapshotSender {
     }
 
     private void send(SnapshotChunk.Builder chunk) {
-      turns.after(
+      Futures.on(
+          context.loop(),
           context.network().call(follower, PeerCalls.SNAPSHOT, chunk.build(), CHUNK_TIMEOUT),
-          (reply, thrown) -> {
-            if (thrown != null) {
-              LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
-            }
-            if (reply != null && reply.getWantsMore() && member.raft.role() == leader) {
+          reply -> {
+            if (reply.getWantsMore() && member.raft.role() == leader) {
               readNext();
             } else {
               end();
             }
+          },
+          _ -> {
+            LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
+            end();
           });
     }
 
     private void readNext() {
       SnapshotChunk.Builder chunk = chunk();
-      turns.after(
+      Futures.on(
+          context.loop(),
           reader.step(
               chunkBytes,
               (key, value) -> chunk.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value))),
-          (step, thrown) -> {
-            if (step == null) {
-              throw new IllegalStateException("a snapshot could not be read", thrown);
-            }
+          step -> {
             if (isLastResort || member.beyondRepair.containsAll(step.damaged())) {
               send(chunk.addAllBeyondRepair(step.damaged()).setLast(step.isLast()));
             } else {

@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,14 +39,12 @@ final class StateHashes {
   }
 
   private final NodeContext context;
-  private final Turns turns;
   private final int chunkBytes;
   private final Map<Integer, Job> latest = new HashMap<>();
   private final Deque<Job> queue = new ArrayDeque<>();
 
-  StateHashes(NodeContext context, Turns turns, Tuning tuning) {
+  StateHashes(NodeContext context, Tuning tuning) {
     this.context = context;
-    this.turns = turns;
     this.chunkBytes = tuning.chunkBytes();
   }
 
@@ -87,12 +86,10 @@ final class StateHashes {
 
   private void step() {
     Job job = queue.getFirst();
-    turns.after(
+    Futures.on(
+        context.loop(),
         job.reader.step(chunkBytes, job::add),
-        (step, thrown) -> {
-          if (step == null) {
-            throw new IllegalStateException("a scrub could not read the store", thrown);
-          }
+        step -> {
           if (latest.get(job.member.shard()) != job || isEndedBy(job, step)) {
             queue.removeFirst().reader.close();
           }

@@ -7,7 +7,6 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -60,7 +59,7 @@ final class StateReader implements AutoCloseable {
         sink.accept(key, value);
         bytes += key.length + value.length + OVERHEAD_BYTES;
         if (bytes >= maxBytes) {
-          from = Arrays.copyOf(key, key.length + 1);
+          from = Key.next(key);
           return new Step(false, damaged);
         }
       }

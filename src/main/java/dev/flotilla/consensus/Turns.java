@@ -1,6 +1,7 @@
 package dev.flotilla.consensus;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,8 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out what the cores have decided, once for each turn of the loop: one write and one fsync
@@ -50,12 +49,6 @@ final class Turns {
         .thenCompose(synced -> synced);
   }
 
-  /** Runs {@code next} as a task of the loop, where a broken invariant is not swallowed. */
-  <T> void after(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> next) {
-    future.whenComplete(
-        (value, thrown) -> context.loop().execute(() -> next.accept(value, thrown)));
-  }
-
   private void run() {
     List<Member> members = new ArrayList<>(awake);
     awake.clear();
@@ -94,14 +87,11 @@ final class Turns {
       context.store().write(batch);
     }
     if (!written.isEmpty() || !late.isEmpty()) {
-      after(context.store().sync(), (_, thrown) -> onSynced(written, late, thrown));
+      Futures.on(context.loop(), context.store().sync(), _ -> onSynced(written, late));
     }
   }
 
-  private void onSynced(List<Written> written, Outbox late, @Nullable Throwable thrown) {
-    if (thrown != null) {
-      throw new IllegalStateException("the store failed to sync", thrown);
-    }
+  private void onSynced(List<Written> written, Outbox late) {
     late.send(context.network());
     for (Written each : written) {
       each.member.raft.onSynced(each.term, each.index, now());

@@ -29,6 +29,17 @@ public final class Futures {
         }));
   }
 
+  /** The same, for a future whose failure would itself be a broken invariant. */
+  public static <T> void on(Loop loop, CompletableFuture<T> future, Consumer<T> onResult) {
+    on(
+        loop,
+        future,
+        onResult,
+        failure -> {
+          throw failure;
+        });
+  }
+
   /**
    * Tests {@code condition} now and then every {@code period}. Gives true in the very task that
    * finds it to hold, or false once {@code patience} has run out.

@@ -21,6 +21,11 @@ public final class Key {
     throw new IllegalArgumentException("no key is above this prefix");
   }
 
+  /** The least key above {@code key}, from which a scan that has seen it goes on. */
+  public static byte[] next(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
   /** One byte that tells a kind of record from the others. */
   public Key tag(char tag) {
     return number(tag, 1);

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.FindByName;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,13 +45,13 @@ final class ShardSearch {
       return completedFuture(Optional.empty());
     }
     CompletableFuture<Optional<Route>> found = new CompletableFuture<>();
-    CompletableFuture<?>[] calls =
+    List<CompletableFuture<Void>> calls =
         reads.knownShards().stream()
             .filter(placement -> !Shards.isLedger(placement.getShard()))
             .map(placement -> ask(placement.getShard(), name))
             .map(call -> call.thenAccept(route -> found.complete(Optional.of(route))))
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.allOf(calls).whenComplete((_, _) -> found.complete(Optional.empty()));
+            .toList();
+    Futures.all(calls).whenComplete((_, _) -> found.complete(Optional.empty()));
     return found;
   }
 
