@@ -2,7 +2,7 @@ package dev.flotilla.edge;
 
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.auth.Tokens;
-import dev.flotilla.edge.locate.GroupCache;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.edge.manage.Management;
@@ -28,13 +28,19 @@ public final class Edge {
     tokens.measure(context.metrics());
     Reads reads = new Reads(routing, shards);
     Locator locator = new Locator(context, reads);
-    GroupCache groups = new GroupCache(context.loop(), reads);
+    AccountCache accounts = new AccountCache(context.loop(), reads);
     this.settings = settings;
     this.shards = shards;
-    this.queries = new Queries(context, tokens, locator, groups, shards);
+    this.queries = new Queries(context, tokens, locator, accounts, shards);
     this.management =
         new Management(
-            context, new AdminToken(settings.adminToken()), tokens, reads, locator, groups, quotas);
+            context,
+            new AdminToken(settings.adminToken()),
+            tokens,
+            reads,
+            locator,
+            accounts,
+            quotas);
   }
 
   public EdgeSettings settings() {

@@ -6,8 +6,8 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
-import dev.flotilla.edge.locate.GroupCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
@@ -50,16 +50,20 @@ public final class Queries {
 
   private final Tokens tokens;
   private final Locator locator;
-  private final GroupCache groups;
+  private final AccountCache accounts;
   private final Deliveries deliveries;
   private final Shedder shedder;
   private final QueryMeter meter;
 
   Queries(
-      NodeContext context, Tokens tokens, Locator locator, GroupCache groups, ShardClient shards) {
+      NodeContext context,
+      Tokens tokens,
+      Locator locator,
+      AccountCache accounts,
+      ShardClient shards) {
     this.tokens = tokens;
     this.locator = locator;
-    this.groups = groups;
+    this.accounts = accounts;
     this.shedder = new Shedder(context.loop());
     this.meter = new QueryMeter(context);
     this.deliveries = new Deliveries(context, shards);
@@ -145,8 +149,8 @@ public final class Queries {
   /** An object knows when its own tokens are rotated, but not when its group's are. */
   private CompletableFuture<Void> checkGroup(Access access) {
     Grant grant = access.grant();
-    return groups
-        .get(grant.getAccount(), grant.getGroup())
+    return accounts
+        .group(grant.getAccount(), grant.getGroup())
         .thenAccept(group -> {
           if (group.getId().equals(grant.getGroupId())
               && group.getTokenGeneration() > access.groupGeneration()) {

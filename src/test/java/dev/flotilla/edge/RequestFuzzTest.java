@@ -12,6 +12,7 @@ import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fuzz.Fuzz;
 import dev.flotilla.node.Roles;
 import dev.flotilla.sim.PlainServices;
@@ -59,10 +60,12 @@ class RequestFuzzTest {
     world.runFor(Duration.ofSeconds(15));
     Edge edge = roles.get(NODE).edge().orElseThrow();
     Management management = edge.management();
-    Account account = world.await(management.accounts().create("acme", OptionalLong.empty()));
+    Account account =
+        world.await(
+            management.accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
     apiToken = world.await(management.apiTokens().forOperator(account));
     Claims.Api claims = management.authorize(apiToken);
-    Database app = world.await(management.databases().create(claims, "app", "default", ""));
+    Database app = world.await(management.databases().create(claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);
     api = new Api(world.context(NODE), edge);
     server = new HttpServer(world.context(NODE), api);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.Roles;
 import dev.flotilla.runtime.Failure.Code;
@@ -47,9 +48,9 @@ class DriftTest implements ShardState.Listener {
             context.name(),
             Roles.start(context, PlainServices.of(context, catalog, temporary, 1 << 20))));
     world.runFor(Duration.ofSeconds(15));
-    world.await(management().accounts().create("acme", OptionalLong.empty()));
+    world.await(management().accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
     account = world.await(management().accounts().identify("acme"));
-    database = world.await(management().databases().create(account, "one", "default", ""));
+    database = world.await(management().databases().create(account, NewDatabases.empty("one")));
   }
 
   @Test

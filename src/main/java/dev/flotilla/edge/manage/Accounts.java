@@ -27,10 +27,6 @@ public final class Accounts {
     this.reads = reads;
   }
 
-  public CompletableFuture<Account> create(String slug, OptionalLong storageLimitBytes) {
-    return create(slug, storageLimitBytes, OptionalLong.empty());
-  }
-
   public CompletableFuture<Account> create(
       String slug, OptionalLong storageLimitBytes, OptionalLong historySeconds) {
     CreateAccount.Builder request = CreateAccount.newBuilder().setSlug(Names.check("slug", slug));
@@ -42,13 +38,6 @@ public final class Accounts {
     storageLimitBytes.ifPresent(request::setStorageLimitBytes);
     historySeconds.ifPresent(request::setHistorySeconds);
     return sequencer.call(ControlCalls.CREATE_ACCOUNT, request.build());
-  }
-
-  /** An empty limit lifts it. */
-  public CompletableFuture<Account> setLimit(long account, OptionalLong storageLimitBytes) {
-    UpdateAccount.Builder request = UpdateAccount.newBuilder().setAccount(account);
-    storageLimitBytes.ifPresent(request::setStorageLimitBytes);
-    return update(request.build());
   }
 
   public CompletableFuture<Account> update(UpdateAccount change) {

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.catalog.TokenLists;
-import dev.flotilla.edge.locate.GroupCache;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
@@ -35,9 +35,10 @@ public final class ApiTokenRegistry {
   private final SequencerClient sequencer;
   private final Accounts accounts;
   private final Tokens tokens;
-  private final GroupCache cache;
+  private final AccountCache cache;
 
-  ApiTokenRegistry(SequencerClient sequencer, Accounts accounts, Tokens tokens, GroupCache cache) {
+  ApiTokenRegistry(
+      SequencerClient sequencer, Accounts accounts, Tokens tokens, AccountCache cache) {
     this.sequencer = sequencer;
     this.accounts = accounts;
     this.tokens = tokens;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
-import dev.flotilla.edge.locate.GroupCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
@@ -46,11 +46,11 @@ final class Branches {
   private final Locator locator;
   private final Templates templates;
 
-  Branches(NodeContext context, Reads reads, Locator locator, GroupCache groups) {
+  Branches(NodeContext context, Reads reads, Locator locator, AccountCache accounts) {
     this.loop = context.loop();
     this.reads = reads;
     this.locator = locator;
-    this.templates = new Templates(context, reads, groups);
+    this.templates = new Templates(context, reads, accounts);
   }
 
   /** The seed holds every write to the source that was acknowledged before this call. */

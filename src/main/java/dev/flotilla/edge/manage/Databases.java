@@ -59,12 +59,6 @@ public final class Databases {
     this.quotas = quotas;
   }
 
-  /** Creates an empty database. */
-  public CompletableFuture<Database> create(
-      Claims.Api account, String name, String group, String idempotencyKey) {
-    return create(account, new NewDatabase(name, group, idempotencyKey));
-  }
-
   public CompletableFuture<Database> create(Claims.Api account, NewDatabase wanted) {
     DatabaseName name = new DatabaseName(account.account(), wanted.name());
     CreateDatabase.Builder request =

@@ -3,7 +3,7 @@ package dev.flotilla.edge.manage;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
-import dev.flotilla.edge.locate.GroupCache;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.ControlCalls;
@@ -26,9 +26,9 @@ public final class Groups {
   private final Reads reads;
   private final Tokens tokens;
   private final Fleet fleet;
-  private final GroupCache cache;
+  private final AccountCache cache;
 
-  Groups(SequencerClient sequencer, Reads reads, Tokens tokens, Fleet fleet, GroupCache cache) {
+  Groups(SequencerClient sequencer, Reads reads, Tokens tokens, Fleet fleet, AccountCache cache) {
     this.sequencer = sequencer;
     this.reads = reads;
     this.tokens = tokens;

@@ -3,7 +3,7 @@ package dev.flotilla.edge.manage;
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
-import dev.flotilla.edge.locate.GroupCache;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
@@ -30,7 +30,7 @@ public final class Management {
       Tokens tokens,
       Reads reads,
       Locator locator,
-      GroupCache groupCache,
+      AccountCache cache,
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context);
     this.adminToken = adminToken;
@@ -38,15 +38,15 @@ public final class Management {
     this.fleet = new Fleet(context, reads, sequencer);
     this.finder = new Finder(reads);
     this.accounts = new Accounts(sequencer, reads);
-    this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, groupCache);
-    this.groups = new Groups(sequencer, reads, tokens, fleet, groupCache);
+    this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
+    this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
     this.databases =
         new Databases(
             context,
             sequencer,
             reads,
             locator,
-            new Branches(context, reads, locator, groupCache),
+            new Branches(context, reads, locator, cache),
             tokens,
             quotas);
   }

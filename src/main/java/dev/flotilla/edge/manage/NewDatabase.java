@@ -28,13 +28,4 @@ public record NewDatabase(
       }
     }
   }
-
-  /** An empty database. */
-  public NewDatabase(String name, String group, String idempotencyKey) {
-    this(name, group, idempotencyKey, Configuration.getDefaultInstance(), Optional.empty());
-  }
-
-  public NewDatabase branching(Source from) {
-    return new NewDatabase(name, group, idempotencyKey, configuration, Optional.of(from));
-  }
 }

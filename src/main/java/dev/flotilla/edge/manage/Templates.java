@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.flotilla.edge.locate.GroupCache;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
@@ -63,14 +63,14 @@ final class Templates {
 
   private final NodeContext context;
   private final Reads reads;
-  private final GroupCache groups;
+  private final AccountCache accounts;
   private final Cache<Key, Template> templates =
       Caffeine.newBuilder().maximumSize(TRACKED_SNAPSHOTS).executor(Runnable::run).build();
 
-  Templates(NodeContext context, Reads reads, GroupCache groups) {
+  Templates(NodeContext context, Reads reads, AccountCache accounts) {
     this.context = context;
     this.reads = reads;
-    this.groups = groups;
+    this.accounts = accounts;
   }
 
   /** Counts one more branch of {@code snapshot} into {@code group}, and says where to seed it. */
@@ -87,7 +87,7 @@ final class Templates {
     if (++template.branches >= worthCopying
         && !template.spreading
         && now - template.nextSpreadNanos >= 0) {
-      spread(template, snapshot, groups.get(account, group));
+      spread(template, snapshot, accounts.group(account, group));
     }
     template.copies.values().removeIf(copy -> now - copy.madeAtNanos() > USABLE.toNanos());
     if (template.copies.isEmpty()) {

@@ -11,7 +11,6 @@ import dev.flotilla.wire.catalog.Seed;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,14 +100,11 @@ class DatabasesTest {
   }
 
   private CompletableFuture<Database> create() {
-    return databases.create(EdgeRig.ORG, "app", "default", "");
+    return databases.create(EdgeRig.ORG, NewDatabases.empty("app"));
   }
 
   private CompletableFuture<Database> branch(String name, String key) {
-    return databases.create(
-        EdgeRig.ORG,
-        new NewDatabase(name, "default", key)
-            .branching(new NewDatabase.Source("main", Optional.empty())));
+    return databases.create(EdgeRig.ORG, NewDatabases.branch(name, key, "main"));
   }
 
   private void assertFailsInTime(CompletableFuture<?> call, Code code) {

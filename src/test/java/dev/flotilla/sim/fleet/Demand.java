@@ -6,6 +6,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
@@ -51,7 +52,12 @@ final class Demand {
     this.edges = fleet.edges();
     for (int i = 0; i < accountCount; i++) {
       String slug = "account" + i;
-      at(any(edges), edge -> edge.management().accounts().create(slug, OptionalLong.empty()))
+      at(
+              any(edges),
+              edge ->
+                  edge.management()
+                      .accounts()
+                      .create(slug, OptionalLong.empty(), OptionalLong.empty()))
           .thenAccept(it -> accounts.add(new Claims.Api(it.getId(), slug, it.getLedgerShard())));
     }
     world.runUntil(() -> accounts.size() == accountCount);
@@ -100,7 +106,9 @@ final class Demand {
   private CompletableFuture<Database> create(Machine machine, Claims.Api account) {
     String name = "app-" + names++;
     long start = world.nanos();
-    return at(machine, edge -> edge.management().databases().create(account, name, "default", ""))
+    return at(
+            machine,
+            edge -> edge.management().databases().create(account, NewDatabases.empty(name)))
         .whenComplete((_, _) -> createMillis.recordValue((world.nanos() - start) / 1_000_000));
   }
 

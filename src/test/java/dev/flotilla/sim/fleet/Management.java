@@ -6,17 +6,18 @@ import static dev.flotilla.sim.fleet.Client.OTHER_DEADLINE;
 
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.NewDatabase;
+import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,24 +37,25 @@ final class Management {
         edge,
         "create account " + slug,
         CHANGE_DEADLINE,
-        it -> it.management().accounts().create(slug, OptionalLong.empty()));
+        it -> it.management().accounts().create(slug, OptionalLong.empty(), OptionalLong.empty()));
   }
 
   CompletableFuture<Reply<Account>> setLimit(Machine edge, Tenant tenant, OptionalLong bytes) {
     tenant.hadLimit = true;
+    UpdateAccount.Builder change = UpdateAccount.newBuilder().setAccount(tenant.claims.account());
+    bytes.ifPresent(change::setStorageLimitBytes);
     return client.call(
         edge,
         "limit " + tenant.slug() + " to " + bytes,
         CHANGE_DEADLINE,
-        it -> it.management().accounts().setLimit(tenant.claims.account(), bytes));
+        it -> it.management().accounts().update(change.build()));
   }
 
   CompletableFuture<Reply<Database>> create(Machine edge, Name name, Change change) {
-    NewDatabase empty = new NewDatabase(name.text, "default", change.key);
     NewDatabase wanted =
         name.source == null
-            ? empty
-            : empty.branching(new NewDatabase.Source(name.source.text, Optional.empty()));
+            ? NewDatabases.empty(name.text, change.key)
+            : NewDatabases.branch(name.text, change.key, name.source.text);
     return client
         .call(
             edge,

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Accounts' groups and API tokens as a routing replica had them a few seconds ago at most. If none
  * can say, the last answer stands, because queries must go on: a partition can delay a revocation.
  */
-public final class GroupCache {
+public final class AccountCache {
   private static final int CACHED_ACCOUNTS = 50_000;
 
   /** An older answer is refreshed in the background. */
@@ -43,14 +43,20 @@ public final class GroupCache {
     final Map<String, Group> groups = new HashMap<>();
     CompletableFuture<?> refresh = completedFuture(null);
     long askedAtNanos;
-    boolean answered;
+
+    /** A replica has listed the groups, so one that is missing here does not exist. */
+    boolean hasAllGroups;
 
     Known(long askedAtNanos) {
       this.askedAtNanos = askedAtNanos;
     }
 
+    boolean knowsGroup(String name) {
+      return hasAllGroups || groups.containsKey(name);
+    }
+
     Group group(String name) {
-      if (!answered && !groups.containsKey(name)) {
+      if (!knowsGroup(name)) {
         throw unheard();
       }
       return groups.getOrDefault(name, Group.getDefaultInstance());
@@ -78,6 +84,12 @@ public final class GroupCache {
                   ? old
                   : group);
     }
+
+    void learnAll(List<Group> all) {
+      groups.keySet().retainAll(all.stream().map(Group::getName).collect(Collectors.toSet()));
+      all.forEach(this::learn);
+      hasAllGroups = true;
+    }
   }
 
   private final Loop loop;
@@ -85,7 +97,7 @@ public final class GroupCache {
   private final Cache<Long, Known> accounts =
       Caffeine.newBuilder().maximumSize(CACHED_ACCOUNTS).executor(Runnable::run).build();
 
-  public GroupCache(Loop loop, Reads reads) {
+  public AccountCache(Loop loop, Reads reads) {
     this.loop = loop;
     this.reads = reads;
   }
@@ -94,13 +106,12 @@ public final class GroupCache {
    * Fails only if no replica has ever told this edge of the group's account, because a rotation
    * could then be of any age. A group that is not known has the default of every field.
    */
-  public CompletableFuture<Group> get(long account, String name) {
+  public CompletableFuture<Group> group(long account, String name) {
     Known known = of(account);
-    boolean blind = !known.answered && !known.groups.containsKey(name);
-    return refreshed(account, known, blind).thenApply(_ -> known.group(name));
+    return refreshed(account, known, !known.knowsGroup(name)).thenApply(_ -> known.group(name));
   }
 
-  /** It fails as {@link #get} does, but waits less for a replica that is slow. */
+  /** It fails as {@link #group} does, but waits less for a replica that is slow. */
   public CompletableFuture<ApiTokens> apiTokens(long account) {
     Known known = of(account);
     CompletableFuture<?> ready = refreshed(account, known, known.apiTokens == null).copy();
@@ -117,7 +128,7 @@ public final class GroupCache {
           reads
               .fromRouting(RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(account).build())
               .thenAccept(view -> {
-                adopt(known, view.getGroupsList());
+                known.learnAll(view.getGroupsList());
                 known.learn(view.getAccount().getApiTokens());
               })
               .handle((_, _) -> known.askedAtNanos = loop.nanoTime());
@@ -138,15 +149,6 @@ public final class GroupCache {
   private Known of(long account) {
     return requireNonNull(
         accounts.get(account, _ -> new Known(loop.nanoTime() - USABLE.toNanos())));
-  }
-
-  private static void adopt(Known known, List<Group> groups) {
-    known
-        .groups
-        .keySet()
-        .retainAll(groups.stream().map(Group::getName).collect(Collectors.toSet()));
-    groups.forEach(known::learn);
-    known.answered = true;
   }
 
   private static Failure unheard() {

@@ -1,0 +1,25 @@
+package dev.flotilla.edge.manage;
+
+import dev.flotilla.wire.catalog.Configuration;
+import java.util.Optional;
+
+/** The creates that tests ask for, all in the default group. */
+public final class NewDatabases {
+  private NewDatabases() {}
+
+  public static NewDatabase empty(String name) {
+    return empty(name, "");
+  }
+
+  public static NewDatabase empty(String name, String idempotencyKey) {
+    return of(name, idempotencyKey, Optional.empty());
+  }
+
+  public static NewDatabase branch(String name, String idempotencyKey, String source) {
+    return of(name, idempotencyKey, Optional.of(new NewDatabase.Source(source, Optional.empty())));
+  }
+
+  private static NewDatabase of(String name, String key, Optional<NewDatabase.Source> source) {
+    return new NewDatabase(name, Groups.DEFAULT, key, Configuration.getDefaultInstance(), source);
+  }
+}
