@@ -27,6 +27,18 @@ and the update hook is silent for `WITHOUT ROWID` tables.
   trusts a stale cache. The belief that reading page 1 again always mends this was wrong: an empty database has no page 1.
   The fleet simulator found it, as "file is not a database" after a refused first write.
 
-**Trigger rows under OR FAIL.** SQLite does not say whether a failed statement kept the rows of its triggers. Comparing pages before and after was only
-reasoned about: it costs every statement, and a reused free page would count rows that were undone. So after such a failure the statement's program is read,
-and the instruction that stops with the error's message gives the rule. If two rules share one message, the rows are not counted.
+## Trigger rows under FAIL
+
+`total_changes()` counts a trigger's rows whether the statement that then fails is undone (`ABORT`) or kept (`FAIL`), and no call says which.
+
+| Option | Verdict |
+|---|---|
+| Compare pages before and after | On paper: it costs every statement, and misses an `UPDATE` to the same values. |
+| Read the statement's program, where the instruction with the error's message names the rule | Built (commit 5b2fabd). It counted nothing when two rules shared a message, and had a case for each way in which SQLite words one. |
+| Take the failing instruction from `sqlite3_log` | On paper: it gives an address, but not which trigger's. |
+| Have a virtual table join the transaction, because SQLite calls its `xRollbackTo` when it undoes a statement | Chosen. |
+
+Joining takes a write, which sets `changes()`, so the table is given as many rows as that already said. A transaction of one `UPDATE` took
+17.8 and 19.2 µs in `SessionBenchmark`, against 12.5 and 14.6 before, at a load average of 59. Statements in autocommit pay nothing.
+
+It also closed a hole that we had not seen: a trigger's `INSERT OR FAIL` that stops half-way keeps rows that SQLite never counts, and the commit skipped the storage limit.

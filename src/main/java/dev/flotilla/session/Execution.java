@@ -28,7 +28,9 @@ final class Execution {
   private final boolean wantRows;
   private final long changesBefore;
   private final long rowsAddedBefore;
+  private final long lastChanges;
   private boolean waiting;
+  private boolean watched;
 
   Execution(
       Connection connection,
@@ -45,6 +47,7 @@ final class Execution {
     this.wantRows = wantRows;
     this.changesBefore = connection.totalChanges();
     this.rowsAddedBefore = connection.netRowsAdded();
+    this.lastChanges = connection.changes();
   }
 
   Prepared prepared() {
@@ -109,7 +112,7 @@ final class Execution {
     Statement statement = prepared.statement();
     // Charged first, because once a write has finished it is too late to refuse it.
     terms.answer().chargeColumns(prepared.columns());
-    Step step = statement.step();
+    Step step = watch() ? statement.step() : Step.BUSY;
     List<Col> columns = step == Step.BUSY ? List.of() : prepared.columns();
     StmtResult.Builder result = StmtResult.newBuilder().addAllCols(columns);
     long rows = 0;
@@ -133,6 +136,28 @@ final class Execution {
         .setRowsWritten(rowsWritten())
         .setQueryDurationMs((terms.nowNanos() - startNanos) / NANOS_PER_MILLI)
         .build();
+  }
+
+  /**
+   * Has the witness watch a statement that may fail and yet leave rows in an open transaction.
+   * False if that has to wait for the write lock, as the statement would.
+   */
+  private boolean watch() {
+    if (!prepared.traits().writesRows() || !prepared.writes() || connection.isAutocommit()) {
+      return true;
+    }
+    if (!tally.isWitnessed() && !connection.witness().join(lastChanges)) {
+      return false;
+    }
+    tally.setWitnessed();
+    connection.witness().watchNext();
+    watched = true;
+    return true;
+  }
+
+  /** Whether a statement that failed has kept what it did until then, as under {@code OR FAIL}. */
+  boolean keptChanges() {
+    return file.isSealed() || (watched && !connection.witness().sawUndo());
   }
 
   private void addRow(StmtResult.Builder result, int columns) {

@@ -3,7 +3,6 @@ package dev.flotilla.session;
 import static dev.flotilla.session.SqlFailure.Code.TRANSACTION_LOST;
 
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
@@ -166,21 +165,12 @@ final class Runner {
       Execution execution, SqlFailure failure, int code, boolean wasInTransaction) {
     sandbox.relax();
     Prepared prepared = execution.prepared();
-    Effect effect = execution.effect();
-    String sql = effect.rowsWritten() > 0 ? prepared.statement().sql() : "";
     prepared.release();
     if (prepared.kind().changesRows()) {
       connection.onRowsChanged();
     }
-    // Under OR FAIL a statement keeps the changes that came before its error.
-    if (file.isSealed() || (prepared.kind().changesRows() && connection.changes() > 0)) {
-      tally.add(effect);
-    } else if (effect.rowsWritten() > 0 && !connection.isAutocommit()) {
-      boolean kept =
-          code == ResultCode.CONSTRAINT
-              && ConflictRules.keptChanges(connection, sql, failure.getMessage());
-      // In case that is misjudged, the commit is still held to the storage limit.
-      tally.add(kept ? effect : new Effect(0, false, effect.mayGrow()));
+    if (execution.keptChanges()) {
+      tally.add(execution.effect());
     }
     settle();
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.

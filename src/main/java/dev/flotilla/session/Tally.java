@@ -27,6 +27,16 @@ final class Tally {
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Effect total = Effect.NONE;
+  private boolean witnessed;
+
+  /** Whether the connection's witness has joined this transaction. */
+  boolean isWitnessed() {
+    return witnessed;
+  }
+
+  void setWitnessed() {
+    witnessed = true;
+  }
 
   Effect total() {
     return total;
@@ -59,5 +69,6 @@ final class Tally {
   void reset() {
     total = Effect.NONE;
     savepoints.clear();
+    witnessed = false;
   }
 }

@@ -135,6 +135,11 @@ final class Traits {
     return readsTable;
   }
 
+  /** Whether it can change rows of the database, and not only its schema or temporary tables. */
+  boolean writesRows() {
+    return writesMain;
+  }
+
   boolean writesOnlyTemporaryTables() {
     return kind.changesRows() && writesTemporary && !writesMain;
   }

@@ -18,6 +18,8 @@ final class Api {
   final NativeFunction dbConfig;
   final NativeFunction limit;
   final NativeFunction dropModules;
+  final NativeFunction createModule;
+  final NativeFunction declareVtab;
   final NativeFunction createFunction;
   final NativeFunction resultInt64;
   final NativeFunction resultText;
@@ -44,7 +46,6 @@ final class Api {
   final NativeFunction reset;
   final NativeFunction finalizeStatement;
   final NativeFunction clearBindings;
-  final NativeFunction sql;
   final NativeFunction stmtReadonly;
   final NativeFunction stmtIsexplain;
   final NativeFunction stmtStatus;
@@ -80,6 +81,8 @@ final class Api {
     dbConfig = find(library, "sqlite3_db_config");
     limit = find(library, "sqlite3_limit");
     dropModules = find(library, "sqlite3_drop_modules");
+    createModule = find(library, "sqlite3_create_module");
+    declareVtab = find(library, "sqlite3_declare_vtab");
     createFunction = find(library, "sqlite3_create_function");
     resultInt64 = find(library, "sqlite3_result_int64");
     resultText = find(library, "sqlite3_result_text");
@@ -106,7 +109,6 @@ final class Api {
     reset = find(library, "sqlite3_reset");
     finalizeStatement = find(library, "sqlite3_finalize");
     clearBindings = find(library, "sqlite3_clear_bindings");
-    sql = find(library, "sqlite3_sql");
     stmtReadonly = find(library, "sqlite3_stmt_readonly");
     stmtIsexplain = find(library, "sqlite3_stmt_isexplain");
     stmtStatus = find(library, "sqlite3_stmt_status");

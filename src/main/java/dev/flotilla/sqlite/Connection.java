@@ -80,6 +80,7 @@ public final class Connection implements AutoCloseable {
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
   private final CostlyFunctions costlyFunctions;
+  private final Witness witness;
   private long handle;
   private @Nullable Throwable callbackFailure;
   private int allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
@@ -93,6 +94,7 @@ public final class Connection implements AutoCloseable {
     this.api = api;
     this.supervisor = supervisor;
     this.costlyFunctions = new CostlyFunctions(this, api);
+    this.witness = new Witness(this);
   }
 
   static Connection open(Api api, Supervisor supervisor) {
@@ -236,11 +238,19 @@ public final class Connection implements AutoCloseable {
   }
 
   public void setHistory(History history) {
-    forgottenChanges += totalChanges() - history.totalChanges();
+    setCounters(history.lastInsertRowid(), history.totalChanges());
     inherited = history;
     inheritedChanges = history.changes();
-    api.setLastInsertRowid.callLeaf(handle, history.lastInsertRowid());
     configure(DBCONFIG_ENABLE_FKEY, history.foreignKeys());
+  }
+
+  void setCounters(long lastInsertRowid, long totalChanges) {
+    api.setLastInsertRowid.callLeaf(handle, lastInsertRowid);
+    forgottenChanges += totalChanges() - totalChanges;
+  }
+
+  public Witness witness() {
+    return witness;
   }
 
   public boolean hasTemporaryDatabase() {
@@ -267,6 +277,7 @@ public final class Connection implements AutoCloseable {
   @Override
   public synchronized void close() {
     CallingThread thread = enter();
+    witness.close();
     check(api.close.call(handle));
     costlyFunctions.close();
     handle = NULL;

@@ -41,10 +41,6 @@ public final class Statement implements AutoCloseable {
     this.handle = handle;
   }
 
-  public String sql() {
-    return Memory.getString(api.sql.call(handle));
-  }
-
   public boolean isReadOnly() {
     return (int) api.stmtReadonly.callLeaf(handle, 0) != 0;
   }

@@ -8,6 +8,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -46,6 +47,7 @@ final class SessionBenchmark {
     report("point read, compiled each time", 30_000, one::compiledRead);
     report("replace() on 10,000 rows", 20, one::replace);
     report("update and commit", 30_000, one::update);
+    report("the same between BEGIN and COMMIT", 30_000, one::transaction);
     report("open, first query and close", 3000, one::firstQuery);
     report("create the schema", 200, _ -> migrate());
     System.out.printf("idle session: %d KiB%n", one.idleBytes() >> 10);
@@ -80,6 +82,12 @@ final class SessionBenchmark {
     database.commits.clear();
   }
 
+  private void transaction(int round) {
+    String update = "UPDATE t0 SET score = score + 1 WHERE id = ?";
+    run(warm, execute("BEGIN"), execute(update, key(round)), execute("COMMIT"));
+    database.commits.clear();
+  }
+
   private void firstQuery(int round) {
     try (Session session = SESSIONS.open(database.newBacking())) {
       run(session, execute(POINT_READ, key(round)));
@@ -100,10 +108,11 @@ final class SessionBenchmark {
   }
 
   /** One whole stream, as a client's single query is. */
-  private static void run(Session session, StreamRequest request) {
+  private static void run(Session session, StreamRequest... requests) {
+    List<StreamRequest> pipeline = new ArrayList<>(List.of(requests));
+    pipeline.add(CLOSE);
     Session.Run run =
-        session.start(
-            List.of(request, CLOSE), false, System.nanoTime() + SessionFixture.REQUEST_NANOS);
+        session.start(pipeline, false, System.nanoTime() + SessionFixture.REQUEST_NANOS);
     Preconditions.checkState(
         run.advance() && run.results().getFirst().hasOk() && session.recycle());
   }

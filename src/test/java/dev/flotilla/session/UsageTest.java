@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UsageTest extends SessionFixture {
   private static final String SCHEMA =
@@ -155,6 +157,63 @@ class UsageTest extends SessionFixture {
     client.run("COMMIT");
     assertThat(client.query("SELECT count(*) - " + before + " FROM log")).isEqualTo("2");
     assertThat(database.commits).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1", "9, 0"})
+  void rulesThatShareAMessageAreToldApart(int id, long keptRows) {
+    Client client =
+        connect(
+            SCHEMA
+                + """
+                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
+                  INSERT INTO log VALUES (1);
+                  SELECT RAISE(FAIL, 'no') WHERE NEW.rowid = 8;
+                  SELECT RAISE(ABORT, 'no') WHERE NEW.rowid = 9;
+                END
+                """);
+    client.run("BEGIN", "SAVEPOINT outside", "DELETE FROM k", "SAVEPOINT inside");
+    assertThat(client.error("INSERT INTO t VALUES (" + id + ", 0)")).endsWith("no");
+    client.run("COMMIT");
+    assertThat(database.commits).containsExactly(1 + keptRows);
+  }
+
+  @Test
+  void rowsThatSqliteKeepsWithoutCountingAreHeldToTheLimit() {
+    Client client =
+        connect(
+            SCHEMA
+                + """
+                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
+                  INSERT OR FAIL INTO k VALUES (2, zeroblob(9000)), (1, 0);
+                END
+                """);
+    database.overLimit = true;
+    client.run("BEGIN");
+    assertThat(client.error("INSERT INTO t VALUES (3, 0)")).contains("UNIQUE");
+    assertThat(client.error("COMMIT")).startsWith("BLOCKED");
+  }
+
+  @Test
+  void watchingATransactionLeavesNoTraceThatSqlCanUse() {
+    Client client = connect(SCHEMA);
+    client.run("INSERT INTO log (rowid) VALUES (70), (71), (72)");
+    String total = client.query("SELECT total_changes()");
+    client.run("BEGIN", "UPDATE t SET a = changes() || ' ' || last_insert_rowid()");
+    assertThat(client.query("SELECT a, total_changes() - " + total + " FROM t"))
+        .isEqualTo("3 72|2,3 72|2");
+    for (String use :
+        List.of(
+            "SELECT * FROM sqlite_witness",
+            "INSERT INTO sqlite_witness VALUES (1)",
+            "UPDATE sqlite_witness SET x = 1",
+            "DELETE FROM sqlite_witness",
+            "DROP TABLE sqlite_witness",
+            "CREATE VIRTUAL TABLE mine USING sqlite_witness")) {
+      assertThat(client.error(use)).as(use).startsWith("SQLITE_ERROR");
+    }
+    client.run("COMMIT");
+    assertThat(database.commits).containsExactly(3L, 2L);
   }
 
   @Test
