@@ -9,7 +9,6 @@ import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Position;
-import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.util.Optional;
@@ -49,14 +48,9 @@ final class Follower implements Role {
       Candidate.canvass(raft);
       return;
     }
-    // The silence may mean that this replica has been removed, which the answers would show.
     leader = "";
     silentTicks = 0;
-    for (String voter : log.membership().getVotersList()) {
-      if (!voter.equals(raft.node.name())) {
-        raft.send(voter, raft.message().setProbe(Probe.getDefaultInstance()));
-      }
-    }
+    raft.probe(log.membership().getVotersList());
   }
 
   @Override

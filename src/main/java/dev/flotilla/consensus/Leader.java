@@ -137,7 +137,7 @@ final class Leader implements Role {
       return;
     }
     sendHeartbeats();
-    if (mayChangeMembers() && !Memberships.isSettled(log.membership())) {
+    if (mayChangeMembers() && log.membership().getChanging()) {
       Memberships.nextStep(
               log.membership(),
               leader(),

@@ -58,7 +58,9 @@ final class Log {
     this.entries = new Entries(shard, disk, budget, last);
     byte[] stored = disk.get(Space.LOG, appliedKey);
     this.applied = stored == null ? 0 : Longs.fromByteArray(stored);
-    this.commit = applied;
+    // A leader appends a membership only once the one before it is committed.
+    Long proven = memberships.lowerKey(memberships.lastKey());
+    this.commit = proven == null ? applied : Math.max(applied, proven);
     checkState(base.getIndex() <= applied && applied <= last, "shard %s lost entries", shard);
   }
 

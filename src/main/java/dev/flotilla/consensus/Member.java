@@ -157,6 +157,10 @@ final class Member implements Replica {
     raft.avoidLeading();
   }
 
+  boolean isAdrift() {
+    return raft.isLongLeaderless() && !(raft.role() instanceof Outsider);
+  }
+
   boolean isOnlyVoter() {
     return members().equals(List.of(context.name()));
   }

@@ -47,17 +47,15 @@ final class Memberships {
       return now;
     }
     List<String> target = wish.getMembersList();
-    return now.toBuilder()
-        .clearTarget()
-        .addAllTarget(target)
-        .setTargetVersion(wish.getVersion())
-        .setPreferredLeader(wish.getPreferredLeader())
-        .setNominee(target.contains(now.getNominee()) ? now.getNominee() : "")
-        .build();
-  }
-
-  static boolean isSettled(Membership membership) {
-    return !hasLearners(membership) && leavers(membership).findAny().isEmpty();
+    Membership next =
+        now.toBuilder()
+            .clearTarget()
+            .addAllTarget(target)
+            .setTargetVersion(wish.getVersion())
+            .setPreferredLeader(wish.getPreferredLeader())
+            .setNominee(target.contains(now.getNominee()) ? now.getNominee() : "")
+            .build();
+    return next.equals(now) ? now : next.toBuilder().setChanging(true).build();
   }
 
   static boolean hasLearners(Membership membership) {
@@ -77,13 +75,18 @@ final class Memberships {
    * <p>A voter leaves only when its replacement has caught up. A live one leaves after the
    * promotion. A silent one leaves before it, because a group of four with one member dead would
    * stop if the newcomer failed too.
+   *
+   * <p>The last step changes nobody. Until it is committed, the leader alone may know that the one
+   * before it was, and a member that restarts may still need to hear from those who have left.
    */
   static Optional<Membership> nextStep(
       Membership now, String leader, Predicate<String> isFit, Predicate<String> isSilent) {
     List<String> leavers = leavers(now).filter(node -> !node.equals(leader)).toList();
     Optional<String> silentLeaver = leavers.stream().filter(isSilent).findFirst();
     Optional<Membership> next;
-    if (!hasLearners(now)) {
+    if (!hasLearners(now) && leavers(now).findAny().isEmpty()) {
+      next = Optional.of(now.toBuilder().clearChanging().build());
+    } else if (!hasLearners(now)) {
       next = silentLeaver.or(() -> leavers.stream().findFirst()).map(node -> without(now, node));
     } else if (now.getNominee().isEmpty()) {
       next =

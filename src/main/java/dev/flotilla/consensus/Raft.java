@@ -9,6 +9,7 @@ import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.Standing;
@@ -269,6 +270,16 @@ final class Raft {
 
   void sendAfterSync(String to, RaftMessage.Builder message) {
     outgoing.add(new Outgoing(to, message.build(), true));
+  }
+
+  /** The answers show whether this replica has been removed. */
+  void probe(List<String> nodes) {
+    Probe probe = Probe.newBuilder().setCommitted(log.committedMembership()).build();
+    for (String other : nodes) {
+      if (!other.equals(node.name())) {
+        send(other, message().setProbe(probe));
+      }
+    }
   }
 
   /** The answer waits for the disk, so that nobody sets a floor at an entry that a crash loses. */

@@ -43,7 +43,6 @@ final class Recovering implements Role {
   Recovering(Raft raft) {
     this.raft = raft;
     this.nonce = raft.node.random().nextLong() | 1;
-
     this.committed = raft.log.committedMembership();
     this.highestTerm = raft.term();
   }
@@ -98,21 +97,31 @@ final class Recovering implements Role {
                 raft.promises.isBlank() ? "holds nothing of it" : "may have lost writes"));
   }
 
-  /** Asking back everyone who asks would let two removed members wake each other for ever. */
+  /**
+   * Any sender may know that a member whom this one waits for has left. A probe says so itself,
+   * since asking back everyone who asks would let two removed members wake each other for ever.
+   */
   void noteSender(String from, RaftMessage message) {
-    if (message.hasHeartbeat() || !committed.hasPosition()) {
+    if (message.hasHeartbeat() || message.hasVoteRequest() || !committed.hasPosition()) {
       informants.add(from);
+    } else if (message.hasProbe()) {
+      learn(message.getProbe().getCommitted());
+    }
+  }
+
+  private void learn(Membership alsoCommitted) {
+    if (Memberships.isNewer(alsoCommitted, committed)) {
+      committed = alsoCommitted;
     }
   }
 
   private void probe(String node) {
-    raft.send(node, raft.message().setProbe(Probe.newBuilder().setNonce(nonce)));
+    Probe.Builder probe = Probe.newBuilder().setNonce(nonce).setCommitted(committed);
+    raft.send(node, raft.message().setProbe(probe));
   }
 
   private void onStanding(String from, long term, Standing standing) {
-    if (Memberships.isNewer(standing.getCommitted(), committed)) {
-      committed = standing.getCommitted();
-    }
+    learn(standing.getCommitted());
     if (standing.getNonce() != nonce) {
       return;
     }

@@ -14,6 +14,7 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.Members;
@@ -135,6 +136,23 @@ public final class Replicas {
     }
   }
 
+  /**
+   * Has each replica that has long been without a leader ask the members that the catalog names. It
+   * may have been removed while it was away, and all whom it knows may have left since.
+   */
+  public void askAround(List<Placement> placements) {
+    if (members.values().stream().noneMatch(Member::isAdrift)) {
+      return;
+    }
+    for (Placement placement : placements) {
+      Member member = members.get(placement.getShard());
+      if (member != null && member.isAdrift()) {
+        member.raft.probe(placement.getMembersList());
+        member.settle();
+      }
+    }
+  }
+
   /** The failure for a call to a shard that has no state machine open here. */
   public Failure notLeader(int shard) {
     Member member = members.get(shard);
@@ -250,7 +268,7 @@ public final class Replicas {
             .addAllVoters(committed.getVotersList())
             .setSettled(
                 committed.equals(member.raft.log.membership())
-                    && Memberships.isSettled(committed)
+                    && !committed.getChanging()
                     && committed.getTargetVersion() == request.getVersion()
                     && wanted.equals(Set.copyOf(committed.getVotersList())))
             .build();

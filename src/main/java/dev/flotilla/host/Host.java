@@ -213,6 +213,9 @@ public final class Host {
 
   private void tick() {
     phase = (phase + 1) % PHASES;
+    if (phase == 0) {
+      replicas.askAround(services.shards().directory().known());
+    }
     for (Shard shard : shards.values()) {
       if (shard instanceof DataShard data
           && data.replica().isLeading()

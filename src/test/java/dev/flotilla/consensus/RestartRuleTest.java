@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Image;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.shard.Found;
 import java.time.Duration;
@@ -126,6 +127,59 @@ final class RestartRuleTest {
     assertThat(rig.leader()).isEmpty();
     rig.loseNoMessages();
     assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(8);
+  }
+
+  @Test
+  void nobodyWaitsForAMemberThatWasStoppedAsSoonAsItsRemovalHadSettled() {
+    List<String> wanted = List.of("a", "b", "d");
+    rig.world.await(rig.changeMembers(SHARD, wanted));
+    while (!rig.world.await(rig.changeMembers(SHARD, wanted)).getSettled()) {
+      rig.world.runFor(Duration.ofMillis(1));
+    }
+    rig.machine("c").crash();
+    rig.restartEmpty("a");
+    rig.reboot("b");
+    rig.machine("d").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(3);
+  }
+
+  /** The emptied leader hears first from b, which knows only of the members before the change. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOneMemberThatKnowsOfARemovalTellsThoseWhoWait(boolean rebooted) {
+    rig.machine("b").powerLoss();
+    rig.moveTo(SHARD, List.of("a", "b", "d"));
+    rig.machine("c").crash();
+    rig.restartEmpty("a");
+    rig.loseMessagesOf("d");
+    rig.machine("b").restart();
+    rig.runSeconds(2);
+    if (rebooted) {
+      rig.reboot("d");
+    }
+    rig.loseNoMessages();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatOutlivedAllItsPeersLearnsFromTheCatalogThatItWasRemoved(boolean rebooted) {
+    rig.loseMessagesOf("c");
+    rig.moveTo(SHARD, List.of("d", "e"));
+    rig.machine("a").crash();
+    rig.machine("b").crash();
+    if (rebooted) {
+      rig.reboot("c");
+    }
+    rig.loseNoMessages();
+    rig.runSeconds(10);
+    assertThat(rig.status("c").getStuckList()).isNotEmpty();
+
+    Placement.Builder placement = Placement.newBuilder().setShard(SHARD);
+    rig.driver("c").askAround(List.of(placement.addMembers("d").addMembers("e").build()));
+    rig.runSeconds(1);
+    assertThat(rig.status("c").getReplicasList()).isEmpty();
+    assertThat(rig.state("c", SHARD)).isEmpty();
   }
 
   @Test
