@@ -52,6 +52,7 @@ final class FeedStream {
   private long sent;
   private long sentRound;
   private long held;
+  private long knownPublished;
   private long confirmedRound;
 
   /** Counts rewinds, so that refusals of what was sent before one do not cause another. */
@@ -99,6 +100,11 @@ final class FeedStream {
   /** The last entry that is on the disk of the replica, as it said while it counted. */
   long held() {
     return held;
+  }
+
+  /** The last entry that its disk records as published. */
+  long knownPublished() {
+    return knownPublished;
   }
 
   long confirmedRound() {
@@ -204,6 +210,7 @@ final class FeedStream {
       held =
           Math.max(
               held, last.getEpoch() == term.epoch && standing.getWhole() ? last.getSequence() : 0);
+      knownPublished = standing.getPublished();
       confirmedRound = Math.max(confirmedRound, message.round());
       onProgress.run();
     }

@@ -72,7 +72,7 @@ final class Nodes {
       request.refuse(null, Code.CONFLICT.because(objection.get()));
     } else {
       Entry entry = append(next);
-      request.onceSettled(entry, () -> request.answer().complete(entry.getNode()));
+      answerOnceKnown(request, entry, entry.getNode());
     }
   }
 
@@ -86,10 +86,16 @@ final class Nodes {
       String advice = " is not drained; drain it, and remove it once the status says that it is";
       request.refuse(latest, Code.CONFLICT.because(name + advice));
     } else {
-      request.onceSettled(
-          append(known.toBuilder().setState(State.REMOVED)),
-          () -> request.answer().complete(Empty.getDefaultInstance()));
+      Entry entry = append(known.toBuilder().setState(State.REMOVED));
+      answerOnceKnown(request, entry, Empty.getDefaultInstance());
     }
+  }
+
+  /** Peers admit and dismiss a node only by a record that they know to be published. */
+  private <A> void answerOnceKnown(Request<A> request, Entry entry, A answer) {
+    request.onceSettled(
+        entry,
+        () -> sequencer.publisher().announce().thenRun(() -> request.answer().complete(answer)));
   }
 
   /** It does nothing if the operator has just called the drain off. */

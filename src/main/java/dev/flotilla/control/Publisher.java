@@ -38,6 +38,9 @@ final class Publisher {
   /** Each message carries the round that was current when it left. */
   private final Watermark confirmed = new Watermark(0);
 
+  /** A write quorum knows that the entries up to here are published. */
+  private final Watermark announced = new Watermark(0);
+
   private long round;
   private boolean roundScheduled;
   private long stored;
@@ -62,11 +65,14 @@ final class Publisher {
 
   /** Completes once it is certain that no later epoch had published anything before this call. */
   CompletableFuture<Void> confirmLeadership() {
-    if (!roundScheduled) {
-      roundScheduled = true;
-      term.after(Duration.ofMillis(1), this::startRound);
-    }
+    scheduleRound();
     return confirmed.reaching(round + 1);
+  }
+
+  /** Completes once the sites know what has been published so far, and so need no centre for it. */
+  CompletableFuture<Void> announce() {
+    scheduleRound();
+    return announced.reaching(term.log.published().getSequence());
   }
 
   boolean hasQuorum() {
@@ -91,6 +97,13 @@ final class Publisher {
     for (String replica : replicas) {
       streams.computeIfAbsent(
           replica, _ -> new FeedStream(term, replica, stored, stretches, this::onProgress));
+    }
+  }
+
+  private void scheduleRound() {
+    if (!roundScheduled) {
+      roundScheduled = true;
+      term.after(Duration.ofMillis(1), this::startRound);
     }
   }
 
@@ -136,6 +149,9 @@ final class Publisher {
       onPublished.accept(term.log.publishOwn(held));
     }
     confirmed.raise(quorums().written(replica -> progress(replica, FeedStream::confirmedRound)));
+    if (announced.isAwaited()) {
+      announced.raise(quorums().written(replica -> progress(replica, FeedStream::knownPublished)));
+    }
   }
 
   private long progress(String replica, ToLongFunction<FeedStream> measure) {

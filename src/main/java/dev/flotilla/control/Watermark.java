@@ -22,6 +22,10 @@ final class Watermark {
         : waiters.computeIfAbsent(wanted, _ -> new CompletableFuture<>());
   }
 
+  boolean isAwaited() {
+    return !waiters.isEmpty();
+  }
+
   void raise(long to) {
     level = Math.max(level, to);
     while (!waiters.isEmpty() && waiters.firstKey() <= level) {

@@ -144,6 +144,15 @@ class VotersTest {
   }
 
   @Test
+  void aNodeThatWasAddedIsKnownEverywhereEvenIfTheCentreIsLostAtOnce() {
+    fleet.put("new-1-a", State.ACTIVE);
+    world.machine("central-a").powerLoss();
+    rig.runSeconds(3);
+
+    assertThat(FOUNDERS).allMatch(node -> world.context(node).topology().isActive("new-1-a"));
+  }
+
+  @Test
   void aLateRequestDoesNotUndoALaterOne() {
     NodeRecord.Builder node = NEWCOMERS.getFirst().toRecord();
     NodeRecord add = node.setRevision(1).build();
