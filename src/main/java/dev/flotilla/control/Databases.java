@@ -135,18 +135,19 @@ final class Databases {
         () -> {
           Entry latest =
               database.hasSeed() ? map.database(database.getAccount(), database.getName()) : null;
-          if (latest == null || !latest.hasDatabaseDeleted() || !isAbout(latest, database)) {
-            request.answer().complete(database);
-          } else if (latest.getUnborn()) {
+          if (latest != null && latest.getUnborn() && isAbout(latest, database)) {
             request.refuse(
                 latest,
                 Code.UNAVAILABLE.because("the branch's source went away before it was made"));
           } else {
-            // A caller's delete hides whether the branch was made, and may yet be lost.
-            request.decideAfter(
-                sequencer.settling(latest), () -> request.answer().complete(database));
+            request.answer().complete(database);
           }
         });
+  }
+
+  /** Nothing else is decided about a branch until its shard has said whether it could make it. */
+  private boolean mayBeUnborn(Entry latest) {
+    return latest.getDatabaseCreated().hasSeed() && !sequencer.settling(latest).isDone();
   }
 
   /** Frees the name and the idempotency key of a branch that its shard could not make. */
@@ -166,6 +167,8 @@ final class Databases {
       request.onceSettled(first, () -> request.answer().complete(first.getDatabaseDeleted()));
     } else if (latest == null || latest.hasDatabaseDeleted()) {
       request.refuse(latest, noSuchDatabase(name));
+    } else if (mayBeUnborn(latest)) {
+      request.decideAfter(sequencer.settling(latest), () -> delete(request, delete));
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
       request.refuse(latest, Code.FORBIDDEN.because(name + " has delete protection on"));
     } else if (Moves.isOpen(latest)) {
@@ -198,17 +201,17 @@ final class Databases {
     Entry latest = map.database(change.getAccount(), change.getName());
     if (latest == null || latest.hasDatabaseDeleted()) {
       request.refuse(latest, noSuchDatabase(change.getName()));
-      return;
-    }
-    if (Moves.isOpen(latest)) {
+    } else if (mayBeUnborn(latest)) {
+      request.decideAfter(sequencer.settling(latest), () -> change(request, change));
+    } else if (Moves.isOpen(latest)) {
       request.decideAfter(
           moves.end(latest, "its configuration or tokens were changed"),
           () -> change(request, change));
-      return;
+    } else {
+      Database changed = changed(Changes.database(latest), change);
+      request.carryOut(
+          succeeding(latest).setDatabaseChanged(changed).setShard(latest.getShard()), changed);
     }
-    Database changed = changed(Changes.database(latest), change);
-    request.carryOut(
-        succeeding(latest).setDatabaseChanged(changed).setShard(latest.getShard()), changed);
   }
 
   private static Database changed(Database before, ChangeDatabase change) {

@@ -171,6 +171,24 @@ class ManagementTest {
   }
 
   @Test
+  void aBranchThatCannotBeMadeCanBeNeitherChangedNorDeleted() {
+    Database source = rig.create("source");
+    Seed.Builder seed =
+        Seed.newBuilder().setShard(source.getRoute().getShard()).setLayer(FakeShards.LOST_SOURCE);
+    ChangeDatabase change =
+        ChangeDatabase.newBuilder().setAccount(source.getAccount()).setName("branch").build();
+
+    CompletableFuture<Database> created = rig.send(rig.creating("branch").setSeed(seed));
+    CompletableFuture<Database> changed =
+        rig.call(rig.sequencer(), ControlCalls.CHANGE_DATABASE, change);
+    CompletableFuture<Database> deleted = rig.send(rig.deleting("branch"));
+
+    assertThat(codeOf(created)).isEqualTo(Code.UNAVAILABLE);
+    assertThat(codeOf(changed)).isEqualTo(Code.NOT_FOUND);
+    assertThat(codeOf(deleted)).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
   void aFloodIsShedWithinTheBudgetAndAQuietAccountGetsThrough() {
     CatalogRig tight = new CatalogRig(1, Topologies.fleet(3, 1, 1), 10).withAccount();
     Account quiet = tight.createAccount("quiet");
