@@ -15,6 +15,7 @@ final class Clocks {
   private double rate;
   private long originNanos;
   private long wallErrorMillis;
+  private long highestWallMillis;
 
   Clocks(World world) {
     this.world = world;
@@ -30,6 +31,11 @@ final class Clocks {
     return WORLD_BEGAN_MILLIS + world.nanos() / 1_000_000 + wallErrorMillis;
   }
 
+  /** The latest time that the wall clock has ever shown. */
+  long highestWallMillis() {
+    return Math.max(highestWallMillis, wallMillis());
+  }
+
   /** The true time after which the monotonic clock has advanced by at least {@code delay}. */
   long trueNanos(Duration delay) {
     return (long) (delay.toNanos() / rate) + 3;
@@ -42,6 +48,7 @@ final class Clocks {
   }
 
   void jumpWall(Duration by) {
+    highestWallMillis = highestWallMillis();
     wallErrorMillis += by.toMillis();
   }
 

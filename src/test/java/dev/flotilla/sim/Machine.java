@@ -148,6 +148,11 @@ public final class Machine {
     clocks.jumpWall(by);
   }
 
+  /** The latest time that the wall clock has ever shown. */
+  public long highestWallMillis() {
+    return clocks.highestWallMillis();
+  }
+
   /** Each background task takes up to this long. The default is 200 microseconds. */
   public void setBackgroundTime(Duration most) {
     loop.setBackgroundTime(most);

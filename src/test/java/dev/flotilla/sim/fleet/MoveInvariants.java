@@ -5,6 +5,7 @@ import static dev.flotilla.sim.fleet.Check.ONE_HOME;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
 import dev.flotilla.consensus.StoredReplica;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
@@ -38,6 +39,9 @@ import java.util.Set;
 final class MoveInvariants {
   /** Comparing every page of every revision would take most of a run's time. */
   private static final int COMPARED_REVISIONS = 3;
+
+  /** How long the workload's accounts keep their history. */
+  private static final Duration KEPT = Duration.ofDays(1);
 
   private final Fleet fleet;
   private final World world;
@@ -118,6 +122,11 @@ final class MoveInvariants {
   private void compare(Copy left, Copy there) {
     List<Revision> history = left.history();
     List<Revision> brought = there.history();
+    Revision floor = brought.getLast();
+    if (hasExpiredSomewhere(floor)) {
+      // The target serves, and so expires history, before it reports the arrival.
+      history.removeIf(revision -> revision.getVersion() < floor.getVersion());
+    }
     MOVE_KEEPS_HISTORY.require(brought.containsAll(history), "%s became %s", history, brought);
     int step = Math.ceilDiv(history.size(), COMPARED_REVISIONS);
     for (int i = 0; i < history.size(); i += step) {
@@ -131,6 +140,13 @@ final class MoveInvariants {
             revision);
       }
     }
+  }
+
+  /** Whether some host's clock has shown a time that is a whole period after {@code revision}. */
+  private boolean hasExpiredSomewhere(Revision revision) {
+    return world.machines().stream()
+        .filter(machine -> machine.node().has(Role.HOST))
+        .anyMatch(host -> host.highestWallMillis() - revision.getTimeMillis() >= KEPT.toMillis());
   }
 
   /** What one disk holds of a database. */
