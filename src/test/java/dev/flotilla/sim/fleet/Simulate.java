@@ -4,7 +4,6 @@ import ch.qos.logback.classic.Level;
 import dev.flotilla.sim.Logs;
 import dev.flotilla.sim.fleet.Simulation.Summary;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -104,13 +103,7 @@ public final class Simulate implements Callable<Integer> {
   private synchronized void onFailed(long seed, Throwable thrown) {
     failed++;
     Throwable cause = thrown.getCause() == null ? thrown : thrown.getCause();
-    String what =
-        cause instanceof Check.Violation
-            ? cause.getMessage()
-            : "EXCEPTION: "
-                + cause
-                + " at "
-                + Arrays.stream(cause.getStackTrace()).limit(2).toList();
+    String what = cause instanceof Check.Violation ? cause.getMessage() : "EXCEPTION: " + cause;
     System.out.printf("seed %d fails %s%n", seed, what.replaceAll("\\s+", " "));
   }
 
