@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -146,7 +147,7 @@ public final class ShardClient {
     void start() {
       String leader = leaders.get(shard);
       if (leader != null) {
-        send(leader);
+        follow(leader);
       } else {
         tryNextMember();
       }
@@ -170,6 +171,26 @@ public final class ShardClient {
     private void giveUp() {
       result.completeExceptionally(
           Code.UNAVAILABLE.because("shard " + shard + " has no leader within reach"));
+    }
+
+    /**
+     * A node that once led may have been drained since, and a machine that is off is slow to say
+     * so.
+     */
+    private void follow(String leader) {
+      if (context.topology().isActive(leader)) {
+        send(leader);
+        return;
+      }
+      withPlacement(placement -> {
+        if (placement.getMembersList().contains(leader)
+            || placement.getWantedMembersList().contains(leader)) {
+          send(leader);
+        } else {
+          leaders.remove(shard, leader);
+          tryNextMember();
+        }
+      });
     }
 
     private void send(String node) {
@@ -207,7 +228,7 @@ public final class ShardClient {
       } else if (!redirected && !failure.hint().isEmpty() && !failure.hint().equals(node)) {
         // One redirect at a time, because during an election two members can name each other.
         redirected = true;
-        send(failure.hint());
+        follow(failure.hint());
       } else {
         tryNextMember();
       }
@@ -215,15 +236,23 @@ public final class ShardClient {
 
     private void tryNextMember() {
       redirected = false;
+      withPlacement(placement -> {
+        if (membersTried < placement.getMembersCount()) {
+          send(placement.getMembers(membersTried++));
+        } else {
+          await(this);
+        }
+      });
+    }
+
+    private void withPlacement(Consumer<Placement> next) {
       directory
           .placement(shard)
           .whenComplete((placement, thrown) -> {
-            if (thrown != null) {
-              result.completeExceptionally(Failure.of(thrown));
-            } else if (membersTried < placement.getMembersCount()) {
-              send(placement.getMembers(membersTried++));
+            if (thrown == null) {
+              next.accept(placement);
             } else {
-              await(this);
+              result.completeExceptionally(Failure.of(thrown));
             }
           });
     }

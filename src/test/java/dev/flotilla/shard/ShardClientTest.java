@@ -8,6 +8,7 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
@@ -19,10 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ShardClientTest implements ShardClient.Directory {
-  private static final Placement PLACEMENT =
-      Placement.newBuilder().addAllMembers(List.of("a", "b", "c")).build();
-
   private final World world = new World(1, Topologies.of("edge", "a", "b", "c"));
+  private Placement placement =
+      Placement.newBuilder().addAllMembers(List.of("a", "b", "c")).build();
   private ShardClient client;
   private String leader = "";
   private CompletableFuture<Answer> reply = completedFuture(Answer.getDefaultInstance());
@@ -80,17 +80,35 @@ class ShardClientTest implements ShardClient.Directory {
     assertThat(call).isCompleted();
   }
 
+  @Test
+  void noCallWaitsForAFormerLeaderThatWasDrainedAndSwitchedOff() {
+    leader = "a";
+    world.await(call());
+    var draining = world.topology().node("a").toRecord().setState(State.DRAINING).setSequence(1);
+    world.context("edge").roster().adopt(draining.build());
+    world.await(call());
+    assertThat(asked).isEqualTo(2);
+
+    leader = "b";
+    placement = Placement.newBuilder().addAllMembers(List.of("b", "c")).build();
+    world.machine("a").powerLoss();
+    CompletableFuture<Answer> call = call();
+    world.runFor(Duration.ofMillis(20));
+
+    assertThat(call).isCompleted();
+  }
+
   private CompletableFuture<Answer> call() {
     return client.call(1, ShardCalls.QUERY, Query.getDefaultInstance(), Duration.ofSeconds(30));
   }
 
   @Override
   public CompletableFuture<Placement> placement(int shard) {
-    return completedFuture(PLACEMENT);
+    return completedFuture(placement);
   }
 
   @Override
   public List<Placement> known() {
-    return List.of(PLACEMENT);
+    return List.of(placement);
   }
 }
