@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every node's metrics, by default once a second, from when it is made until it is closed.
@@ -61,9 +61,15 @@ final class Monitor implements AutoCloseable {
     http.close();
   }
 
-  private static final class Watched {
+  /** One node's pages, which can arrive out of order. */
+  static final class Watched {
+    private static final String STARTED = "process_start_time_seconds";
+
+    /** The highest value of each counter in the process that runs now. */
+    private final Map<String, Double> reached = new HashMap<>();
+
     private final ClusterFile.Node node;
-    private @Nullable Metrics last;
+    private double started;
     private double cpuNanos;
     private double woken;
     private double heapBytes;
@@ -75,6 +81,10 @@ final class Monitor implements AutoCloseable {
     }
 
     void add(Metrics now) {
+      if (now.sum(STARTED) != started) {
+        started = now.sum(STARTED);
+        reached.replaceAll((_, _) -> 0.0);
+      }
       cpuNanos += increase(now, "process_cpu_time_ns_total");
       woken += increase(now, "flotilla_objects_woken_total");
       double heap =
@@ -85,16 +95,13 @@ final class Monitor implements AutoCloseable {
       heapBytes = Math.max(heapBytes, heap);
       descriptors = Math.max(descriptors, now.sum("process_files_open_files"));
       logEntries = Math.max(logEntries, now.sum("flotilla_raft_log_entries"));
-      last = now;
     }
 
-    /** A counter that has gone down belongs to a new process, which started it at 0. */
     private double increase(Metrics now, String counter) {
-      if (last == null) {
-        return 0;
-      }
-      double change = now.sum(counter) - last.sum(counter);
-      return change >= 0 ? change : now.sum(counter);
+      double value = now.sum(counter);
+      double before = reached.getOrDefault(counter, value);
+      reached.put(counter, Math.max(before, value));
+      return Math.max(0, value - before);
     }
 
     Cost cost() {
