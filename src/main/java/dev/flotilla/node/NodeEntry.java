@@ -55,9 +55,12 @@ public record NodeEntry(
         "%s must have both the role edge and an http_port, or neither",
         name);
     checkArgument(
-        !host.isBlank() && !HostAndPort.fromString(host).hasPort(),
-        "the host of %s must be a name or an address, without a port",
-        name);
+        host.matches("[\\w.-]+")
+            || InetAddresses.isInetAddress(host)
+            || InetAddresses.isUriInetAddress(host),
+        "the host of %s must be a name or an address, without a port, and not \"%s\"",
+        name,
+        host);
     checkArgument(
         publicUrl == null
             || (publicUrl.matches("https?://[^/]+") && URI.create(publicUrl).getHost() != null),

@@ -98,6 +98,7 @@ class FleetFileTest {
           "port": 7004       | "port": 7002             | a and b both use 127.0.0.1:7002
           "port": 7004       | "port": 70000            | 70000 is not a port
           "port": 7004       | "host": "x:1", "port": 1 | without a port
+          "port": 7004       | "host": "x ", "port": 1  | the host of b must be a name or an address
           "name": "b"        | "name": "a"              | two nodes are named a
           "name": "b"        | "name": "../b"           | is not a name
           "site": "hub"      | "site": "ams"            | site ams is in two regions
