@@ -33,12 +33,15 @@ describe("the command line", () => {
       "a     b\n----  -------\n1     東京\nNULL  x'00ff'\n",
     );
     assert.match(await succeeds(["usage", "shop"]), /Rows written +2\n/);
+    assert.match(await succeeds(["org", "show"]), /History +a day\n/);
+    assert.match(await succeeds(["org", "list"]), /\ncli +\d+ .* 1\.0 GB\n/);
     assert.match(await succeeds(["status"]), /sequencer[^]*Nothing is stuck/);
   });
 
   it("stops a script at its first error, and rolls back", async () => {
     const input = "\uFEFFbegin;\r\ndelete from t;\r\nselect nope;\r\ncommit;\r\n";
     await fails(["shell", "shop"], /line 3: no such column: nope/, { input });
+    await fails(["shell", "shop", "begin; delete from t;"], /without a COMMIT/);
     await fails(["shell", "shop"], /not UTF-8/, { input: Buffer.from("select 'é';", "latin1") });
 
     const counted = await succeeds(["shell", "shop", "select count(*) n from t", "--json"]);

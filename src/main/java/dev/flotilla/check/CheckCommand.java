@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** {@code flotilla check}. */
 @Command(
     name = "check",
-    description = "Drives a cluster, records every request and reply, and judges the record.",
+    description = "Drive a cluster, record every request and reply, and judge the record.",
     footer = "%nExits with 1 if a promise was broken, or too little succeeded to tell.",
     showDefaultValues = true,
     sortOptions = false)

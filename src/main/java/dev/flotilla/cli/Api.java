@@ -1,12 +1,14 @@
 package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Api(EdgeClient edge, String path, String token) {
   private static final int ATTEMPTS = 3;
+  private static final int MAX_PAGE = 200;
 
   static ObjectNode object() {
     return JsonNodeFactory.instance.objectNode();
@@ -32,7 +35,7 @@ record Api(EdgeClient edge, String path, String token) {
   }
 
   /** The same call with a query string. */
-  Api with(Map<String, String> parameters) {
+  private Api with(Map<String, String> parameters) {
     QueryStringEncoder uri = new QueryStringEncoder(path);
     parameters.forEach(uri::addParam);
     return new Api(edge, uri.toString(), token);
@@ -40,6 +43,21 @@ record Api(EdgeClient edge, String path, String token) {
 
   JsonNode get() {
     return send(HttpMethod.GET, Map.of(), null).value();
+  }
+
+  /** The last page of a list, with the first {@code limit} items of all pages in {@code field}. */
+  JsonNode getPages(String field, Map<String, String> filter, int limit) {
+    Map<String, String> query = new LinkedHashMap<>(filter);
+    ArrayNode items = JsonNodeFactory.instance.arrayNode();
+    ObjectNode page;
+    do {
+      query.put("limit", Integer.toString(Math.min(MAX_PAGE, limit - items.size())));
+      page = (ObjectNode) with(query).get();
+      page.path(field).forEach(items::add);
+      query.put("cursor", page.path("next_cursor").asText());
+    } while (page.hasNonNull("next_cursor") && items.size() < limit);
+    page.remove("next_cursor");
+    return page.set(field, items);
   }
 
   JsonNode post(JsonNode body) {

@@ -3,7 +3,6 @@ package dev.flotilla.cli;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,7 +19,6 @@ import picocli.CommandLine.Parameters;
     footerHeading = Main.EXAMPLES,
     footer = {"  flotilla audit --caller operator", "  flotilla audit acme --limit 1000 --json"})
 final class AuditCommand implements Callable<Integer> {
-  private static final int MAX_PAGE = 200;
 
   @Parameters(
       arity = "0..1",
@@ -41,21 +39,12 @@ final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Api audit = target.admin().at("audit");
     Map<String, String> query = new LinkedHashMap<>(Map.of("organization", organization));
     if (caller != null) {
       query.put("caller", caller);
     }
-    ObjectNode all = Api.object();
-    JsonNode page;
-    do {
-      query.put("limit", Integer.toString(Math.min(MAX_PAGE, limit - all.path("entries").size())));
-      page = audit.with(query).get();
-      page.path("entries").forEach(all.withArrayProperty("entries")::add);
-      query.put("cursor", page.path("next_cursor").asText());
-    } while (page.hasNonNull("next_cursor") && all.path("entries").size() < limit);
-    JsonNode unreachable = page.path("unreachable");
-    all.set("unreachable", unreachable);
+    JsonNode all = target.admin().at("audit").getPages("entries", query, limit);
+    JsonNode unreachable = all.path("unreachable");
     String missing =
         "\n\nThe calls of these edges are missing, as they do not answer: "
             + Table.list(unreachable);

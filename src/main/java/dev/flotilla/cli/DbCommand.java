@@ -72,7 +72,8 @@ final class DbCommand {
             .row("URL", text(database, "Url"))
             .row("ID", text(database, "DbId"))
             .row("Group", text(database, "group"))
-            .row("Created", text(database, "created_at"));
+            .row("Created", text(database, "created_at"))
+            .row("History from", text(database, "history_from"));
     if (database.hasNonNull("parent")) {
       table.row("Branch of", text(database.path("parent"), "name"));
     }

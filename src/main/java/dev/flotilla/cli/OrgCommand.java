@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,6 +59,22 @@ final class OrgCommand {
     target.print(created, "Created organization " + slug + ". " + next);
   }
 
+  @Command(name = "list", description = "List the organizations. For the operator.")
+  void list(@Mixin Target target) throws IOException {
+    JsonNode answer =
+        target.admin().at("organizations").getPages("organizations", Map.of(), Integer.MAX_VALUE);
+    Table table = new Table().row("SLUG", "DATABASES", "STORAGE", "LIMIT");
+    for (JsonNode organization : answer.path("organizations")) {
+      JsonNode bytes = organization.at("/usage/storage_bytes");
+      table.row(
+          organization.path("slug").asText(),
+          organization.at("/usage/databases").asText("?"),
+          bytes.isNumber() ? Sizes.format(bytes.asLong()) : "?",
+          Sizes.formatLimit(organization.path("storage_limit_bytes")));
+    }
+    target.print(answer, table);
+  }
+
   @Command(name = "show", description = "Show the organization in use.")
   void show(@Mixin Target target) throws IOException {
     print(target, target.account().get().path("organization"));
@@ -90,6 +107,10 @@ final class OrgCommand {
         new Table()
             .row("Organization", organization.path("slug").asText())
             .row("Storage limit", Sizes.formatLimit(organization.path("storage_limit_bytes")))
-            .row("History", organization.path("history_seconds").asText() + " s"));
+            .row("History", history(organization.path("history_seconds"))));
+  }
+
+  private static String history(JsonNode seconds) {
+    return seconds.isNumber() ? seconds.asText() + " s" : "a day";
   }
 }

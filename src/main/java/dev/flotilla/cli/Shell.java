@@ -78,6 +78,20 @@ final class Shell implements AutoCloseable {
     }
   }
 
+  /** Fails if a transaction is open, which a script that was cut short leaves behind. */
+  void checkCommitted() throws FailedException {
+    if (baton == null) {
+      return;
+    }
+    Reply<Answer> reply =
+        database.stream(baton, List.of(Sql.of("ROLLBACK")), /* close= */ true).join();
+    baton = null;
+    if (reply.ok() && reply.value().results().getFirst() instanceof Result.Rows) {
+      throw new FailedException(
+          "the script ends without a COMMIT, so its last transaction was rolled back");
+    }
+  }
+
   /** Ends the stream, which rolls back an open transaction. The next statement starts another. */
   @Override
   public void close() {

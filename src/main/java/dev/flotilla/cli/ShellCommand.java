@@ -71,14 +71,16 @@ final class ShellCommand implements Callable<Integer> {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         boolean marked = ++number == 1 && line.startsWith(BYTE_ORDER_MARK);
         if (!shell.feed(marked ? line.substring(1) : line)) {
-          return;
+          break;
         }
       }
       shell.finish();
+      shell.checkCommitted();
     } catch (Shell.FailedException e) {
       throw new IOException((number > 1 ? "line " + number + ": " : "") + e.getMessage(), e);
     } catch (CharacterCodingException e) {
-      throw new IOException("the input is not UTF-8 text; the first " + number + " lines ran", e);
+      String ran = number == 0 ? "nothing was run" : "only its first " + number + " lines ran";
+      throw new IOException("the input is not UTF-8 text, so " + ran + "; save it as UTF-8", e);
     }
   }
 
