@@ -121,33 +121,23 @@ public final class CatalogMap {
   }
 
   /**
-   * An account's first databases past a name, as they are now. The scan runs in the background,
-   * since it may have to pass any number of deleted names.
+   * The last entries about an account's first names past {@code afterName}, where those leave a
+   * database alive or are in the tail. The scan runs in the background, since it may have to pass
+   * any number of deleted names.
    */
-  public CompletableFuture<List<Database>> databases(long account, String afterName, int limit) {
+  public CompletableFuture<List<Entry>> databases(long account, String afterName, int limit) {
     byte[] from = Keys.database(account, afterName + '\0');
     byte[] until = Key.after(Keys.database(account, ""));
     SortedMap<byte[], Entry> unpublished = new TreeMap<>(tail.subjects().subMap(from, until));
+    long tailStart = tail.firstSequence();
+    Predicate<Entry> wanted = it -> Changes.isLiveDatabase(it) || it.getSequence() >= tailStart;
     Store.Snapshot snapshot = context.store().snapshot();
     return context.offload(() -> {
       try (snapshot;
           View.Scan scan = snapshot.scan(space, from, until)) {
-        return merge(scan, unpublished, Changes::isLiveDatabase, limit).stream()
-            .map(Changes::database)
-            .toList();
+        return merge(scan, unpublished, wanted, limit);
       }
     });
-  }
-
-  /**
-   * The databases past a name that {@link #databases} leaves out only for an unpublished delete.
-   */
-  public List<Database> deletedInTail(long account, String afterName) {
-    byte[] from = Keys.database(account, afterName + '\0');
-    return tail.subjects().subMap(from, Key.after(Keys.database(account, ""))).values().stream()
-        .filter(Entry::hasDatabaseDeleted)
-        .map(Entry::getDatabaseDeleted)
-        .toList();
   }
 
   /** The entry that a request with this key made in the last day. */

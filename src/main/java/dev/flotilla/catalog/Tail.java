@@ -22,6 +22,11 @@ final class Tail {
     return entries.isEmpty() ? null : entries.lastEntry().getValue();
   }
 
+  /** Above every sequence number if the tail is empty. */
+  long firstSequence() {
+    return entries.isEmpty() ? Long.MAX_VALUE : entries.firstKey();
+  }
+
   Collection<Entry> after(long sequence) {
     return entries.tailMap(sequence, false).values();
   }

@@ -2,11 +2,14 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -22,24 +25,25 @@ import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers questions about accounts, their databases, and shards. */
 final class Listings {
   private static final int MAX_PAGE_DATABASES = 1_000;
-  private static final Comparator<Database> BY_NAME = Comparator.comparing(Database::getName);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofMillis(1_500);
 
+  private final CatalogLog log;
   private final CatalogMap map;
   private final ShardClient shards;
   private final Rounds rounds;
 
-  Listings(CatalogMap map, Rounds rounds, ShardClient shards) {
+  Listings(CatalogLog log, Rounds rounds, ShardClient shards) {
     this.shards = shards;
-    this.map = map;
+    this.log = log;
+    this.map = log.map();
     this.rounds = rounds;
   }
 
@@ -93,46 +97,50 @@ final class Listings {
           if (!complete) {
             throw tooFewSites();
           }
-          List<Database> doubtful = map.deletedInTail(query.getAccount(), query.getAfterName());
-          return map.databases(query.getAccount(), query.getAfterName(), limit + 1)
-              .thenCompose(found -> withSurvivors(found, doubtful, limit));
-        })
-        .thenApply(found -> page(found, limit));
+          return gather(
+              query.getAccount(), query.getAfterName(), limit + 1, new ArrayList<>(), limit);
+        });
+  }
+
+  /** Reads on, in ever larger batches, while names turn out to have no database. */
+  private CompletableFuture<DatabasePage> gather(
+      long account, String afterName, int batch, List<Database> found, int limit) {
+    long published = log.published().getSequence();
+    return map.databases(account, afterName, batch)
+        .thenCompose(entries -> {
+          var answers = entries.stream().map(entry -> outcome(entry, published)).toList();
+          return Futures.all(answers)
+              .thenCompose(_ -> {
+                answers.forEach(answer -> answer.join().ifPresent(found::add));
+                if (found.size() > limit || entries.size() < batch) {
+                  return completedFuture(page(found, limit));
+                }
+                String last = Changes.database(entries.getLast()).getName();
+                return gather(account, last, 2 * batch, found, limit);
+              });
+        });
   }
 
   /**
-   * A delete in the tail may have been acknowledged, or may never be published, so its object
-   * decides. {@code found} has one database more than the page, if the list goes on.
+   * A create, change or delete in the tail may have been acknowledged, or may never be published,
+   * so its object decides. A move begins only once the entry before it has settled.
    */
-  private CompletableFuture<List<Database>> withSurvivors(
-      List<Database> found, List<Database> doubtful, int limit) {
-    if (doubtful.isEmpty()) {
-      return completedFuture(found);
+  private CompletableFuture<Optional<Database>> outcome(Entry entry, long published) {
+    Database database = Changes.database(entry);
+    if (entry.getSequence() <= published || entry.hasMoveStarted() || entry.hasMoveEnded()) {
+      return completedFuture(Optional.of(database));
     }
-    List<Database> all = new ArrayList<>(found);
-    List<CompletableFuture<Void>> answers =
-        doubtful.stream()
-            .filter(it -> found.size() <= limit || BY_NAME.compare(it, found.getLast()) < 0)
-            .map(it ->
-                exists(it.getRoute())
-                    .thenAccept(exists -> {
-                      if (exists) {
-                        all.add(it);
-                      }
-                    }))
-            .toList();
-    return Futures.all(answers).thenApply(_ -> all.stream().sorted(BY_NAME).toList());
-  }
-
-  private CompletableFuture<Boolean> exists(Route route) {
+    Route route = database.getRoute();
     return shards
-        .call(route.getShard(), ShardCalls.DESCRIBE, route, DESCRIBE_TIMEOUT)
-        .handle((_, thrown) -> {
-          if (thrown != null && Failure.of(thrown).code() != Code.NOT_FOUND) {
+        .read(route.getShard(), ShardCalls.DESCRIBE, route, DESCRIBE_TIMEOUT)
+        .thenApply(object -> Optional.of(object.getDatabase()))
+        .exceptionally(thrown -> {
+          Failure failure = Failure.of(thrown);
+          if (failure.code() != Code.NOT_FOUND && failure.code() != Code.MOVED) {
             throw Code.UNAVAILABLE.because(
-                "a database is being deleted, and its shard is out of reach");
+                database.getName() + " is being changed, and its shard is out of reach");
           }
-          return thrown == null;
+          return Optional.of(database).filter(_ -> Forwarding.mayBeElsewhere(failure));
         });
   }
 

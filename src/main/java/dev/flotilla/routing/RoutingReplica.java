@@ -110,7 +110,7 @@ public final class RoutingReplica {
   private void serveEdgesAndHosts() {
     Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
-    Listings listings = new Listings(log.map(), rounds, shards);
+    Listings listings = new Listings(log, rounds, shards);
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));

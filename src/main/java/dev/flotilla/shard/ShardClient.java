@@ -75,6 +75,16 @@ public final class ShardClient {
     return callAfresh(shard, method, _ -> request, timeout);
   }
 
+  /** For a request that changes nothing. It asks a second time if the leader is lost meanwhile. */
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
+      int shard, Method<Q, A> method, Q request, Duration timeout) {
+    return call(shard, method, request, timeout)
+        .exceptionallyCompose(thrown ->
+            Failure.of(thrown).code() == Code.OUTCOME_UNKNOWN
+                ? call(shard, method, request, timeout)
+                : CompletableFuture.failedFuture(thrown));
+  }
+
   /** Makes the request anew for each member that it is sent to, from the time that is left. */
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> callAfresh(
       int shard, Method<Q, A> method, Function<Duration, Q> request, Duration timeout) {

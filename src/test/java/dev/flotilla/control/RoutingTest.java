@@ -18,6 +18,7 @@ import dev.flotilla.sim.World;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Segment;
@@ -111,6 +112,27 @@ class RoutingTest {
     assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(rig.shards.holds(app)).isTrue();
     assertThat(rig.list("site-1-a")).containsExactly(app, other);
+  }
+
+  @Test
+  void aListShowsNoCreateOrChangeThatIsNeverPublished() {
+    Database app = rig.create("app");
+    Database last = rig.create("last");
+    rig.runSeconds(1);
+    world.machine("site-2-a").disk().setSyncTime(Duration.ofSeconds(2));
+    world.machine("site-3-a").disk().setSyncTime(Duration.ofSeconds(2));
+    // They fill more than a page.
+    IntStream.range(0, 50).forEach(i -> rig.send(rig.creating("ghost-" + i)));
+    ChangeDatabase.Builder change = ChangeDatabase.newBuilder().setAccount(app.getAccount());
+    rig.call(
+        rig.sequencer(),
+        ControlCalls.CHANGE_DATABASE,
+        change.setName("app").setBlockWrites(true).build());
+    world.runFor(Duration.ofMillis(100));
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+
+    assertThat(rig.lookUp("site-1-a", "ghost-49").getDatabasesList()).isNotEmpty();
+    assertThat(rig.list("site-1-a")).containsExactly(app, last);
   }
 
   @Test

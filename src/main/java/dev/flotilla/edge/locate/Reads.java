@@ -12,7 +12,6 @@ import dev.flotilla.wire.catalog.Placement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Calls that change no data. A lost answer is only a refusal, and never an unknown outcome. */
 public final class Reads {
@@ -38,16 +37,12 @@ public final class Reads {
   /** Asks a second time if the leader is lost meanwhile. */
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromShard(
       int shard, Method<Q, A> method, Q request) {
-    return ifLost(
-        shards.call(shard, method, request, SHARD_TIMEOUT),
-        _ -> fromShardOnce(shard, method, request, SHARD_TIMEOUT));
+    return unavailableIfLost(shards.read(shard, method, request, SHARD_TIMEOUT));
   }
 
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromShardOnce(
       int shard, Method<Q, A> method, Q request, Duration timeout) {
-    return ifLost(
-        shards.call(shard, method, request, timeout),
-        lost -> failedFuture(Code.UNAVAILABLE.because(lost.getMessage())));
+    return unavailableIfLost(shards.call(shard, method, request, timeout));
   }
 
   /** The shards that this node has heard of. */
@@ -55,13 +50,13 @@ public final class Reads {
     return shards.directory().known();
   }
 
-  private static <A> CompletableFuture<A> ifLost(
-      CompletableFuture<A> call, Function<Failure, CompletableFuture<A>> recover) {
+  private static <A> CompletableFuture<A> unavailableIfLost(CompletableFuture<A> call) {
     return call.exceptionallyCompose(thrown -> {
       Failure failure = Failure.of(thrown);
-      return failure.code() == Code.OUTCOME_UNKNOWN
-          ? recover.apply(failure)
-          : failedFuture(failure);
+      return failedFuture(
+          failure.code() == Code.OUTCOME_UNKNOWN
+              ? Code.UNAVAILABLE.because(failure.getMessage())
+              : failure);
     });
   }
 }
