@@ -30,6 +30,9 @@ public final class FeedReader {
   private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  /** Megabytes take many round trips on a connection that has been idle. */
+  private static final Duration DISTANT_TIMEOUT = Duration.ofSeconds(6);
+
   /** A log that lacks more entries than this is left to catch up, and is not asked for routes. */
   public static final int FAR_BEHIND = 20_000;
 
@@ -114,7 +117,7 @@ public final class FeedReader {
     List<Map.Entry<Source, Standing>> nearestFirst =
         offers.entrySet().stream()
             .map(Map.Entry::copyOf)
-            .sorted(comparingInt(offer -> context.self().distanceTo(offer.getKey().node())))
+            .sorted(comparingInt(offer -> distanceTo(offer.getKey())))
             .toList();
     offers.clear();
     CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
@@ -141,9 +144,10 @@ public final class FeedReader {
             .setHorizon(log.horizon())
             .setDistant(!source.node().region().equals(context.self().region()))
             .build();
+    Duration timeout = read.getDistant() && isFarBehind() ? DISTANT_TIMEOUT : TIMEOUT;
     Futures.on(
         context.loop(),
-        context.network().call(source.node().name(), source.method(), read, TIMEOUT),
+        context.network().call(source.node().name(), source.method(), read, timeout),
         segment -> onPage(source, read.getCursor(), segment, done),
         _ -> {
           if (!closed && !log.isWhole() && failures < RETRIES_IN_COPY) {
@@ -181,13 +185,28 @@ public final class FeedReader {
     if (closed || !log.accept(previous, slice, target)) {
       done.complete(null);
     } else if (rest.isEmpty()) {
-      readPage(source, 0, done);
+      readPage(nearerThan(source), 0, done);
     } else {
       context
           .loop()
           .schedule(
               Duration.ZERO, () -> takeSlices(source, Positions.of(slice.getLast()), rest, done));
     }
+  }
+
+  /** Turns to a nearer node that has got well ahead during a long read, but not in a copy. */
+  private Source nearerThan(Source current) {
+    long wellAhead = log.published().getSequence() + FAR_BEHIND;
+    return offers.entrySet().stream()
+        .filter(offer -> log.isWhole() && offer.getValue().getPublished() > wellAhead)
+        .map(Map.Entry::getKey)
+        .filter(source -> distanceTo(source) < distanceTo(current))
+        .findFirst()
+        .orElse(current);
+  }
+
+  private int distanceTo(Source source) {
+    return context.self().distanceTo(source.node());
   }
 
   private void takeLastPage(Position previous, Segment segment) {

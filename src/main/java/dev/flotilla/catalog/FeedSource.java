@@ -1,28 +1,59 @@
 package dev.flotilla.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Segment;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves a log to a {@link FeedReader}, a page at a time. */
 public final class FeedSource {
   private static final int PAGE_ENTRIES = 1_000;
   private static final int DISTANT_PAGE_ENTRIES = 4_000;
 
+  /** A distant reader must gain on the feed, though it can ask only once in each round trip. */
+  private static final int DISTANT_ANSWER_BYTES = 4 << 20;
+
+  private final Loop loop;
   private final CatalogLog log;
   private final Trimmer trimmer;
 
-  public FeedSource(CatalogLog log, Trimmer trimmer) {
+  public FeedSource(Loop loop, CatalogLog log, Trimmer trimmer) {
+    this.loop = loop;
     this.log = log;
     this.trimmer = trimmer;
   }
 
   /** The last page also holds the whole tail, so that a reader can swap tails in one step. */
-  public Segment readWithTail(Read read) {
-    return read(read, read.getDistant() ? DISTANT_PAGE_ENTRIES : PAGE_ENTRIES, true);
+  public CompletableFuture<Segment> readWithTail(Read read) {
+    return read.getDistant()
+        ? extend(read, read(read, DISTANT_PAGE_ENTRIES, true))
+        : completedFuture(read(read, PAGE_ENTRIES, true));
+  }
+
+  /** Adds what the reader would ask for next, a page in each turn, but never the last page. */
+  private CompletableFuture<Segment> extend(Read first, Segment pages) {
+    if (!pages.getMore() || pages.getSerializedSize() >= DISTANT_ANSWER_BYTES) {
+      return completedFuture(pages);
+    }
+    Read next =
+        Read.newBuilder()
+            .setCursor(Positions.of(pages.getEntriesList().getLast()))
+            .setHorizon(pages.hasRestart() ? pages.getRestart() : first.getHorizon())
+            .build();
+    return CompletableFuture.supplyAsync(
+            () -> read(next, DISTANT_PAGE_ENTRIES, false),
+            task -> loop.schedule(Duration.ZERO, task))
+        .thenCompose(page ->
+            page.getMore() && !page.hasRestart()
+                ? extend(first, pages.toBuilder().mergeFrom(page).build())
+                : completedFuture(pages));
   }
 
   /** For a sequencer, whose loop has no time for large pages. */

@@ -102,7 +102,7 @@ public final class Control {
         ApiTokenName::getAccount,
         office -> office.accounts::revokeToken);
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
-    FeedSource source = new FeedSource(log, trimmer);
+    FeedSource source = new FeedSource(context.loop(), log, trimmer);
     context
         .network()
         .serve(FeedCalls.READ_SEQUENCER, (_, read) -> completedFuture(source.readPublished(read)));

@@ -33,6 +33,9 @@ final class FeedStream {
   /** Enough that an entry seldom waits for an answer from a distant site before it leaves. */
   private static final int MAX_IN_FLIGHT = 16;
 
+  /** At a high rate a batch is several messages, and peers that missed one would have to ask. */
+  private static final int NEARLY_CURRENT = MAX_ENTRIES * MAX_IN_FLIGHT / 2;
+
   private final Term term;
   private final CatalogLog log;
   private final String replica;
@@ -158,7 +161,7 @@ final class FeedStream {
       }
       sent = through;
       // What a replica is sent while it catches up would only make its peers think themselves fed.
-      if (sent == stored) {
+      if (stored - sent <= NEARLY_CURRENT) {
         append.addAllPassOnTo(passOnTo);
       }
     }

@@ -34,7 +34,7 @@ final class Shortage {
     this.policy = policy;
   }
 
-  /** A ledger shard for each of the first sites, and then data shards, host by host in turn. */
+  /** Ledger shards, spread over regions and sites, and then data shards, host by host in turn. */
   List<Wanted> wanted(List<Node> hosts, List<Placement> placements) {
     List<String> ledgerSites = new ArrayList<>();
     ListMultimap<String, ShardLoad> data = ArrayListMultimap.create();
@@ -50,14 +50,14 @@ final class Shortage {
     Map<String, Collection<Node>> sites = Multimaps.index(hosts, Node::site).asMap();
     List<Wanted> wanted = new ArrayList<>();
     Multiset<String> lacking = HashMultiset.create();
-    sites.forEach((site, own) -> {
+    for (Node host : regionsInTurn(hosts)) {
       if (ledgerSites.size() < Math.min(MAX_LEDGER_SHARDS, sites.size())
-          && !ledgerSites.contains(site)) {
-        ledgerSites.add(site);
-        wanted.add(new Wanted(own.iterator().next(), true));
+          && !ledgerSites.contains(host.site())) {
+        ledgerSites.add(host.site());
+        wanted.add(new Wanted(host, true));
       }
-      lacking.add(site, lacking(own.size(), data.get(site)));
-    });
+    }
+    sites.forEach((site, own) -> lacking.add(site, lacking(own.size(), data.get(site))));
     for (int turn = 0; !lacking.isEmpty(); turn++) {
       for (Node host : hosts) {
         if (led.count(host.name()) <= turn && lacking.remove(host.site())) {
@@ -66,6 +66,13 @@ final class Shortage {
       }
     }
     return wanted;
+  }
+
+  /** The first host of each region, then the second of each, and so on. */
+  private static List<Node> regionsInTurn(List<Node> hosts) {
+    Multiset<String> seen = HashMultiset.create();
+    ListMultimap<Integer, Node> byTurn = Multimaps.index(hosts, it -> seen.add(it.region(), 1));
+    return List.copyOf(byTurn.values());
   }
 
   /**

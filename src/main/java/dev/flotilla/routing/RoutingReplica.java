@@ -69,6 +69,8 @@ public final class RoutingReplica {
       status.addStuck(
           "the routing replica is copying the catalog, and is at entry %d of at least %d"
               .formatted(published, log.horizon().getTrimmed()));
+    } else if (reader.isFarBehind()) {
+      status.addStuck("the routing replica is far behind the feed, and is reading from its peers");
     } else if (!voter.remembers()) {
       status.addStuck(
           "the routing replica's disk is new or may be old, and it needs answers from more of the"
@@ -97,12 +99,12 @@ public final class RoutingReplica {
   }
 
   private void serveFeed() {
-    FeedSource source = new FeedSource(log, trimmer);
+    FeedSource source = new FeedSource(context.loop(), log, trimmer);
     Network network = context.network();
     network.serve(FeedCalls.INQUIRE, (_, inquiry) -> voter.inquire(inquiry));
     network.serve(FeedCalls.APPEND, voter::append);
     network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
-    network.serve(FeedCalls.READ, (_, read) -> completedFuture(source.readWithTail(read)));
+    network.serve(FeedCalls.READ, (_, read) -> source.readWithTail(read));
     Mender mender = new Mender(context, Space.ROUTING, log);
     network.listen(FeedCalls.SCRUB, (_, sample) -> mender.compare(sample));
   }
@@ -125,7 +127,7 @@ public final class RoutingReplica {
     serve(RoutingCalls.HEARTBEAT, (host, beat) -> completedFuture(heartbeats.receive(host, beat)));
   }
 
-  /** A replica with no map refuses, so that its callers turn to one that has. */
+  /** A replica with no map is as good as down, so that its callers try all of the others. */
   private <Q extends MessageLite, A extends MessageLite> void serve(
       Method<Q, A> method, Network.Handler<Q, A> handler) {
     context
@@ -134,7 +136,7 @@ public final class RoutingReplica {
             method,
             (from, request) -> {
               if (!log.isWhole() || log.last().getSequence() == 0 || reader.isFarBehind()) {
-                throw Code.UNAVAILABLE.because("the routing replica does not have the catalog yet");
+                throw Code.UNREACHABLE.because("the routing replica does not have the catalog yet");
               }
               return handler.handle(from, request);
             });

@@ -67,7 +67,7 @@ class RoutingTest {
 
     world.runUntil(() -> rig.status("site-3-a").getFeedSequence() > 1_000);
     assertThat(world.awaitFailure(rig.askAfterRound("site-3-a", "app")).code())
-        .isEqualTo(Code.UNAVAILABLE);
+        .isEqualTo(Code.UNREACHABLE);
     rig.awaitHealth();
     assertThat(rig.lookUp("site-3-a", "app").getDatabasesList()).containsExactly(app);
     assertThat(fromCentre).hasValueLessThanOrEqualTo(FeedReader.FAR_BEHIND);

@@ -4,12 +4,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.routing.Placements;
+import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.status.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What only fleets of many sites and nodes show. {@link Census} runs them at full size. */
@@ -81,6 +86,34 @@ class LargeFleetTest {
         world.machine(victim).restart();
       }
       assertThat(demand.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void aRegionWhoseReplicasHaveNoMapAsksTheOthers() {
+    try (Fleet fleet = FOUR_REGIONS.boot(1)) {
+      World world = fleet.world();
+      List<String> region = names(world, "region-3");
+      List<String> replicas =
+          region.stream().filter(it -> world.topology().node(it).has(Role.ROUTING)).toList();
+      for (String replica : replicas) {
+        world.machine(replica).crash();
+        world.machine(replica).disk().wipe();
+      }
+      String edge = region.getLast();
+      world.machines().stream()
+          .map(Machine::name)
+          .filter(other -> !region.contains(other))
+          .forEach(other -> replicas.forEach(replica -> world.network().cut(replica, other)));
+      replicas.forEach(replica -> world.machine(replica).restart());
+      world.runFor(ofSeconds(2));
+
+      CompletableFuture<Placements> answer =
+          new RoutingClient(world.machine(edge).context())
+              .call(RoutingCalls.PLACEMENTS, PlacementsQuery.getDefaultInstance(), ofSeconds(1));
+      world.runUntil(answer::isDone);
+
+      assertThat(answer.join().getShardsList()).isNotEmpty();
     }
   }
 
