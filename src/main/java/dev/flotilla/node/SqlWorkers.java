@@ -20,13 +20,14 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads that run SQL. There are many more than cores, so that the kernel shares the cores
- * between heavy queries and their neighbours. But a query usually takes less time than waking a
+ * The threads that run SQL. There are many more than cores, so that no query waits for the end of
+ * a long one. But a query usually takes less time than waking a
  * thread, so one worker takes a whole turn's queries, and another joins only when the queue has
  * stalled or stays long.
  *
- * <p>An account's tasks may hold only as many threads as are still free. The workers of heavy tasks
- * together weigh as much as one thread, so any number of them leaves the loop its part of the core.
+ * <p>An account's tasks may hold only as many threads as are still free. Long requests take turns,
+ * as their {@link Pacer}s have them. Those that cannot be made to are demoted, to weigh as much as
+ * one thread together. So any number of either leaves the loop its part of the core.
  *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */
@@ -37,6 +38,9 @@ final class SqlWorkers implements Workers {
   /** How often the loop looks at a queue that is not empty. */
   private static final Duration WATCH = Duration.ofMillis(1);
 
+  /** A worker that has reported no progress in this long cannot be paced. */
+  private static final Duration SILENCE = Duration.ofMillis(20);
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private record Queued(Runnable task, long account, long nanos) {}
@@ -44,6 +48,10 @@ final class SqlWorkers implements Workers {
   private final NettyLoop loop;
   private final ThreadFactory threads;
   private final int maxThreads;
+  private final ThreadLocal<Worker> self = new ThreadLocal<>();
+
+  /** With this patience, long requests are offered a quarter of a core however busy it is. */
+  private final CoreLine line = new CoreLine(CORES, Pacer.SLICE.multipliedBy(4));
 
   // The loop's.
   private boolean dispatchDue;
@@ -57,7 +65,7 @@ final class SqlWorkers implements Workers {
   private final ListMultimap<Long, Queued> deferred = LinkedListMultimap.create();
   private int busy;
 
-  /** Those that will come for a task, and so not the demoted. */
+  /** Those that will come for a task, and so not those with a long one. */
   private int awake;
 
   private long progressNanos;
@@ -79,17 +87,23 @@ final class SqlWorkers implements Workers {
   }
 
   @Override
-  public void demote(Thread thread) {
+  public Pace pace() {
+    Worker worker = requireNonNull(self.get());
+    return worker.pacer.start(requireNonNull(worker.current).account());
+  }
+
+  @Override
+  public void demoteIfSilent(Thread thread) {
     lock.lock();
     try {
       for (Worker worker : workers) {
-        if (worker.thread.equals(thread) && worker.current != null && !worker.demoted) {
+        if (worker.thread.equals(thread) && !worker.demoted && worker.isSilent()) {
+          worker.stepAside();
           worker.demoted = true;
-          awake--;
+          List<Worker> demoted = workers.stream().filter(it -> it.demoted).toList();
+          demoted.forEach(it -> requireNonNull(it.niceness).shareWith(demoted.size()));
         }
       }
-      List<Worker> heavy = workers.stream().filter(worker -> worker.demoted).toList();
-      heavy.forEach(worker -> requireNonNull(worker.niceness).shareWith(heavy.size()));
     } finally {
       lock.unlock();
     }
@@ -173,18 +187,36 @@ final class SqlWorkers implements Workers {
 
   private final class Worker {
     final Thread thread = threads.newThread(this::work);
+    final Pacer pacer = new Pacer(line, this::stepAside);
     private final Condition bed = lock.newCondition();
 
     // Guarded by the lock.
     @Nullable Niceness niceness;
     @Nullable Queued current;
     boolean demoted;
+    private boolean aside;
 
     boolean runsFor(long account) {
       return current != null && current.account() == account;
     }
 
+    boolean isSilent() {
+      return current != null && pacer.isSilentFor(SILENCE);
+    }
+
+    /** Stops counting as awake, until its task ends. */
+    void stepAside() {
+      lock.lock();
+      try {
+        awake -= aside ? 0 : 1;
+        aside = true;
+      } finally {
+        lock.unlock();
+      }
+    }
+
     private void work() {
+      self.set(this);
       Niceness own = new Niceness();
       for (Queued next; (next = take(own)) != null; ) {
         next.task().run();
@@ -208,6 +240,8 @@ final class SqlWorkers implements Workers {
           workers.remove(this);
           return null;
         }
+        awake += aside ? 1 : 0;
+        aside = false;
         current = awaitTask();
         busy++;
         progressNanos = loop.nanoTime();

@@ -83,6 +83,11 @@ final class Connection implements Backing {
   }
 
   @Override
+  public void onProgress() {
+    engine.onProgress();
+  }
+
+  @Override
   public boolean isOverLimit() {
     return engine.isOverLimit();
   }

@@ -43,6 +43,7 @@ final class Engine {
   private @Nullable Connection writer;
 
   // What the current turn has done.
+  private Workers.Pace pace = Workers.Pace.FREE;
   private List<Commit> commits = List.of();
   private @Nullable DamagedPageException damage;
 
@@ -108,6 +109,10 @@ final class Engine {
   }
 
   // Calls from SQLite, through a connection.
+
+  void onProgress() {
+    pace.onProgress();
+  }
 
   boolean tryLock(Connection connection) {
     if (!mayWrite()) {
@@ -186,7 +191,7 @@ final class Engine {
     if (stopped) {
       return;
     }
-    boolean finished = run.advance();
+    boolean finished = advance(run);
     running = null;
 
     Turn.Outcome outcome;
@@ -207,6 +212,15 @@ final class Engine {
       }
     }
     report(request, outcome);
+  }
+
+  private boolean advance(Session.Run run) {
+    try (Workers.Pace started = node.workers.pace()) {
+      pace = started;
+      return run.advance();
+    } finally {
+      pace = Workers.Pace.FREE;
+    }
   }
 
   private Turn.Dropped abandon(Request request, Failure cause) {

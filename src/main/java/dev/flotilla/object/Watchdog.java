@@ -16,8 +16,8 @@ import java.util.List;
  * ticks, so a pause of the whole process is blamed on nobody.
  *
  * <ul>
- *   <li>A heavy request's worker is demoted. Its edge is told, and will not send it again if this
- *       node is lost. One that crashes SQLite is heavy too, because the JVM is set to run on for
+ *   <li>A heavy request's worker is demoted if it cannot be paced. Its edge is told, and will not
+ *       send it again if this node is lost. One that crashes SQLite is heavy too, because the JVM is set to run on for
  *       half a second.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
@@ -92,8 +92,10 @@ final class Watchdog {
     }
     if (++it.runningTicks == HEAVY_TICKS) {
       heavy.increment();
-      workers.demote(worker);
       tellEdge(request);
+    }
+    if (it.runningTicks >= HEAVY_TICKS) {
+      workers.demoteIfSilent(worker);
     }
     if (nowNanos - request.deadlineNanos >= 0 && ++it.overdueTicks == GRACE_TICKS) {
       abandoned.increment();

@@ -2,11 +2,27 @@ package dev.flotilla.object;
 
 import java.util.concurrent.Executor;
 
-/** The threads that run SQL. Use it, and its executors, on the loop only. */
+/** The threads that run SQL. Use it, and its executors, on the loop only, but for {@link #pace}. */
 public interface Workers {
+  /** One request's use of a worker, until it ends or waits for the write lock. */
+  interface Pace extends AutoCloseable {
+    Pace FREE = () -> {};
+
+    /** Call it often. It makes a long request wait while others have their turns. */
+    void onProgress();
+
+    @Override
+    default void close() {}
+  }
+
   /** Runs an account's tasks, which may wait while it has its share of the threads. */
   Executor of(long account);
 
-  /** Says that this worker has a heavy task, which should not take the core from light ones. */
-  default void demote(Thread worker) {}
+  /** For a worker that is about to run a request. */
+  default Pace pace() {
+    return Pace.FREE;
+  }
+
+  /** Lowers the priority of a worker with a heavy request, if that reports no progress. */
+  default void demoteIfSilent(Thread worker) {}
 }

@@ -61,4 +61,7 @@ public interface Backing {
   default long account() {
     return 0;
   }
+
+  /** Called every few microseconds while SQLite works. It may wait, to give others the core. */
+  default void onProgress() {}
 }

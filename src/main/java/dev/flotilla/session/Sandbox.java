@@ -93,6 +93,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   @Override
   public void checkProgress() {
     if (terms != null) {
+      backing.onProgress();
       terms.check();
     }
   }

@@ -1,0 +1,90 @@
+package dev.flotilla.node;
+
+import dev.flotilla.object.Workers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+
+/**
+ * Makes one worker's long requests give way. After each slice of CPU time a request goes to the
+ * back of the {@link CoreLine}, and within a slice it yields to whatever has woken meanwhile. A
+ * short request only has the clock read. It belongs to its worker.
+ */
+final class Pacer implements Workers.Pace {
+  static final Duration SLICE = Duration.ofMillis(1);
+
+  /** The kernel may leave a thread that has just woken waiting for some milliseconds. */
+  private static final long LOOK_NANOS = 200_000;
+
+  /** A turn stops yielding once it has lasted this long, or a busy core would starve it. */
+  private static final Duration YIELDING = SLICE.multipliedBy(2);
+
+  private static final long NOT_READ = -1;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final CoreLine line;
+  private final Runnable onLong;
+  private long account;
+  private long sliceStartCpuNanos;
+  private long yieldsUntilNanos;
+  private boolean hasCore;
+
+  // Other threads read these.
+  private volatile long nextLookNanos;
+  private volatile boolean inLine;
+
+  /** {@code onLong} runs each time that a request joins the line. */
+  Pacer(CoreLine line, Runnable onLong) {
+    this.line = line;
+    this.onLong = onLong;
+  }
+
+  Pacer start(long account) {
+    this.account = account;
+    sliceStartCpuNanos = NOT_READ;
+    nextLookNanos = System.nanoTime() + LOOK_NANOS;
+    return this;
+  }
+
+  @Override
+  @SuppressWarnings("ThreadPriorityCheck") // Only waits depend on the yield, and no result.
+  public void onProgress() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextLookNanos < 0) {
+      return;
+    }
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    if (sliceStartCpuNanos == NOT_READ) {
+      sliceStartCpuNanos = cpuNanos;
+      yieldsUntilNanos = nowNanos;
+    } else if (cpuNanos - sliceStartCpuNanos >= SLICE.toNanos()) {
+      sliceStartCpuNanos = cpuNanos;
+      awaitTurn();
+    } else if (nowNanos - yieldsUntilNanos < 0) {
+      Thread.yield();
+    }
+    nextLookNanos = System.nanoTime() + LOOK_NANOS;
+    inLine = false;
+  }
+
+  private void awaitTurn() {
+    close();
+    onLong.run();
+    inLine = true;
+    hasCore = line.await(account);
+    yieldsUntilNanos = System.nanoTime() + YIELDING.toNanos();
+  }
+
+  @Override
+  public void close() {
+    if (hasCore) {
+      hasCore = false;
+      line.giveBack();
+    }
+  }
+
+  /** Whether the request has gone this long without a chance to give way. For any thread. */
+  boolean isSilentFor(Duration time) {
+    return !inLine && System.nanoTime() - nextLookNanos > time.toNanos();
+  }
+}
