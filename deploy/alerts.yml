@@ -35,6 +35,13 @@ groups:
           summary: "{{ $labels.instance }} is stuck; flotilla status says why."
           runbook: A stuck shard
 
+      - alert: DatabaseInQuarantine
+        expr: max(flotilla_quarantined) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A database's SQL has crashed a host; flotilla status names it.
+          runbook: A database in quarantine
+
       - alert: DiskFilling
         expr: >-
           flotilla_disk_free_bytes / flotilla_disk_size_bytes < 0.1

@@ -3,8 +3,10 @@ import { execFile } from "node:child_process";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
-import { Cluster } from "./support/cluster.js";
+import type { Database } from "./support/account.js";
+import { Cluster, flotilla } from "./support/cluster.js";
 import { assertError } from "./support/http.js";
+import type { Node } from "./support/node.js";
 import { eventually } from "./support/wait.js";
 
 const cluster = await Cluster.plan("crash");
@@ -14,20 +16,76 @@ await promisify(execFile)("gcc", ["-shared", "-fPIC", "-o", library, source]);
 process.env.LD_PRELOAD = library;
 await cluster.up();
 
-it("a statement that crashes its leader is not sent to the next, and the shard goes on", async () => {
-  const database = await cluster.newDatabase("CREATE TABLE t AS SELECT 1 AS x");
-  const leader = await cluster.leaderOf(database);
-  const edge = cluster.edgeAt(leader) + 1;
+const CRASH = "UPDATE t SET x = acosh(x + 1)";
+const SCHEMA = "CREATE TABLE t AS SELECT 1 AS x";
+const ENDLESS = "WITH n (i) AS (VALUES (1) UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
 
-  const reply = await database.probe(edge, "UPDATE t SET x = acosh(x + 1)");
+const status = () => flotilla("status", "--dir", cluster.dir);
 
-  assertError(reply, 503, /leader was lost while it ran this long request/);
-  assert.deepEqual(await database.column("SELECT x FROM t", edge), [1]);
+async function restartOnlyVictim(victim: Node): Promise<void> {
   await eventually(() => {
     assert.deepEqual(
       cluster.nodes.filter((node) => !node.isRunning),
-      [leader],
+      [victim],
     );
     return Promise.resolve();
   });
+  await victim.start();
+  await cluster.healthy();
+}
+
+/** Starts a statement that never ends, and returns once the leader is running it. */
+async function keepBusy(database: Database, leader: Node): Promise<void> {
+  const heavy = () => leader.metric("flotilla_objects_heavy_requests_total");
+  const before = await heavy();
+  void database.probe(cluster.edgeAt(leader) + 1, ENDLESS).catch(() => undefined);
+  await eventually(async () => {
+    assert.ok((await heavy()) > before);
+  });
+}
+
+async function neighbourOn(leader: Node): Promise<Database> {
+  return eventually(async () => {
+    const database = await cluster.newDatabase(SCHEMA, cluster.edgeAt(leader));
+    assert.equal(await cluster.leaderOf(database), leader);
+    return database;
+  });
+}
+
+it("SQL that crashes its leader kills no other, however often it is sent, until it is released", async () => {
+  const database = await cluster.newDatabase(SCHEMA);
+  const { id } = await cluster.locate(database);
+  const leader = await cluster.leaderOf(database);
+  const edge = cluster.edgeAt(leader) + 1;
+  const neighbour = await neighbourOn(leader);
+  await keepBusy(neighbour, leader);
+
+  assertError(await database.probe(edge, CRASH), 503, /leader was lost while it ran this long/);
+  for (const retry of [edge, edge + 1, edge]) {
+    assertError(await database.probe(retry, CRASH), 403, /in quarantine, because its SQL crashed/);
+  }
+  assert.deepEqual(await neighbour.column("SELECT x FROM t", edge), [1]);
+  await restartOnlyVictim(leader);
+
+  assert.equal(await leader.metric("flotilla_quarantined"), 1);
+  assert.match(await status(), new RegExp(`In quarantine.*\\n  - ${id} .* crashed ${leader.name}`));
+  await flotilla("release", id, "--dir", cluster.dir);
+  assert.deepEqual(await database.column("SELECT x FROM t", edge), [1]);
+  await leader.kill();
+  await restartOnlyVictim(leader);
+  assert.doesNotMatch(await status(), /quarantine/);
 });
+
+for (const signal of ["SIGKILL", "SIGSEGV"] as const) {
+  it(`a ${signal} from outside is not blamed on the SQL that was running`, async () => {
+    const database = await cluster.newDatabase(SCHEMA);
+    const leader = await cluster.leaderOf(database);
+    await keepBusy(database, leader);
+
+    process.kill(leader.pid, signal);
+    await restartOnlyVictim(leader);
+
+    assert.deepEqual(await database.column("SELECT x FROM t"), [1]);
+    assert.doesNotMatch(await status(), /quarantine/);
+  });
+}

@@ -370,6 +370,32 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/quarantine/{id}:
+    delete:
+      operationId: releaseDatabase
+      summary: Let a database whose SQL crashed a host run SQL again
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - name: id
+          in: path
+          required: true
+          schema: { type: string }
+          example: 0b1f6c2e-7d0a-4c57-9a3e-5f2d8c41b6e9
+      responses:
+        "200":
+          description: No host keeps it in quarantine, except perhaps those that did not answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, unreachable]
+                properties:
+                  id: { type: string }
+                  unreachable: { type: array, items: { type: string } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/nodes/{node}:
     put:
       operationId: putNode
@@ -1545,6 +1571,7 @@ components:
         - feed_lag
         - stuck
         - changes
+        - quarantined
         - load
         - sites
         - nodes
@@ -1560,6 +1587,10 @@ components:
           description: How many entries the furthest routing replica in reach is behind.
         stuck: { type: array, items: { type: string } }
         changes: { type: array, items: { type: string } }
+        quarantined:
+          type: array
+          items: { type: string }
+          description: A sentence for each database whose SQL crashed a host. It begins with the id.
         load: { $ref: "#/components/schemas/Load" }
         sites:
           type: array

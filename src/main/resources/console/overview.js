@@ -26,7 +26,8 @@ export function overview(_, signal) {
     patch(
       fleet,
       verdict(status),
-      changes(status),
+      notice("bad", "In quarantine", status.quarantined),
+      notice("idle", "Under way", status.changes),
       charts(status.load),
       tiles(status),
       sites(status),
@@ -70,14 +71,17 @@ function verdict({ ready, stuck, nodes, shards, sequencer }) {
   );
 }
 
-/** @param {Status} status */
-function changes(status) {
-  const title = html("strong", {}, "Under way");
+/**
+ * @param {import("./parts.js").Tone} tone
+ * @param {string} title
+ * @param {string[]} sentences
+ */
+function notice(tone, title, sentences) {
   return html(
     "div",
-    { class: "notice idle", hidden: status.changes.length === 0 },
-    title,
-    list(status.changes),
+    { class: `notice ${tone}`, hidden: sentences.length === 0 },
+    html("strong", {}, title),
+    list(sentences),
   );
 }
 

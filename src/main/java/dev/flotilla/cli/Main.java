@@ -46,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       AuditCommand.class,
       ShardCommand.class,
+      ReleaseCommand.class,
       BenchCommand.class,
       CheckCommand.class,
     })

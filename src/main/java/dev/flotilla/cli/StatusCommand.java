@@ -24,7 +24,7 @@ final class StatusCommand implements Callable<Integer> {
     JsonNode status = target.admin().at("status").get();
     target.print(
         status,
-        nodes(status) + "\n\n" + shards(status) + "\n\n" + changes(status) + verdict(status));
+        nodes(status) + "\n\n" + shards(status) + "\n\n" + notices(status) + verdict(status));
     return status.path("stuck").isEmpty() ? 0 : STUCK;
   }
 
@@ -52,10 +52,13 @@ final class StatusCommand implements Callable<Integer> {
     };
   }
 
-  private static String changes(JsonNode status) {
-    return status.path("changes").isEmpty()
-        ? ""
-        : list("Under way:", status.path("changes")) + "\n\n";
+  private static String notices(JsonNode status) {
+    return notice("Under way:", status.path("changes"))
+        + notice("In quarantine, until `flotilla release ID`:", status.path("quarantined"));
+  }
+
+  private static String notice(String heading, JsonNode sentences) {
+    return sentences.isEmpty() ? "" : list(heading, sentences) + "\n\n";
   }
 
   private static Table shards(JsonNode status) {

@@ -77,12 +77,14 @@ public final class Host {
             quotas,
             meter,
             new Retention(context.loop(), routing),
+            new Quarantine(context),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
 
   public void start() {
+    services.quarantine().start();
     replicas.start();
     serve(context.network());
     Ledger.serve(context, number -> shard(number, LedgerShard.class));
@@ -96,6 +98,7 @@ public final class Host {
 
   public void describe(NodeStatus.Builder status) {
     replicas.describe(status);
+    services.quarantine().describe(status);
     for (ReplicaStatus.Builder replica : status.getReplicasBuilderList()) {
       Shard shard = shards.get(replica.getShard());
       if (shard != null) {

@@ -247,6 +247,11 @@ final class Leadership implements Home {
     return Code.UNAVAILABLE.because(reason);
   }
 
+  @Override
+  public void reportCrash(Database database) {
+    services.quarantine().announce(database, shard.replica().members());
+  }
+
   /** Why some database has been refused for this node's SQLite in this term, or empty. */
   String outdated() {
     return outdated;
@@ -262,6 +267,7 @@ final class Leadership implements Home {
     try {
       DatabaseObject object = objectAt(route);
       Grants.checkRead(query.getGrant(), object.database());
+      services.quarantine().check(route.getId());
       return repeats.run(query, object);
     } catch (Failure refusal) {
       return refuse(refusal);

@@ -21,4 +21,5 @@ record Services(
     Quotas quotas,
     Meter meter,
     Retention retention,
+    Quarantine quarantine,
     IntConsumer rebuild) {}

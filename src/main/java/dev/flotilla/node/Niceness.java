@@ -31,6 +31,10 @@ final class Niceness {
     }
   }
 
+  int threadId() {
+    return threadId;
+  }
+
   /** Makes threads of which this many weigh as much as one ordinary thread. */
   static ThreadFactory sharing(int threads, ThreadFactory factory) {
     return task ->

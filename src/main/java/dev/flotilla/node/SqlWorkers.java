@@ -20,10 +20,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads that run SQL. There are many more than cores, so that no query waits for the end of
- * a long one. But a query usually takes less time than waking a
- * thread, so one worker takes a whole turn's queries, and another joins only when the queue has
- * stalled or stays long.
+ * The threads that run SQL. There are many more than cores, so that no query waits for the end of a
+ * long one. But a query usually takes less time than waking a thread, so one worker takes a whole
+ * turn's queries, and another joins only when the queue has stalled or stays long.
  *
  * <p>An account's tasks may hold only as many threads as are still free. Long requests take turns,
  * as their {@link Pacer}s have them. Those that cannot be made to are demoted, to weigh as much as
@@ -42,13 +41,13 @@ final class SqlWorkers implements Workers {
   private static final Duration SILENCE = Duration.ofMillis(20);
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final ThreadLocal<Worker> SELF = new ThreadLocal<>();
 
   private record Queued(Runnable task, long account, long nanos) {}
 
   private final NettyLoop loop;
   private final ThreadFactory threads;
   private final int maxThreads;
-  private final ThreadLocal<Worker> self = new ThreadLocal<>();
 
   /** With this patience, long requests are offered a quarter of a core however busy it is. */
   private final CoreLine line = new CoreLine(CORES, Pacer.SLICE.multipliedBy(4));
@@ -88,7 +87,7 @@ final class SqlWorkers implements Workers {
 
   @Override
   public Pace pace() {
-    Worker worker = requireNonNull(self.get());
+    Worker worker = requireNonNull(SELF.get());
     return worker.pacer.start(requireNonNull(worker.current).account());
   }
 
@@ -104,6 +103,18 @@ final class SqlWorkers implements Workers {
           demoted.forEach(it -> requireNonNull(it.niceness).shareWith(demoted.size()));
         }
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public boolean hasCrashed(Thread thread) {
+    lock.lock();
+    try {
+      return workers.stream()
+          .filter(worker -> worker.thread.equals(thread) && worker.isSilent())
+          .anyMatch(worker -> Crashes.isReportedBy(requireNonNull(worker.niceness).threadId()));
     } finally {
       lock.unlock();
     }
@@ -216,7 +227,7 @@ final class SqlWorkers implements Workers {
     }
 
     private void work() {
-      self.set(this);
+      SELF.set(this);
       Niceness own = new Niceness();
       for (Queued next; (next = take(own)) != null; ) {
         next.task().run();

@@ -198,6 +198,10 @@ public final class DatabaseObject {
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
   }
 
+  void onCrashed() {
+    home.reportCrash(database);
+  }
+
   void onTurn(Turn turn) {
     if (turn.damage() != null && stopped == null) {
       stop(home.reportDamage(turn.damage()));

@@ -22,6 +22,9 @@ public interface Home {
   /** Gives the failure for the requests to a database that needs a newer SQLite than is here. */
   Failure reportOutdated(OlderSqliteException cause);
 
+  /** The database's SQL has crashed this node, which has a moment left to say so. */
+  void reportCrash(Database database);
+
   /** The object has stopped and has nothing left in the log, so another may take its place. */
   void forget(DatabaseObject object);
 }

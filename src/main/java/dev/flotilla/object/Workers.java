@@ -25,4 +25,9 @@ public interface Workers {
 
   /** Lowers the priority of a worker with a heavy request, if that reports no progress. */
   default void demoteIfSilent(Thread worker) {}
+
+  /** Whether this worker has crashed in native code, and so is about to end the process. */
+  default boolean hasCrashed(Thread worker) {
+    return false;
+  }
 }

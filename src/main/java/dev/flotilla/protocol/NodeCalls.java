@@ -6,6 +6,7 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.audit.AuditPage;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.Suspect;
 
 /** What every node serves. */
 public final class NodeCalls {
@@ -15,6 +16,14 @@ public final class NodeCalls {
   /** Served by edges. */
   public static final Method<AuditQuery, AuditPage> AUDIT =
       new Method<>(410, "node.audit", Lane.REQUEST, AuditQuery.parser(), AuditPage.parser());
+
+  /** One-way, to hosts: run no more of this database's SQL. */
+  public static final Method<Suspect, Empty> QUARANTINE =
+      new Method<>(420, "node.quarantine", Lane.REQUEST, Suspect.parser(), Empty.parser());
+
+  /** Served by hosts: run the SQL of the database with this id again. It can be repeated. */
+  public static final Method<Suspect, Empty> RELEASE =
+      new Method<>(421, "node.release", Lane.REQUEST, Suspect.parser(), Empty.parser());
 
   private NodeCalls() {}
 }

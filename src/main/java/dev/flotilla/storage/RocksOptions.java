@@ -56,7 +56,7 @@ final class RocksOptions implements AutoCloseable {
     return switch (space) {
       case LOG -> common(inOrderAfter(1 + Integer.BYTES), 64 * MIB);
       case ROUTING, CONTROL -> catalog();
-      case AUDIT -> common(4 * MIB);
+      case AUDIT, QUARANTINE -> common(4 * MIB);
       case STATE ->
           withMemtableBloom(common(64 * MIB))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)

@@ -11,5 +11,7 @@ public enum Space {
   /** A sequencer's own copy of the catalog. */
   CONTROL,
   /** The management calls that an edge has answered. */
-  AUDIT
+  AUDIT,
+  /** The databases whose SQL a host will not run. */
+  QUARANTINE
 }

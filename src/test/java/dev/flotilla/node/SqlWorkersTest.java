@@ -3,11 +3,13 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.runtime.NettyLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +65,7 @@ class SqlWorkersTest {
   }
 
   @Test
-  void demotedWorkersLoseTheirPriorityAndAreReplaced() {
+  void silentWorkersLoseTheirPriorityAndAreReplaced() {
     int ordinary = niceness();
     CompletableFuture<Void> release = new CompletableFuture<>();
     List<CompletableFuture<Integer>> heavy = new ArrayList<>();
@@ -72,12 +74,15 @@ class SqlWorkersTest {
       heavy.add(
           CompletableFuture.supplyAsync(
               () -> {
+                pool.pace();
                 worker.complete(Thread.currentThread());
                 release.join();
                 return niceness();
               },
               of(account)));
-      worker.thenAcceptAsync(pool::demote, loop).join();
+      worker.join();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(30));
+      worker.thenAcceptAsync(pool::demoteIfSilent, loop).join();
     }
     CompletableFuture<Integer> next = CompletableFuture.supplyAsync(() -> niceness(), workers);
     release.complete(null);

@@ -41,6 +41,7 @@ final class OperatorApi {
         "/organizations/{org}/databases/{name}/auth/tokens",
         (call, _) -> mintForDatabase(call));
     routes.addForOperator("POST", "/shards/{shard}/override", this::override);
+    routes.addForOperator("DELETE", "/quarantine/{id}", (call, _) -> release(call.get("id")));
   }
 
   private CompletableFuture<?> create(Body body) {
@@ -90,6 +91,13 @@ final class OperatorApi {
         .fleet()
         .override(shard)
         .thenApply(members -> Json.object().put("shard", shard).putPOJO("members", members));
+  }
+
+  private CompletableFuture<?> release(String id) {
+    return management
+        .fleet()
+        .release(id)
+        .thenApply(missed -> Json.object().put("id", id).putPOJO("unreachable", missed));
   }
 
   private CompletableFuture<?> mint(Routes.Call call) {

@@ -21,6 +21,7 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
+import dev.flotilla.wire.status.Suspect;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,6 +107,16 @@ public final class Fleet {
                     .filter(placement -> placement.getShard() == shard)
                     .findFirst()
                     .orElseThrow(() -> Code.NOT_FOUND.because("there is no shard " + shard))));
+  }
+
+  /**
+   * Ends a database's quarantine. Gives the hosts that did not answer, and so may still keep it.
+   */
+  public CompletableFuture<List<String>> release(String id) {
+    List<String> hosts =
+        context.topology().with(Role.HOST).stream().map(Topology.Node::name).toList();
+    return askAll(hosts, NodeCalls.RELEASE, Suspect.newBuilder().setId(id).build(), TIMEOUT)
+        .thenApply(answers -> hosts.stream().filter(host -> !answers.containsKey(host)).toList());
   }
 
   private CompletableFuture<FleetStatus> survey() {

@@ -7,6 +7,7 @@ import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param feedLag how many feed entries the furthest routing replica in reach is behind
  * @param stuck one sentence for each thing that is stuck, with the reason, gravest first
  * @param changes one sentence for each change of nodes or shards that is under way
+ * @param quarantined one sentence for each database whose SQL crashed a host
  */
 public record FleetStatus(
     boolean ready,
@@ -34,6 +36,7 @@ public record FleetStatus(
     long feedLag,
     List<String> stuck,
     List<String> changes,
+    List<String> quarantined,
     LoadSummary load,
     List<SiteState> sites,
     List<NodeState> nodes,
@@ -132,10 +135,25 @@ public record FleetStatus(
         lag,
         stuck,
         changes,
+        quarantined(reports),
         LoadSummary.of(reports.values()),
         sites(topology, reports),
         nodes,
         shards);
+  }
+
+  private static List<String> quarantined(Map<String, NodeStatus> reports) {
+    return reports.values().stream()
+        .flatMap(report -> report.getQuarantinedList().stream())
+        .map(it ->
+            "%s (%s) crashed %s at %s"
+                .formatted(
+                    it.getId(),
+                    it.getName(),
+                    it.getCrashedNode(),
+                    Instant.ofEpochMilli(it.getCrashedAtMillis())))
+        .distinct()
+        .toList();
   }
 
   private static List<SiteState> sites(Topology topology, Map<String, NodeStatus> reports) {
