@@ -56,6 +56,23 @@ floor from an entry that only b has, and b's disk is then lost, nobody can tell 
 disks. The test keeps those schedules, allows the override after them alone, and checks that it
 loses no acknowledged write.
 
+## Members that have left
+
+The rule waits for the voters of the newest membership that is *known* to be committed. Drains made
+that matter, since a removed member is then switched off for good. The fleet simulator found three
+stalls, and reading found a fourth. None was unsafe.
+
+| Stall | Fix |
+|---|---|
+| The one member that knew of the removal only asked for votes, and a recovering replica ignored that. | It asks a candidate back. |
+| The removed member knew, but was itself recovering with no record, so it answered nobody. | Every probe carries the committed membership. |
+| Only the leader knew that the removal was committed when the drain ended, and then it lost its disk. | A change ends with an entry that changes nothing. A leader appends a membership only after the last is committed, so a log that holds two proves the first. |
+| A member was removed while it was cut off, and all its peers were then drained. It stood for election for ever. | It asks the members that the catalog names. Their answer decides, not the catalog, which may be behind. |
+
+Two options were only reasoned about. Not waiting for nodes that the catalog calls drained would rest
+the rule's safety on the catalog. Ending a change once followers *say* that they know of the commit
+would need the commit index synced, which it never is.
+
 ## The override
 
 It moves the term up by 2^32. That puts the new history above any term that an absent member can

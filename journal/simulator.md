@@ -28,9 +28,23 @@ reaches a window of a few milliseconds between two overlapping faults in differe
 | Half-founded shards stayed on hosts, and in `status` as stuck, for ever. | `PROGRESS` | 3 in 1,000 | A founding that lost one message was abandoned, and nothing told the founders. |
 | Some shards were never scrubbed. | `PROGRESS` | 1 in 8,000 | When a pass took longer than the period, the lowest-numbered shard that was due always won. |
 | A live database vanished from one site's list. | `COMPLETE_LIST` | 1 in 120,000 | The list trusted a delete that had reached that site alone, and that was then dropped. |
+| A list showed a database that never came to exist. | `REFUSED_MEANS_NOTHING` | 1 in 50,000 | The same trust, in a create. A crash and an emptied store lost the entry, and the repeat made another database. |
+| A shard waited for ever for a drained member. | `PROGRESS`, `PLACER_RESTS` | 3 in 30,000 | See [the restart rule](restart-rule.md#members-that-have-left). |
+| A new node was refused by its peers until the centre came back. | `WORKS_WITHOUT_CENTRE` | 1 in 20,000 | It was acknowledged once published, which only the sequencer knew. It now waits until a write quorum knows. |
+| A read waited a second with nothing broken. | `WORKS_WITHOUT_CENTRE` | 1 in 50,000 | The edge remembered an idle shard's leader, which had been drained and switched off. |
+| A branch was acknowledged but never made. | | 1 in 20,000 | A delete hid the shard's verdict, and was then lost. The first fix waited for that delete. Reading it showed that a change to such a branch was acknowledged too, so now nothing is decided about a branch before its verdict. |
 
-For the last one, waiting until the delete is published or dropped was set aside: that can take as
-long as a central outage, and lists must work through one. The routing replica asks the object.
+For the lists, waiting until the entry is published or dropped was set aside: that can take as long
+as a central outage, and lists must work through one. The routing replica asks the object. The first
+fix did so for deletes alone, since a list may show a create that is not yet acknowledged. But it may
+not show one that is then lost.
+
+## Speed
+
+A profile was flat, with no method above 6%. The time was outside the code: with 24 threads in a heap
+of 6 GiB, collections stopped every thread for a fifth of the time, and stack traces for expected
+refusals took another 5%. A young generation of 12 GiB or more, huge pages, compact headers and no
+stack traces took it from about 1.7 to 3.8 seeds a second for each core. The flags were not measured one by one.
 
 ## Wrong guesses and mistakes
 
@@ -49,5 +63,10 @@ long as a central outage, and lists must work through one. The routing replica a
 - The lease check first fired on a resumed node that had granted a pre-vote and then answered a
   heartbeat, in one turn. Messages leave by peer, not in the order decided, so a promise now binds
   from the next instant.
+- "A move brings all of the history" failed in 5 of 50,000 seeds. The target serves before it reports
+  the arrival, and its clock was days ahead: replays showed it expiring exactly the revisions that were
+  missing. The check now allows that, and only under such a clock.
+- A failing seed was kept as a regression test, though it is another run on the next commit. Each fix has
+  a named scenario instead.
 - Twice the audit itself was wrong. It compared the ledger's count of databases without allowing for
   its lag, and the write that was to pass a limit sometimes shrank its own row.
