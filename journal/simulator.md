@@ -31,7 +31,7 @@ reaches a window of a few milliseconds between two overlapping faults in differe
 | A list showed a database that never came to exist. | `REFUSED_MEANS_NOTHING` | 1 in 50,000 | The same trust, in a create. A crash and an emptied store lost the entry, and the repeat made another database. |
 | A shard waited for ever for a drained member. | `PROGRESS`, `PLACER_RESTS` | 3 in 30,000 | See [the restart rule](restart-rule.md#members-that-have-left). |
 | A new node was refused by its peers until the centre came back. | `WORKS_WITHOUT_CENTRE` | 1 in 20,000 | It was acknowledged once published, which only the sequencer knew. It now waits until a write quorum knows. |
-| A read waited a second with nothing broken. | `WORKS_WITHOUT_CENTRE` | 1 in 50,000 | The edge remembered an idle shard's leader, which had been drained and switched off. |
+| A read waited a second with nothing broken. | `WORKS_WITHOUT_CENTRE` | 1 in 50,000 | The edge remembered an idle shard's leader, which had been drained and switched off. The first fix also ignored redirects to a draining node that the placement lacked, which kept a read waiting when the placement was the older news. |
 | A branch was acknowledged but never made. | | 1 in 20,000 | A delete hid the shard's verdict, and was then lost. The first fix waited for that delete. Reading it showed that a change to such a branch was acknowledged too, so now nothing is decided about a branch before its verdict. |
 
 For the lists, waiting until the entry is published or dropped was set aside: that can take as long

@@ -156,10 +156,12 @@ public final class ShardClient {
 
     void start() {
       String leader = leaders.get(shard);
-      if (leader != null) {
-        follow(leader);
-      } else {
+      if (leader == null) {
         tryNextMember();
+      } else if (context.topology().isActive(leader)) {
+        send(leader);
+      } else {
+        sendIfStillMember(leader);
       }
     }
 
@@ -184,17 +186,11 @@ public final class ShardClient {
     }
 
     /**
-     * A node that once led may have been drained since, and a machine that is off is slow to say
-     * so.
+     * It may have been drained since it last answered, and a machine that is off is slow to fail.
      */
-    private void follow(String leader) {
-      if (context.topology().isActive(leader)) {
-        send(leader);
-        return;
-      }
+    private void sendIfStillMember(String leader) {
       withPlacement(placement -> {
-        if (placement.getMembersList().contains(leader)
-            || placement.getWantedMembersList().contains(leader)) {
+        if (placement.getMembersList().contains(leader)) {
           send(leader);
         } else {
           leaders.remove(shard, leader);
@@ -229,16 +225,17 @@ public final class ShardClient {
         return;
       }
       leaders.remove(shard, node);
+      String hint = failure.hint();
       long now = context.loop().nanoTime();
       if (failure.code() == Code.NOT_LEADER && now - sentNanos > HELD.toNanos()) {
         searchStartNanos = now;
       }
       if (isOutOfTime()) {
         giveUp();
-      } else if (!redirected && !failure.hint().isEmpty() && !failure.hint().equals(node)) {
+      } else if (!redirected && !hint.equals(node) && context.topology().isInService(hint)) {
         // One redirect at a time, because during an election two members can name each other.
         redirected = true;
-        follow(failure.hint());
+        send(hint);
       } else {
         tryNextMember();
       }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardClientTest implements ShardClient.Directory {
   private final World world = new World(1, Topologies.of("edge", "a", "b", "c"));
@@ -25,6 +28,7 @@ class ShardClientTest implements ShardClient.Directory {
       Placement.newBuilder().addAllMembers(List.of("a", "b", "c")).build();
   private ShardClient client;
   private String leader = "";
+  private String hint = "";
   private CompletableFuture<Answer> reply = completedFuture(Answer.getDefaultInstance());
   private int asked;
 
@@ -39,7 +43,7 @@ class ShardClientTest implements ShardClient.Directory {
                   asked++;
                   return context.name().equals(leader)
                       ? reply
-                      : failedFuture(Code.NOT_LEADER.because(""));
+                      : failedFuture(new Failure(Code.NOT_LEADER, "", hint));
                 }));
     client = new ShardClient(world.context("edge"), this);
   }
@@ -84,8 +88,7 @@ class ShardClientTest implements ShardClient.Directory {
   void noCallWaitsForAFormerLeaderThatWasDrainedAndSwitchedOff() {
     leader = "a";
     world.await(call());
-    var draining = world.topology().node("a").toRecord().setState(State.DRAINING).setSequence(1);
-    world.context("edge").roster().adopt(draining.build());
+    hearThat("a", State.DRAINING);
     world.await(call());
     assertThat(asked).isEqualTo(2);
 
@@ -96,6 +99,25 @@ class ShardClientTest implements ShardClient.Directory {
     world.runFor(Duration.ofMillis(20));
 
     assertThat(call).isCompleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DRAINING, true", "DRAINED, false"})
+  void aRedirectCountsForMoreThanAnOldPlacementUnlessItNamesADrainedNode(
+      State state, boolean followed) {
+    placement = Placement.newBuilder().addAllMembers(List.of("b", "c")).build();
+    leader = "a";
+    hint = "a";
+    hearThat("a", state);
+    CompletableFuture<Answer> call = call();
+    world.runFor(Duration.ofMillis(20));
+
+    assertThat(call.isDone()).isEqualTo(followed);
+  }
+
+  private void hearThat(String node, State state) {
+    var record = world.topology().node(node).toRecord().setState(state).setSequence(1);
+    world.context("edge").roster().adopt(record.build());
   }
 
   private CompletableFuture<Answer> call() {
