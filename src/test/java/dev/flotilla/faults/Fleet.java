@@ -110,9 +110,11 @@ final class Fleet implements AutoCloseable {
   Machine newGuest(String site) throws IOException {
     int port = store.port() + 1;
     String name = "guest-" + (guests.size() + 1);
-    List<Role> roles = List.of(Role.EDGE, Role.ROUTING, Role.HOST);
     NodeEntry entry =
-        new NodeEntry(name, site, Layout.REGION, roles, null, null, port, port + 1, port + 2, null);
+        site.equals(Layout.CENTRAL)
+            ? Layout.node(name, site, site, List.of(Role.CONTROL), port)
+            : Layout.node(
+                name, site, Layout.REGION, List.of(Role.EDGE, Role.ROUTING, Role.HOST), port);
     List<NodeEntry> nodes = new ArrayList<>(file.nodes());
     nodes.add(entry);
     FleetFile view = file.with("catalog_url", store.url(store.port()));

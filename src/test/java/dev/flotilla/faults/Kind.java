@@ -48,7 +48,8 @@ enum Kind {
   ADD_NODE(stage -> Membership.addAndDrain(stage, stage.anyInSites().entry().site())),
   ADD_SITE(stage -> Membership.addAndDrain(stage, "new-site")),
   DRAIN_DEAD_NODE(Membership::drainTheDead),
-  REPLACE_NODE(Membership::replace);
+  REPLACE_NODE(Membership::replace),
+  REPLACE_CENTRE(Membership::replaceCentre);
 
   private interface Script {
     void play(Stage stage) throws IOException, InterruptedException;

@@ -22,7 +22,7 @@ enum Layout {
   PAIRS(3, List.of(List.of(EDGE, ROUTING, HOST), List.of(EDGE, ROUTING, HOST)));
 
   static final String REGION = "region-1";
-  private static final String CENTRAL = "central";
+  static final String CENTRAL = "central";
 
   private final int sites;
   private final List<List<Role>> site;
@@ -46,11 +46,12 @@ enum Layout {
       List<NodeEntry> nodes, String site, String region, List<List<Role>> members, int firstPort) {
     char letter = 'a';
     for (List<Role> roles : members) {
-      int port = firstPort + 3 * nodes.size();
-      Integer httpPort = roles.contains(EDGE) ? port + 2 : null;
-      String name = site + "-" + letter++;
-      nodes.add(
-          new NodeEntry(name, site, region, roles, null, null, port, port + 1, httpPort, null));
+      nodes.add(node(site + "-" + letter++, site, region, roles, firstPort + 3 * nodes.size()));
     }
+  }
+
+  static NodeEntry node(String name, String site, String region, List<Role> roles, int port) {
+    Integer httpPort = roles.contains(EDGE) ? port + 2 : null;
+    return new NodeEntry(name, site, region, roles, null, null, port, port + 1, httpPort, null);
   }
 }

@@ -9,7 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Nodes and sites that come and go. A guest joins for each change, and has left by its end. Joining
- * and draining are not faults, so they open no window and excuse nothing.
+ * and draining are not faults, so they excuse nothing but the drain of a control node.
  */
 final class Membership {
   private static final ReentrantLock GUEST_ROOM = new ReentrantLock(/* fair= */ true);
@@ -79,6 +79,28 @@ final class Membership {
           StoreFaults.sparing(
               () -> stage.outage("remove, empty and add again", List.of(founder), emptyIt));
           drain(stage, guest);
+        });
+  }
+
+  /** A new control node takes over from both founders, and hands back to them. */
+  static void replaceCentre(Stage stage) throws IOException, InterruptedException {
+    Fleet fleet = stage.fleet();
+    List<Machine> founders = fleet.machines(Machine::isCentral);
+    withGuest(
+        stage,
+        Layout.CENTRAL,
+        guest -> {
+          stage.linger(0, 5);
+          for (Machine founder : founders) {
+            stage.window("hand over from " + founder, Scope.CENTRE, () -> drain(stage, founder));
+          }
+          fleet.await(
+              "elected " + guest, status -> status.path("sequencer").asText().equals(guest.name()));
+          stage.linger(5, 15);
+          for (Machine founder : founders) {
+            fleet.register(founder, /* drain= */ false);
+          }
+          stage.window("hand over from " + guest, Scope.CENTRE, () -> drain(stage, guest));
         });
   }
 

@@ -113,6 +113,14 @@ public sealed interface Operation {
       implements Call {}
 
   /**
+   * What a downloaded copy of the object {@code id} held. A {@link Transaction} has it too.
+   *
+   * @param logHash the {@link List#hashCode} of its log
+   */
+  record Export(Exchange exchange, String id, int logLength, int logHash, List<String> damage)
+      implements Call {}
+
+  /**
    * An account's counters, or those of one of its databases.
    *
    * @param id empty for the account's
@@ -140,6 +148,24 @@ public sealed interface Operation {
       /** Deletes the small rows. */
       SHRINK,
       READ
+    }
+  }
+
+  /** Something that forbids a call while it is on. A run tries each on one database. */
+  enum Setting {
+    BLOCK_WRITES,
+    DELETE_PROTECTION,
+    /** A limit of one byte on the account. */
+    STORAGE_LIMIT
+  }
+
+  /** An attempt to turn a setting on or off. */
+  record Change(Exchange exchange, Name name, Setting setting, boolean on) implements Call {}
+
+  /** A call that the setting forbids. */
+  record SettingProbe(Exchange exchange, Name name, Setting setting) implements Call {
+    public boolean deletes() {
+      return setting == Setting.DELETE_PROTECTION;
     }
   }
 
@@ -180,7 +206,7 @@ public sealed interface Operation {
   record Move(Exchange exchange, Name name, int shard, boolean arrived, String calledOff)
       implements Call {}
 
-  /** The closing of a stream of the object {@code id}, after a statement has failed. */
+  /** The closing of a stream of the object {@code id}, after a cursor or a failed statement. */
   record Close(Exchange exchange, String id) implements Call {}
 
   /** A call that only prepares. */

@@ -5,6 +5,7 @@ import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Branch;
+import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
@@ -13,6 +14,7 @@ import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldGroupToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
+import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
@@ -47,6 +49,8 @@ final class ErrorRules {
             case Move move -> lives.named(move.name());
             case Lookup lookup -> lives.named(lookup.name());
             case LimitProbe probe -> lives.named(probe.name());
+            case Change change -> lives.named(change.name());
+            case SettingProbe probe -> lives.named(probe.name());
             default -> List.of();
           };
       for (Exchange exchange : operation.exchanges()) {
@@ -132,6 +136,7 @@ final class ErrorRules {
     for (Operation operation : evidence.all(Operation.class)) {
       boolean mayBlock =
           operation instanceof LimitProbe
+              || operation instanceof SettingProbe
               || (operation instanceof Create create && limited.contains(create.name().account()));
       for (Exchange exchange : operation.exchanges()) {
         boolean known =
@@ -143,9 +148,10 @@ final class ErrorRules {
                   operation instanceof OldGroupToken
                       || (operation instanceof TokenUse use && use.revoked());
               case 403 ->
-                  mayBlock
-                      ? exchange.blocked()
-                      : nameWasReused(operation, exchange, evidence.lives());
+                  (operation instanceof SettingProbe probe && probe.deletes())
+                      || (mayBlock
+                          ? exchange.blocked()
+                          : nameWasReused(operation, exchange, evidence.lives()));
               case 409 ->
                   operation instanceof Create
                       || operation instanceof Move

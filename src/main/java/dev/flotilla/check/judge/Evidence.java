@@ -10,6 +10,7 @@ import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Branch;
+import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A record in order of start, with the indexes that several judges share. */
 final class Evidence {
@@ -67,7 +69,11 @@ final class Evidence {
   }
 
   Set<String> limitedAccounts() {
-    return all(LimitProbe.class).stream().map(probe -> probe.name().account()).collect(toSet());
+    return Stream.concat(
+            all(LimitProbe.class).stream().map(LimitProbe::name),
+            all(Change.class).stream().map(Change::name))
+        .map(Name::account)
+        .collect(toSet());
   }
 
   List<Transaction> uploadsTo(Name name) {

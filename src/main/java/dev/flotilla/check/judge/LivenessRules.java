@@ -6,6 +6,7 @@ import static dev.flotilla.check.history.Micros.SECOND;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Chore;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
@@ -13,6 +14,7 @@ import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Move;
+import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
@@ -53,7 +55,10 @@ final class LivenessRules {
   static void availableWithoutCentre(Evidence evidence, Verdict verdict) {
     Timeline timeline = evidence.timeline();
     for (Operation operation : evidence.all(Operation.class)) {
-      if (isManagement(operation) || operation instanceof Chore || operation instanceof Move) {
+      if (isManagement(operation)
+          || operation instanceof Chore
+          || operation instanceof Move
+          || operation instanceof Change) {
         continue;
       }
       boolean reads =
@@ -93,7 +98,9 @@ final class LivenessRules {
   }
 
   private static boolean isManagement(Operation operation) {
-    return operation instanceof Create || operation instanceof Delete;
+    return operation instanceof Create
+        || operation instanceof Delete
+        || (operation instanceof SettingProbe probe && probe.deletes());
   }
 
   static void noHungCall(Evidence evidence, Verdict verdict) {

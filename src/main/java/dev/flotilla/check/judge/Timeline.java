@@ -53,6 +53,14 @@ final class Timeline {
     return centreWell(exchange, 0);
   }
 
+  /** The first time after {@code time} when the fleet has recovered from everything. */
+  long nextWell(long time) {
+    RangeSet<Long> unwell = TreeRangeSet.create(sitesUnwell);
+    unwell.addAll(centreUnwell);
+    Range<Long> spell = unwell.rangeContaining(time);
+    return spell == null ? time : spell.upperEndpoint();
+  }
+
   boolean clocksRight(long from, long to) {
     return !clocksWrong.intersects(Range.closed(from, to));
   }

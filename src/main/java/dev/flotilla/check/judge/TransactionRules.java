@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Branch;
+import dev.flotilla.check.history.Operation.Export;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.judge.Log.Claim;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Within one database. The log's positions are the only serial order that could explain a record,
@@ -199,6 +202,23 @@ final class TransactionRules {
         if (writer != null) {
           verdict.expect(writer.start() <= time + SKEW, "%s has the later %s", branch, writer);
         }
+      }
+    }
+  }
+
+  /** An export is sound, and its log is the beginning of the one that the audit found. */
+  static void exports(Evidence evidence, Verdict verdict) {
+    Map<String, List<Long>> audited = new HashMap<>();
+    evidence.all(Audit.class).forEach(audit -> audited.put(audit.id(), audit.log()));
+    for (Export export : evidence.all(Export.class)) {
+      verdict.expect(export.damage().isEmpty(), "damaged: %s", export);
+      List<Long> log = audited.get(export.id());
+      if (log != null) {
+        verdict.expect(
+            export.logLength() <= log.size()
+                && log.subList(0, export.logLength()).hashCode() == export.logHash(),
+            "its log is not the database's: %s",
+            export);
       }
     }
   }

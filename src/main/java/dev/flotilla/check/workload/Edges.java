@@ -11,8 +11,6 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
 import dev.flotilla.client.Result;
-import dev.flotilla.client.Trust;
-import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +33,7 @@ final class Edges implements AutoCloseable {
 
   private final List<EdgeClient> edges;
   private final JsonLines<Operation> history;
-  private final HttpClient sockets = HttpClient.newBuilder().sslContext(Trust.forJdk()).build();
+  private final Streaming streaming = new Streaming();
 
   Edges(ClusterFile cluster, Http http, JsonLines<Operation> history) {
     this.edges =
@@ -51,8 +49,8 @@ final class Edges implements AutoCloseable {
     return edges.get(ThreadLocalRandom.current().nextInt(edges.size()));
   }
 
-  SocketStream openSocket(EdgeClient edge, Database database) {
-    return new SocketStream(sockets, edge, database);
+  Streaming streaming() {
+    return streaming;
   }
 
   /** Makes a call and waits for it. The caller records it. */
@@ -92,6 +90,6 @@ final class Edges implements AutoCloseable {
 
   @Override
   public void close() {
-    sockets.shutdownNow();
+    streaming.close();
   }
 }

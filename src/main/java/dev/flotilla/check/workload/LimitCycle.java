@@ -1,14 +1,11 @@
 package dev.flotilla.check.workload;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.client.Sql;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -36,7 +33,7 @@ final class LimitCycle {
     this.tenant = tenant;
     this.ballast = tenant.mustCreate("ballast", setUp);
     this.probes = tenant.mustCreate("probes", setUp);
-    prepare(
+    tenant.prepare(
         ballast,
         setUp,
         Sql.of("CREATE TABLE IF NOT EXISTS ballast (cycle INTEGER PRIMARY KEY, pad BLOB)"),
@@ -46,19 +43,8 @@ final class LimitCycle {
             INSERT OR IGNORE INTO ballast (cycle) SELECT n FROM cycles\
             """,
             CYCLES));
-    prepare(probes, setUp, Sql.of("CREATE TABLE IF NOT EXISTS probe (n INTEGER PRIMARY KEY)"));
-  }
-
-  private void prepare(Database database, Deadline deadline, Sql... statements) {
-    Exchange exchange =
-        deadline.retry(
-            () ->
-                edges
-                    .chore(
-                        "make tables", edge -> database.at(edge).transaction(List.of(statements)))
-                    .exchange(),
-            Exchange::ok);
-    checkState(exchange.ok(), "cannot make the tables of %s: %s", database.name(), exchange);
+    tenant.prepare(
+        probes, setUp, Sql.of("CREATE TABLE IF NOT EXISTS probe (n INTEGER PRIMARY KEY)"));
   }
 
   Name anyDatabase() {

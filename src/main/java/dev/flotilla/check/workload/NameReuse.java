@@ -89,6 +89,7 @@ final class NameReuse {
               Exchange deletion = tenant.delete(name, generation, key);
               if (deletion.ok()) {
                 deletedBy.set(key);
+                onlookers.start(() -> Exports.export(edges, database));
                 edges
                     .all()
                     .forEach(edge -> onlookers.start(() -> transactions.read(database, edge)));

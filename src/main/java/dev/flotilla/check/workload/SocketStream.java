@@ -1,11 +1,10 @@
 package dev.flotilla.check.workload;
 
+import static dev.flotilla.check.workload.Hrana.JSON;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
@@ -27,11 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Hrana stream on a WebSocket of its own. Its replies take the form that they would have over
- * HTTP, so the same judges hear them. Arguments and results are integers.
+ * HTTP, so the same judges hear them.
  */
 final class SocketStream implements WebSocket.Listener, AutoCloseable {
-  private static final ObjectMapper JSON = new ObjectMapper();
-
   /** The errors of a whole pipeline. Any other is a statement's. */
   private static final Map<String, Integer> STATUSES =
       Map.of(
@@ -72,10 +69,7 @@ final class SocketStream implements WebSocket.Listener, AutoCloseable {
     List<CompletableFuture<JsonNode>> responses = new ArrayList<>();
     for (Sql sql : statements) {
       ObjectNode request = JSON.createObjectNode().put("type", "execute");
-      ArrayNode arguments = request.putObject("stmt").put("sql", sql.text()).putArray("args");
-      for (Object argument : sql.arguments()) {
-        arguments.addObject().put("type", "integer").put("value", String.valueOf(argument));
-      }
+      Hrana.putStatement(request, sql);
       responses.add(request(request));
     }
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
@@ -111,29 +105,19 @@ final class SocketStream implements WebSocket.Listener, AutoCloseable {
   private Reply<Answer> reply(List<JsonNode> responses) {
     List<Result> results = new ArrayList<>();
     for (JsonNode response : responses) {
-      String code = response.at("/error/code").asText();
-      String message = response.at("/error/message").asText();
-      Integer status = STATUSES.get(code);
+      Result.Failed error = Hrana.failed(response);
+      Integer status = STATUSES.get(error.code());
       if (status != null) {
-        return failure(status, code, message);
+        return failure(status, error.code(), error.message());
       }
-      results.add(response.has("error") ? new Result.Failed(code, message) : rows(response));
+      results.add(
+          response.has("error") ? error : Hrana.rows(response.requiredAt("/response/result/rows")));
     }
     return new Reply<>(200, headers, new Answer(null, results), "", "");
   }
 
   private Reply<Answer> failure(int status, String code, String message) {
     return new Reply<>(status, headers, null, code, message);
-  }
-
-  private static Result rows(JsonNode response) {
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (JsonNode row : response.requiredAt("/response/result/rows")) {
-      List<@Nullable Object> values = new ArrayList<>();
-      row.forEach(value -> values.add(value.required("value").asLong()));
-      rows.add(values);
-    }
-    return new Result.Rows(List.of(), rows, 0);
   }
 
   @Override

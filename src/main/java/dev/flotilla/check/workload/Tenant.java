@@ -22,15 +22,17 @@ import dev.flotilla.client.AccountClient.Grant;
 import dev.flotilla.client.AccountClient.Usage;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
+import dev.flotilla.client.Sql;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** An account of the run's own. Each method makes one call, and records it. */
+/** An account of the run's own. Its methods record their calls, unless they say otherwise. */
 final class Tenant {
   private static final String GROUP = "default";
   private static final Usage NO_USAGE = new Usage(0, 0, 0, 0, 0);
@@ -40,6 +42,7 @@ final class Tenant {
 
   private final Edges edges;
   private final String slug;
+  private final String adminToken;
   private final String apiToken;
   private volatile String groupToken;
   private volatile Name newest;
@@ -47,6 +50,7 @@ final class Tenant {
   /** Makes the account. A null limit means none. */
   Tenant(Edges edges, String adminToken, String purpose, @Nullable Long limitBytes) {
     this.edges = edges;
+    this.adminToken = adminToken;
     this.slug = "check-" + purpose + "-" + newKey().substring(0, 8);
     this.newest = name("none");
     this.apiToken =
@@ -169,11 +173,41 @@ final class Tenant {
     return creation.database();
   }
 
-  Exchange delete(Name name, int generation, String key) {
+  /** Makes tables that the run cannot do without. */
+  void prepare(Database database, Deadline deadline, Sql... statements) {
     Exchange exchange =
-        Edges.send(edges.any(), edge -> at(edge).deleteDatabase(name.database(), key)).exchange();
-    edges.record(new Delete(exchange, name, generation, key));
-    return exchange;
+        deadline.retry(
+            () ->
+                edges
+                    .chore(
+                        "make tables", edge -> database.at(edge).transaction(List.of(statements)))
+                    .exchange(),
+            Exchange::ok);
+    checkState(exchange.ok(), "cannot make the tables of %s: %s", database.name(), exchange);
+  }
+
+  Exchange delete(Name name, int generation, String key) {
+    return edges.record(new Delete(tryDelete(name, key), name, generation, key)).exchange();
+  }
+
+  /** The caller records it. */
+  Exchange tryDelete(Name name, String key) {
+    return Edges.send(edges.any(), edge -> at(edge).deleteDatabase(name.database(), key))
+        .exchange();
+  }
+
+  /** The caller records it. */
+  Exchange configure(Name name, JsonNode settings) {
+    return patch(path("/databases/" + name.database() + "/configuration"), apiToken, settings);
+  }
+
+  /** The caller records it. */
+  Exchange configureAccount(JsonNode settings) {
+    return patch("/admin/v1/organizations/" + slug, adminToken, settings);
+  }
+
+  private Exchange patch(String path, String token, JsonNode body) {
+    return Edges.send(edges.any(), edge -> edge.call("PATCH", path, token, body)).exchange();
   }
 
   void lookUp(EdgeClient via, Name name, Lookup.Way way) {

@@ -32,6 +32,7 @@ final class Transactions {
   private static final long VALUE_MASK = (1L << 40) - 1;
   private static final int THINK_MILLIS = 10;
   private static final int KEYED_ATTEMPTS = 3;
+  private static final int CURSOR_ODDS = 10;
 
   private static final Sql BEGIN = Sql.of("BEGIN");
   private static final Sql BEGIN_IMMEDIATE = Sql.of("BEGIN IMMEDIATE");
@@ -81,6 +82,7 @@ final class Transactions {
 
   void any(Database database) {
     Draft draft = new Draft(database, edges.any());
+    draft.overCursors = ThreadLocalRandom.current().nextInt(CURSOR_ODDS) == 0;
     int draw = ThreadLocalRandom.current().nextInt(100);
     if (draw < 45) {
       draft.autocommit(READ);
@@ -137,7 +139,7 @@ final class Transactions {
     return Collections.min(attempts.stream().map(Transactions::outcomeOf).toList());
   }
 
-  private static Outcome outcomeOf(Exchange commit) {
+  static Outcome outcomeOf(Exchange commit) {
     if (commit.ok()) {
       return Outcome.COMMITTED;
     }
@@ -160,6 +162,7 @@ final class Transactions {
     private final List<Exchange> exchanges = new ArrayList<>();
     private final List<Long> appends = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
+    private boolean overCursors;
     private int rows;
     private @Nullable String baton;
 
@@ -219,15 +222,11 @@ final class Transactions {
         }
       }
       finish(Outcome.ABORTED);
-      if (baton != null) {
-        var closed = Edges.send(edge, via -> database.at(via).stream(baton, List.of(), true));
-        edges.record(new Close(closed.exchange(), database.id()));
-      }
     }
 
     /** Like a client that does not look at its answers, it goes on after its stream is lost. */
     void overSocket() {
-      try (SocketStream socket = edges.openSocket(edge, database)) {
+      try (SocketStream socket = edges.streaming().openSocket(edge, database)) {
         for (List<Sql> statements : List.of(List.of(BEGIN_IMMEDIATE), writes(), List.of(COMMIT))) {
           take(statements, Edges.send(edge, _ -> socket.execute(statements)));
           Exchange last = exchanges.getLast();
@@ -242,7 +241,14 @@ final class Transactions {
     }
 
     private boolean stream(List<Sql> statements, boolean close) {
-      take(statements, Edges.send(edge, via -> database.at(via).stream(baton, statements, close)));
+      take(
+          statements,
+          Edges.send(
+              edge,
+              via ->
+                  overCursors
+                      ? edges.streaming().cursor(via, database, baton, statements)
+                      : database.at(via).stream(baton, statements, close)));
       return exchanges.getLast().ok();
     }
 
@@ -271,7 +277,12 @@ final class Transactions {
     }
 
     private Transaction finish(Outcome outcome) {
-      return edges.record(toTransaction(outcome));
+      Transaction transaction = edges.record(toTransaction(outcome));
+      if (baton != null) {
+        var closed = Edges.send(edge, via -> database.at(via).stream(baton, List.of(), true));
+        edges.record(new Close(closed.exchange(), database.id()));
+      }
+      return transaction;
     }
 
     private Transaction toTransaction(Outcome outcome) {

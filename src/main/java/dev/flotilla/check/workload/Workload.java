@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import java.io.IOException;
@@ -19,8 +20,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in four accounts of its own: one whose databases last, one that reuses
- * names, one that keeps crossing its storage limit, and one that rotates its group's tokens.
+ * One run against a cluster, in five accounts of its own: one whose databases last, one that reuses
+ * names, one that keeps crossing its storage limit, one that rotates its group's tokens, and one
+ * whose settings change.
  */
 public final class Workload implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
@@ -28,6 +30,7 @@ public final class Workload implements AutoCloseable {
 
   private static final int MAX_IN_FLIGHT = 2_000;
   private static final double USAGE_READINGS_PER_SECOND = 4;
+  private static final int EXPORT_PAUSE_MILLIS = 2_000;
 
   /** Past the limit on an idle transaction. */
   private static final int LONGEST_IDLE_MILLIS = 12_000;
@@ -47,6 +50,7 @@ public final class Workload implements AutoCloseable {
 
   private final Http http = new Http(MAX_IN_FLIGHT);
   private final List<Database> databases = new ArrayList<>();
+  private final List<Configuring> settings = new ArrayList<>();
   private final Load load;
   private final JsonLines<Operation> history;
   private final Edges edges;
@@ -55,6 +59,7 @@ public final class Workload implements AutoCloseable {
   private final Tenant reusing;
   private final Tenant limited;
   private final Tenant rotating;
+  private final Tenant configured;
   private final LimitCycle limitCycle;
   private final Rotation rotation;
   private final GroupRotation groupRotation;
@@ -71,11 +76,15 @@ public final class Workload implements AutoCloseable {
     reusing = new Tenant(edges, cluster.adminToken(), "reusing", null);
     limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
     rotating = new Tenant(edges, cluster.adminToken(), "rotating", null);
+    configured = new Tenant(edges, cluster.adminToken(), "configured", null);
     moving = new Moving(edges, cluster.adminToken());
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
     rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
     groupRotation = new GroupRotation(edges, rotating, rotating.mustCreate("db", setUp));
+    for (Setting setting : Setting.values()) {
+      settings.add(new Configuring(edges, configured, setting, setUp));
+    }
     template = withLog("template", setUp);
     for (int i = 0; i < load.databases(); i++) {
       databases.add(withLog("db-" + i, setUp));
@@ -107,6 +116,8 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> idleInTransactions(end));
       clients.start(() -> branching.chains(this::anyDatabase, end));
       clients.start(() -> branching.litters(template, end));
+      clients.start(() -> export(end));
+      settings.forEach(setting -> clients.start(() -> setting.run(end)));
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));
       clients.start(() -> moving.run(() -> anyDatabase().name(), end));
@@ -123,7 +134,7 @@ public final class Workload implements AutoCloseable {
   public void audit() {
     Auditor auditor = new Auditor(edges, Deadline.after(PATIENCE));
     try (Clients clients = new Clients()) {
-      for (Tenant tenant : List.of(lasting, reusing, limited, rotating)) {
+      for (Tenant tenant : List.of(lasting, reusing, limited, rotating, configured)) {
         clients.start(() -> auditor.audit(tenant));
       }
     }
@@ -154,10 +165,12 @@ public final class Workload implements AutoCloseable {
 
   /** A database to which something besides queries is likely to happen soon. */
   private Name anyOddity() {
-    return switch (ThreadLocalRandom.current().nextInt(7)) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return switch (random.nextInt(9)) {
       case 0 -> template.name();
       case 1 -> rotation.name();
       case 2, 3 -> lasting.newest();
+      case 4, 5 -> settings.get(random.nextInt(settings.size())).name();
       default -> reusing.newest();
     };
   }
@@ -167,6 +180,13 @@ public final class Workload implements AutoCloseable {
       case 0 -> lasting.readUsage(edges.any(), anyDatabase());
       case 1 -> reusing.readUsage(edges.any());
       default -> lasting.readUsage(edges.any());
+    }
+  }
+
+  private void export(Deadline end) {
+    while (!end.passed()) {
+      Exports.export(edges, anyDatabase());
+      Deadline.dawdle(EXPORT_PAUSE_MILLIS);
     }
   }
 

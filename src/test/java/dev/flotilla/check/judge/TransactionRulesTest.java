@@ -18,6 +18,7 @@ import static dev.flotilla.check.judge.Story.status;
 
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Branch;
+import dev.flotilla.check.history.Operation.Export;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
 import java.util.List;
@@ -247,5 +248,21 @@ class TransactionRulesTest {
   @Test
   void branchLosesWhatItInherited() {
     branchEndingAt(1, 10).add(auditOfBranch()).breaks(Judge.LINEARIZABLE, "the log ends at 0");
+  }
+
+  @Test
+  void anExportIsTheBeginningOfTheLog() {
+    Story story = new Story().commit(ok(1), put(1, 7)).commit(ok(3), put(2, 8)).audit(9, 7L, 8L);
+    story.add(new Export(ok(2), Story.ID, 1, List.of(7L).hashCode(), List.of())).isSound();
+    story
+        .add(new Export(ok(4), Story.ID, 2, List.of(6L, 8L).hashCode(), List.of()))
+        .breaks(Judge.EXPORTS, "not the database's");
+  }
+
+  @Test
+  void aDamagedExport() {
+    new Story()
+        .add(new Export(ok(2), Story.ID, 0, 1, List.of("slot 3")))
+        .breaks(Judge.EXPORTS, "damaged");
   }
 }
