@@ -235,6 +235,43 @@
         <version>3.3.1</version>
       </plugin>
       <plugin>
+        <!-- The console's scripts. -->
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <phase>prepare-package</phase>
+            <configuration>
+              <executable>${java.home}/bin/java</executable>
+              <includePluginDependencies>true</includePluginDependencies>
+              <arguments>
+                <argument>--enable-native-access=ALL-UNNAMED</argument>
+                <argument>-Djava.io.tmpdir=${project.build.directory}</argument>
+                <argument>-cp</argument>
+                <classpath>
+                  <dependency>com.caoccao.javet:swc4j</dependency>
+                </classpath>
+                <argument>src/build/StripTypes.java</argument>
+                <argument>src/main/typescript</argument>
+                <argument>${project.build.outputDirectory}/console</argument>
+              </arguments>
+            </configuration>
+          </execution>
+        </executions>
+        <dependencies>
+          <dependency>
+            <!-- This version holds every platform's library in one jar. -->
+            <groupId>com.caoccao.javet</groupId>
+            <artifactId>swc4j</artifactId>
+            <version>1.3.0</version>
+          </dependency>
+        </dependencies>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
         <configuration>

@@ -23,14 +23,12 @@ export default defineConfig(
     },
   },
   {
-    files: ["**/resources/console/*.js"],
+    files: ["**/main/typescript/*.ts"],
     languageOptions: {
       parserOptions: {
         projectService: false,
         project: `${import.meta.dirname}/console.tsconfig.json`,
       },
     },
-    // The compiler knows the browser's globals.
-    rules: { "no-undef": "off" },
   },
 );

@@ -46,8 +46,8 @@ Chromium 50 to 65 ms. Asking through one node in each site would save the edge i
 
 ## The console's language
 
-TypeScript needs a compiler in the build, or its output in the repository. JavaScript with JSDoc gets the same strict
-check in the lint, and the jar holds the very files that people edit. There is no framework: what one would be used for is
+It began as JavaScript with JSDoc types (commit dbb1d8c), because we believed that TypeScript needed Node in the build, or its output in
+the repository. But stripping types takes no checker, and swc4j does that from Maven; `tsc` stays in the lint. There is no framework: what one would be used for is
 to keep the focus while a table refreshes, and that is 40 lines.
 
 ## What following the runbook showed

@@ -1,14 +1,12 @@
 // The search for a database.
+import type { DatabasePage } from "#api";
 import { admin } from "./api.js";
 import { NONE, time } from "./format.js";
 import { box, heading, link, note, searchField } from "./parts.js";
 import { shardLink } from "./shards.js";
-import { pagedTable } from "./table.js";
+import { pagedTable, type Column } from "./table.js";
 
-/** @import { DatabasePage } from "#api" */
-
-/** @type {import("./table.js").Column<DatabasePage["databases"][number]>[]} */
-const COLUMNS = [
+const COLUMNS: Column<DatabasePage["databases"][number]>[] = [
   { title: "Database", cell: (it) => databaseLink(it.organization, it.name) },
   {
     title: "Account",
@@ -23,7 +21,6 @@ const COLUMNS = [
   { title: "Created", cell: (it) => time(it.created_at) },
 ];
 
-/** @type {import("./main.js").Page} */
 export function databases() {
   const query = searchField("q", "name, or account/name");
   const list = databaseTable(
@@ -47,25 +44,22 @@ export function databases() {
 }
 
 /**
- * @param {string[]} segments the call that lists them
- * @param {string} ifEmpty
- * @param {() => Record<string, string>} parameters
- * @param {HTMLElement[]} fields what the parameters come from
+ * @param segments the call that lists them
+ * @param fields what the parameters come from
  */
-export function databaseTable(segments, ifEmpty, parameters = () => ({}), fields = []) {
-  /** @param {string} cursor */
-  async function load(cursor) {
-    /** @type {DatabasePage} */
-    const page = await admin(segments, { ...parameters(), cursor });
+export function databaseTable(
+  segments: string[],
+  ifEmpty: string,
+  parameters: () => Record<string, string> = () => ({}),
+  fields: HTMLElement[] = [],
+) {
+  async function load(cursor: string) {
+    const page: DatabasePage = await admin(segments, { ...parameters(), cursor });
     return { rows: page.databases, cursor: page.next_cursor };
   }
   return pagedTable(COLUMNS, load, ifEmpty, fields);
 }
 
-/**
- * @param {string} organization
- * @param {string} name
- */
-export function databaseLink(organization, name) {
+export function databaseLink(organization: string, name: string) {
   return link(name, "database", { organization, name });
 }

@@ -1,23 +1,26 @@
 // Line charts of the samples that this tab has seen.
+import type { Load } from "#api";
 import { html, svg } from "./dom.js";
 import { count } from "./format.js";
+import type { Sample } from "./live.js";
 import { box } from "./parts.js";
 
-/** @import { Load } from "#api" */
-/** @import { Sample } from "./live.js" */
-/** @typedef {{ name: string, tone?: string, value: (load: Load) => number | null }} Series */
+interface Series {
+  name: string;
+  tone?: string;
+  value: (load: Load) => number | null;
+}
 
 const SHORTEST_MS = 30_000;
 
 /** A longer silence, as of a hidden tab, is left as a gap. */
 const GAP_MS = 12_000;
 
-/**
- * @param {Sample[]} samples
- * @param {Series[]} series
- * @param {(value: number | null) => string} format
- */
-export function chart(samples, series, format) {
+export function chart(
+  samples: Sample[],
+  series: Series[],
+  format: (value: number | null) => string,
+) {
   const end = samples.at(-1)?.time ?? 0;
   const span = Math.max(SHORTEST_MS, end - (samples[0]?.time ?? 0));
   const values = series.flatMap(({ value }) => samples.map(({ load }) => value(load) ?? 0));
@@ -53,20 +56,15 @@ export function chart(samples, series, format) {
   ];
 }
 
-/** The next round number with some room above `value`. @param {number} value */
-function roundUp(value) {
+/** The next round number with some room above `value`. */
+function roundUp(value: number) {
   const decade = 10 ** Math.floor(Math.log10(value));
   return decade * ([2, 4, 6, 8, 10].find((step) => step * decade > 1.1 * value) ?? 20);
 }
 
-/**
- * The stretches in which a series has values.
- * @param {Sample[]} samples
- * @param {Series["value"]} read
- */
-function runs(samples, read) {
-  /** @type {{ time: number, value: number }[][]} */
-  const found = [];
+/** The stretches in which a series has values. */
+function runs(samples: Sample[], read: Series["value"]) {
+  const found: { time: number; value: number }[][] = [];
   let last = -Infinity;
   for (const { time, load } of samples) {
     const value = read(load);

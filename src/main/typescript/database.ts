@@ -1,4 +1,5 @@
 // One database: what it is, where it lives, its branches, and a SQL box.
+import type { LocatedDatabase } from "#api";
 import { admin } from "./api.js";
 import { databaseLink, databaseTable } from "./databases.js";
 import { html, patch } from "./dom.js";
@@ -7,10 +8,7 @@ import { badge, box, facts, failure, heading, link, note, panel } from "./parts.
 import { shardLink } from "./shards.js";
 import { sqlBox } from "./sql.js";
 
-/** @import { LocatedDatabase } from "#api" */
-
-/** @type {import("./main.js").Page} */
-export function database(parameters) {
+export function database(parameters: URLSearchParams) {
   const organization = parameters.get("organization") ?? "";
   const name = parameters.get("name") ?? "";
   const path = ["organizations", organization, "databases", name];
@@ -33,8 +31,7 @@ export function database(parameters) {
   ];
 }
 
-/** @param {LocatedDatabase} it */
-function describe({ usage, configuration, parent, ...it }) {
+function describe({ usage, configuration, parent, ...it }: LocatedDatabase) {
   const guards = [
     configuration.block_reads && badge("bad", "Reads blocked"),
     configuration.block_writes && badge("warn", "Writes blocked"),

@@ -1,15 +1,10 @@
 // The small pieces that pages share.
-import { html } from "./dom.js";
+import { html, type Child } from "./dom.js";
 import { percent } from "./format.js";
 
-/** @import { Child } from "./dom.js" */
-/** @typedef {"idle" | "good" | "warn" | "bad"} Tone */
+export type Tone = "idle" | "good" | "warn" | "bad";
 
-/**
- * @param {string} title
- * @param {Child[]} children
- */
-export function panel(title, ...children) {
+export function panel(title: string, ...children: Child[]) {
   return html(
     "section",
     { class: "panel", "aria-label": title },
@@ -18,88 +13,54 @@ export function panel(title, ...children) {
   );
 }
 
-/**
- * @param {string} kind a class that lays the children out
- * @param {Child[]} children
- */
-export function box(kind, ...children) {
+/** @param kind a class that lays the children out */
+export function box(kind: string, ...children: Child[]) {
   return html("div", { class: kind }, ...children);
 }
 
-/**
- * @param {string} text
- * @param {Tone} [tone]
- */
-export function figure(text, tone) {
+export function figure(text: string, tone?: Tone) {
   return box(`figure ${tone ?? ""}`, text);
 }
 
-/** @param {Child[]} children */
-export function note(...children) {
+export function note(...children: Child[]) {
   return html("p", { class: "note" }, ...children);
 }
 
-/**
- * @param {Tone} tone
- * @param {string} text
- */
-export function badge(tone, text) {
+export function badge(tone: Tone, text: string) {
   return html("span", { class: `badge ${tone}` }, text);
 }
 
-/** @param {unknown} error */
-export function failure(error) {
+export function failure(error: unknown) {
   const text = error instanceof Error ? error.message : String(error);
   return html("div", { class: "notice bad", role: "alert" }, text);
 }
 
-/**
- * @param {number} used a share of a limit
- * @param {string} label
- */
-export function bar(used, label) {
+/** @param used a share of a limit */
+export function bar(used: number, label: string) {
   const tone = used >= 1 ? "bad" : used >= 0.8 ? "warn" : undefined;
   return html("progress", { value: used.toFixed(3), class: tone, "aria-label": label });
 }
 
-/**
- * @param {number} used a share of a limit
- * @param {string} label
- */
-export function share(used, label) {
+/** @param used a share of a limit */
+export function share(used: number, label: string) {
   return html("span", { class: "share" }, bar(used, label), percent(used));
 }
 
-/** @param {[string, Child][]} pairs */
-export function facts(pairs) {
+export function facts(pairs: [string, Child][]) {
   const terms = pairs.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]);
   return html("dl", { class: "facts" }, ...terms);
 }
 
-/**
- * @param {string} page
- * @param {Record<string, string>} parameters
- */
-export function address(page, parameters = {}) {
+export function address(page: string, parameters: Record<string, string> = {}) {
   return `#${page}?${new URLSearchParams(parameters).toString()}`;
 }
 
-/**
- * @param {string} text
- * @param {string} page
- * @param {Record<string, string>} [parameters]
- */
-export function link(text, page, parameters) {
+export function link(text: string, page: string, parameters?: Record<string, string>) {
   return html("a", { href: address(page, parameters) }, text);
 }
 
-/**
- * A field whose value is kept in the page's address, so that a reload or a link shows the same.
- * @template {HTMLInputElement | HTMLSelectElement} F
- * @param {F} field
- * @param {string} name
- */
-export function remembered(field, name) {
+/** A field whose value is kept in the page's address, so that a reload or a link shows the same. */
+export function remembered<F extends HTMLInputElement | HTMLSelectElement>(field: F, name: string) {
   const [page = "", query] = location.hash.slice(1).split("?");
   field.value = new URLSearchParams(query).get(name) ?? field.value;
   field.addEventListener("input", () => {
@@ -109,29 +70,17 @@ export function remembered(field, name) {
   return field;
 }
 
-/**
- * @param {string} name
- * @param {string} label
- */
-export function searchField(name, label) {
+export function searchField(name: string, label: string) {
   const attributes = { type: "search", placeholder: label, "aria-label": label, size: 30 };
   return remembered(html("input", { ...attributes, spellcheck: "false" }), name);
 }
 
-/**
- * @param {string} name
- * @param {string} label
- * @param {Record<string, string>} options each value, with its text
- */
-export function choice(name, label, options) {
+/** @param options each value, with its text */
+export function choice(name: string, label: string, options: Record<string, string>) {
   const items = Object.entries(options).map(([value, text]) => html("option", { value }, text));
   return remembered(html("select", { "aria-label": label }, ...items), name);
 }
 
-/**
- * @param {string} title
- * @param {Child[]} controls
- */
-export function heading(title, ...controls) {
+export function heading(title: string, ...controls: Child[]) {
   return box("row spread", html("h1", {}, title), box("row", ...controls));
 }

@@ -12,10 +12,8 @@ import { overview } from "./overview.js";
 import { address, badge, box, failure, note } from "./parts.js";
 import { shards } from "./shards.js";
 
-/**
- * Makes a page's content. The signal aborts when the page is left.
- * @typedef {(parameters: URLSearchParams, signal: AbortSignal) => Node[]} Page
- */
+/** Makes a page's content. The signal aborts when the page is left. */
+export type Page = (parameters: URLSearchParams, signal: AbortSignal) => Node[];
 
 const MENU = { overview, nodes, shards, accounts, databases, audit };
 const PAGES = new Map(Object.entries({ ...MENU, database }));
@@ -45,7 +43,7 @@ function showGate() {
   );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    session.open(token.value.trim()).then(showConsole, (/** @type {unknown} */ error) => {
+    session.open(token.value.trim()).then(showConsole, (error: unknown) => {
       patch(outcome, failure(error));
     });
   });
@@ -117,12 +115,7 @@ function showConsole() {
   });
 }
 
-/**
- * @param {HTMLElement} search
- * @param {HTMLElement[]} links
- * @param {HTMLElement} main
- */
-function listenForShortcuts(search, links, main) {
+function listenForShortcuts(search: HTMLElement, links: HTMLElement[], main: HTMLElement) {
   addEventListener("keydown", (event) => {
     const typing = document.activeElement?.matches("input, textarea, select");
     if (event.key === "Escape") {
@@ -165,17 +158,12 @@ function brand() {
   );
 }
 
-/**
- * @param {string} text
- * @param {() => void} onClick
- */
-function button(text, onClick) {
+function button(text: string, onClick: () => void) {
   const element = html("button", {}, text);
   element.addEventListener("click", onClick);
   return element;
 }
 
-/** @param {string} page */
-function titleOf(page) {
+function titleOf(page: string) {
   return page.charAt(0).toUpperCase() + page.slice(1);
 }

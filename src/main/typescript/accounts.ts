@@ -1,15 +1,16 @@
 // Accounts, against their storage limits.
+import type { OrganizationPage } from "#api";
 import { admin } from "./api.js";
 import { bytes, NONE } from "./format.js";
 import { badge, box, choice, heading, link, searchField, share } from "./parts.js";
-import { numbers, pagedTable } from "./table.js";
+import { numbers, pagedTable, type Column } from "./table.js";
 
-/** @import { OrganizationPage } from "#api" */
-/** @typedef {OrganizationPage["organizations"][number]} Account */
-/** @typedef {import("./table.js").Column<Account>} Column */
+type Account = OrganizationPage["organizations"][number];
 
-/** @type {Record<"account" | "state" | "databases" | "storage" | "limit" | "used" | "writes" | "read" | "audit", Column>} */
-export const ACCOUNT_COLUMNS = {
+export const ACCOUNT_COLUMNS: Record<
+  "account" | "state" | "databases" | "storage" | "limit" | "used" | "writes" | "read" | "audit",
+  Column<Account>
+> = {
   account: { title: "Account", cell: ({ slug }) => link(slug, "databases", { q: `${slug}/` }) },
   state: { title: "State", cell: state },
   databases: numbers("Databases", (it) => it.usage?.databases),
@@ -26,17 +27,18 @@ export const ACCOUNT_COLUMNS = {
   audit: { title: "Audit", cell: ({ slug }) => link("Calls", "audit", { organization: slug }) },
 };
 
-/** @type {import("./main.js").Page} */
 export function accounts() {
   const prefix = searchField("prefix", "Name starts with");
   const order = choice("order", "Order", { slug: "By name", fullest: "Closest to their limits" });
 
-  /** @param {string} cursor */
-  async function load(cursor) {
+  async function load(cursor: string) {
     prefix.disabled = order.value !== "slug";
     const start = prefix.value.trim().toLowerCase();
-    /** @type {OrganizationPage} */
-    const page = await admin(["organizations"], { order: order.value, prefix: start, cursor });
+    const page: OrganizationPage = await admin(["organizations"], {
+      order: order.value,
+      prefix: start,
+      cursor,
+    });
     return { rows: page.organizations, cursor: page.next_cursor };
   }
 
@@ -47,8 +49,7 @@ export function accounts() {
   return [heading("Accounts", prefix, order), box("panel", list)];
 }
 
-/** @param {Account} account */
-function state({ usage, storage_limit_bytes: limit }) {
+function state({ usage, storage_limit_bytes: limit }: Account) {
   if (!usage) {
     return badge("warn", "Usage unknown");
   }

@@ -1,36 +1,31 @@
 // Tables. However long a list is, the page holds only the rows that somebody has asked for.
-import { html, patch } from "./dom.js";
+import { html, patch, type Child } from "./dom.js";
 import { count } from "./format.js";
 import { box, failure, note } from "./parts.js";
 
-/** @import { Child } from "./dom.js" */
+export interface Column<T> {
+  title: string;
+  cell: (row: T) => Child;
+  /** What sorts by it. */
+  order?: (row: T) => number | string;
+  /** It is set to the right. */
+  number?: boolean;
+}
 
-/**
- * @template T
- * @typedef {object} Column
- * @property {string} title
- * @property {(row: T) => Child} cell
- * @property {(row: T) => number | string} [order] what sorts by it
- * @property {boolean} [number] it is set to the right
- */
-
-/**
- * @template T
- * @typedef {{ rows: T[], cursor: string | null }} Page
- */
+interface Page<T> {
+  rows: T[];
+  cursor: string | null;
+}
 
 const PAGE_ROWS = 100;
 const TYPING_MS = 150;
 const COLLATOR = new Intl.Collator("en", { numeric: true });
 
-/**
- * @template T
- * @param {string} title
- * @param {(row: T) => number | null | undefined} value
- * @param {(value: number | null | undefined) => string} format
- * @returns {Column<T>}
- */
-export function numbers(title, value, format = count) {
+export function numbers<T>(
+  title: string,
+  value: (row: T) => number | null | undefined,
+  format: (value: number | null | undefined) => string = count,
+): Column<T> {
   return {
     title,
     number: true,
@@ -39,28 +34,18 @@ export function numbers(title, value, format = count) {
   };
 }
 
-/**
- * @template T
- * @param {Column<T>[]} columns
- * @param {T[]} rows
- * @param {string} ifEmpty
- */
-export function table(columns, rows, ifEmpty) {
+export function table<T>(columns: Column<T>[], rows: T[], ifEmpty: string) {
   const head = columns.map((column) => header(column, column.title));
   return rows.length ? frame(head, html("tbody", {}, ...lines(columns, rows))) : note(ifEmpty);
 }
 
 /**
  * A table of rows that are all at hand and keep changing. Its headers sort it.
- * @template T
- * @param {Column<T>[]} columns
- * @param {(row: T) => number} urgency the order until a header is chosen, highest first
+ * @param urgency the order until a header is chosen, highest first
  */
-export function sortedTable(columns, urgency) {
-  /** @type {T[]} */
-  let rows = [];
-  /** @type {(row: T) => number | string} */
-  let order = urgency;
+export function sortedTable<T>(columns: Column<T>[], urgency: (row: T) => number) {
+  let rows: T[] = [];
+  let order: (row: T) => number | string = urgency;
   let descending = true;
   let shown = PAGE_ROWS;
   const body = html("tbody");
@@ -86,8 +71,7 @@ export function sortedTable(columns, urgency) {
     show(rows);
   });
 
-  /** @param {T[]} latest */
-  function show(latest) {
+  function show(latest: T[]) {
     rows = latest;
     const first = rows
       .map((row) => ({ row, key: order(row) }))
@@ -102,17 +86,14 @@ export function sortedTable(columns, urgency) {
   return { element: box("panel", frame(head, body), box("row spread", summary, more)), show };
 }
 
-/**
- * A table whose rows come from the edge a page at a time. A change to a field starts it again.
- * @template T
- * @param {Column<T>[]} columns
- * @param {(cursor: string) => Promise<Page<T>>} load
- * @param {string} ifEmpty
- * @param {HTMLElement[]} fields
- */
-export function pagedTable(columns, load, ifEmpty, fields = []) {
-  /** @type {Page<T>} */
-  let shown = { rows: [], cursor: "" };
+/** A table whose rows come from the edge a page at a time. A change to a field starts it again. */
+export function pagedTable<T>(
+  columns: Column<T>[],
+  load: (cursor: string) => Promise<Page<T>>,
+  ifEmpty: string,
+  fields: HTMLElement[] = [],
+) {
+  let shown: Page<T> = { rows: [], cursor: "" };
   let latest = 0;
   let typing = 0;
   const content = box("stack", note("Loading…"));
@@ -152,36 +133,19 @@ export function pagedTable(columns, load, ifEmpty, fields = []) {
   return box("stack", content, html("div", { class: "more" }, more));
 }
 
-/**
- * @param {number | string} a
- * @param {number | string} b
- */
-function compare(a, b) {
+function compare(a: number | string, b: number | string) {
   return typeof a === "number" ? a - Number(b) : COLLATOR.compare(a, String(b));
 }
 
-/**
- * @param {{ number?: boolean }} column
- * @param {Child} title
- */
-function header(column, title) {
+function header(column: { number?: boolean }, title: Child) {
   return html("th", { scope: "col", class: column.number && "number" }, title);
 }
 
-/**
- * @param {Node[]} head
- * @param {Node} body
- */
-function frame(head, body) {
+function frame(head: Node[], body: Node) {
   return box("scroll", html("table", {}, html("thead", {}, html("tr", {}, ...head)), body));
 }
 
-/**
- * @template T
- * @param {Column<T>[]} columns
- * @param {T[]} rows
- */
-function lines(columns, rows) {
+function lines<T>(columns: Column<T>[], rows: T[]) {
   return rows.map((row) =>
     html(
       "tr",

@@ -1,22 +1,16 @@
 // The SQL box. Each run mints a short token of its own, so each is on the audit list.
+import type { PipelineAnswer, StatementResult, Token, Value } from "#api";
 import { admin, call } from "./api.js";
 import { html, patch } from "./dom.js";
 import { bytes, counted, millis } from "./format.js";
 import { box, failure, note, panel } from "./parts.js";
 import { table } from "./table.js";
 
-/** @import { PipelineAnswer, StatementResult, Token, Value } from "#api" */
-
 const MAX_CELLS = 10_000;
 const MAX_ROWS = 500;
 const MAX_CHARACTERS = 500;
 
-/**
- * @param {string} organization
- * @param {string} name
- * @param {() => void} onRun
- */
-export function sqlBox(organization, name, onRun) {
+export function sqlBox(organization: string, name: string, onRun: () => void) {
   const editor = html("textarea", { rows: 4, spellcheck: "false", "aria-label": "Statement" });
   editor.value = "SELECT type, name, sql FROM sqlite_schema";
   const writes = html("input", { type: "checkbox" });
@@ -54,15 +48,8 @@ export function sqlBox(organization, name, onRun) {
   return box("sql", panel("SQL", editor, controls, output));
 }
 
-/**
- * @param {string} organization
- * @param {string} name
- * @param {string} sql
- * @param {boolean} mayWrite
- */
-async function execute(organization, name, sql, mayWrite) {
-  /** @type {Token} */
-  const { jwt } = await admin(
+async function execute(organization: string, name: string, sql: string, mayWrite: boolean) {
+  const { jwt }: Token = await admin(
     ["organizations", organization, "databases", name, "auth", "tokens"],
     { authorization: mayWrite ? "full-access" : "read-only", expiration: "5m" },
     { method: "POST" },
@@ -70,24 +57,22 @@ async function execute(organization, name, sql, mayWrite) {
   const requests = [{ type: "execute", stmt: { sql } }, { type: "close" }];
   const url = `/db/${encodeURIComponent(organization)}/${encodeURIComponent(name)}/v2/pipeline`;
   const start = performance.now();
-  /** @type {PipelineAnswer} */
-  const { results } = await call(url, jwt, { method: "POST", body: JSON.stringify({ requests }) });
+  const { results }: PipelineAnswer = await call(url, jwt, {
+    method: "POST",
+    body: JSON.stringify({ requests }),
+  });
   const result = results[0]?.response?.result;
   return result ? show(result, performance.now() - start) : [failure(results[0]?.error?.message)];
 }
 
-/**
- * @param {StatementResult} result
- * @param {number} tookMillis
- */
-function show({ cols, rows, affected_row_count }, tookMillis) {
+function show({ cols, rows, affected_row_count }: StatementResult, tookMillis: number) {
   if (cols.length === 0) {
     return [note(`${counted(affected_row_count, "row")} changed in ${millis(tookMillis)}.`)];
   }
   const shown = rows.slice(0, Math.min(MAX_ROWS, Math.ceil(MAX_CELLS / cols.length)));
   const columns = cols.map(({ name }, index) => ({
     title: name ?? "",
-    cell: (/** @type {Value[]} */ row) => cell(row[index]),
+    cell: (row: Value[]) => cell(row[index]),
   }));
   const cut = shown.length < rows.length ? ` The first ${shown.length} are shown.` : "";
   return [
@@ -96,8 +81,7 @@ function show({ cols, rows, affected_row_count }, tookMillis) {
   ];
 }
 
-/** @param {Value | undefined} value */
-function cell(value) {
+function cell(value: Value | undefined) {
   if (value?.base64 !== undefined) {
     return html(
       "span",

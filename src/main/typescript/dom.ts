@@ -1,34 +1,22 @@
 // The only code that makes nodes. A string always becomes text, never markup.
 
-/** @typedef {Node | string | false | null | undefined} Child */
-/** @typedef {Record<string, string | number | boolean | undefined>} Attributes */
+export type Child = Node | string | false | null | undefined;
 
-/**
- * @template {keyof HTMLElementTagNameMap} K
- * @param {K} tag
- * @param {Attributes} attributes
- * @param {Child[]} children
- */
-export function html(tag, attributes = {}, ...children) {
+type Attributes = Record<string, string | number | boolean | undefined>;
+
+export function html<K extends keyof HTMLElementTagNameMap>(
+  tag: K,
+  attributes: Attributes = {},
+  ...children: Child[]
+) {
   return fill(document.createElement(tag), attributes, children);
 }
 
-/**
- * @param {keyof SVGElementTagNameMap} tag
- * @param {Attributes} attributes
- * @param {Child[]} children
- */
-export function svg(tag, attributes, ...children) {
+export function svg(tag: keyof SVGElementTagNameMap, attributes: Attributes, ...children: Child[]) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-/**
- * @template {Element} E
- * @param {E} element
- * @param {Attributes} attributes
- * @param {Child[]} children
- */
-function fill(element, attributes, children) {
+function fill<E extends Element>(element: E, attributes: Attributes, children: Child[]) {
   for (const [name, value] of Object.entries(attributes)) {
     if (value !== undefined && value !== false) {
       element.setAttribute(name, String(value));
@@ -41,10 +29,8 @@ function fill(element, attributes, children) {
 /**
  * Gives `parent` these children by changing only what differs, so that a refresh keeps the focus,
  * the selection and the scroll. Listeners are not carried over, so the children must have none.
- * @param {Element} parent
- * @param {Child[]} children
  */
-export function patch(parent, ...children) {
+export function patch(parent: Element, ...children: Child[]) {
   const wanted = [...html("div", {}, ...children).childNodes];
   const present = [...parent.childNodes];
   wanted.forEach((next, index) => {
@@ -60,11 +46,7 @@ export function patch(parent, ...children) {
   }
 }
 
-/**
- * @param {ChildNode} old
- * @param {ChildNode} next
- */
-function change(old, next) {
+function change(old: ChildNode, next: ChildNode) {
   if (!(old instanceof Element && next instanceof Element) || old.tagName !== next.tagName) {
     old.replaceWith(next);
     return;

@@ -1,8 +1,11 @@
 // The fleet's status, asked for again and again while the tab is in view.
+import type { Load, Status } from "#api";
 import { admin } from "./api.js";
 
-/** @import { Load, Status } from "#api" */
-/** @typedef {{ time: number, load: Load }} Sample */
+export interface Sample {
+  time: number;
+  load: Load;
+}
 
 const PERIOD_MS = 2_000;
 
@@ -12,22 +15,16 @@ const PERIOD_MS_A_NODE = 5;
 const HISTORY_MS = 5 * 60_000;
 
 export const live = {
-  /** @type {Status | null} */
-  status: null,
-  /** @type {Sample[]} */
-  history: [],
-  /** Why the last call failed, if it did. @type {Error | null} */
-  error: null,
+  status: null as Status | null,
+  history: [] as Sample[],
+  /** Why the last call failed, if it did. */
+  error: null as Error | null,
 };
 
 const changes = new EventTarget();
 
-/**
- * Calls `show` now if there is a status, and after each later call, until `signal` aborts.
- * @param {(status: Status) => void} show
- * @param {AbortSignal} signal
- */
-export function watch(show, signal) {
+/** Calls `show` now if there is a status, and after each later call, until `signal` aborts. */
+export function watch(show: (status: Status) => void, signal: AbortSignal) {
   const listener = () => {
     if (live.status) {
       show(live.status);
@@ -37,8 +34,7 @@ export function watch(show, signal) {
   listener();
 }
 
-/** @param {() => void} onAttempt */
-export async function poll(onAttempt) {
+export async function poll(onAttempt: () => void) {
   for (;;) {
     const period = Math.max(PERIOD_MS, PERIOD_MS_A_NODE * (live.status?.nodes.length ?? 0));
     const next = new Promise((resolve) => setTimeout(resolve, period));
@@ -53,14 +49,13 @@ export async function poll(onAttempt) {
 
 async function refresh() {
   try {
-    /** @type {Status} */
-    const status = await admin(["status"], {}, { signal: AbortSignal.timeout(10_000) });
+    const status: Status = await admin(["status"], {}, { signal: AbortSignal.timeout(10_000) });
     const time = Date.now();
     const recent = live.history.filter((sample) => sample.time > time - HISTORY_MS);
     live.status = status;
     live.history = [...recent, { time, load: status.load }];
     live.error = null;
   } catch (error) {
-    live.error = /** @type {Error} */ (error);
+    live.error = error as Error;
   }
 }

@@ -1,14 +1,12 @@
 // The audit list of management calls.
+import type { AuditPage } from "#api";
 import { admin } from "./api.js";
 import { html, patch } from "./dom.js";
 import { time } from "./format.js";
 import { badge, box, choice, heading, note, searchField } from "./parts.js";
-import { pagedTable } from "./table.js";
+import { pagedTable, type Column } from "./table.js";
 
-/** @import { AuditPage } from "#api" */
-
-/** @type {import("./table.js").Column<AuditPage["entries"][number]>[]} */
-const COLUMNS = [
+const COLUMNS: Column<AuditPage["entries"][number]>[] = [
   { title: "Time", cell: (it) => time(it.time) },
   { title: "Caller", cell: (it) => it.caller },
   {
@@ -30,7 +28,6 @@ const COLUMNS = [
   { title: "Request id", cell: (it) => html("code", { class: "faint" }, it.request_id) },
 ];
 
-/** @type {import("./main.js").Page} */
 export function audit() {
   const organization = searchField("organization", "Account, then Enter");
   // Every edge may have to read its whole list, which is too much for each key press.
@@ -43,11 +40,9 @@ export function audit() {
   });
   const gaps = html("div", { class: "notice warn", hidden: true });
 
-  /** @param {string} cursor */
-  async function load(cursor) {
+  async function load(cursor: string) {
     const filters = { organization: organization.value.trim(), caller: caller.value };
-    /** @type {AuditPage} */
-    const page = await admin(["audit"], { ...filters, cursor });
+    const page: AuditPage = await admin(["audit"], { ...filters, cursor });
     gaps.hidden = page.unreachable.length === 0;
     patch(
       gaps,
@@ -60,10 +55,6 @@ export function audit() {
   return [heading("Audit", organization, caller), gaps, box("panel", list)];
 }
 
-/**
- * @param {Node | string} first
- * @param {string} second
- */
-function twoLines(first, second) {
+function twoLines(first: Node | string, second: string) {
   return box("", first, note(second));
 }

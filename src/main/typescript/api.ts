@@ -5,8 +5,8 @@ const TOKEN = "flotilla-admin-token";
 export const session = {
   isOpen: () => sessionStorage.getItem(TOKEN) !== null,
 
-  /** Throws unless the edge takes the token. @param {string} token */
-  async open(token) {
+  /** Throws unless the edge takes the token. */
+  async open(token: string) {
     await call("/admin/v1/routes", token, {});
     sessionStorage.setItem(TOKEN, token);
   },
@@ -18,43 +18,33 @@ export const session = {
 };
 
 class Refusal extends Error {
-  /**
-   * @param {Response} response
-   * @param {string} message
-   */
-  constructor(response, message) {
+  readonly status: number;
+
+  constructor(response: Response, message: string) {
     const id = response.status >= 500 && response.headers.get("x-request-id");
     super(id ? `${message} (request ${id})` : message);
     this.status = response.status;
   }
 }
 
-/**
- * @template T
- * @param {string} path
- * @param {string} token
- * @param {RequestInit} request
- * @returns {Promise<T>}
- */
-export async function call(path, token, request) {
+export async function call<T>(path: string, token: string, request: RequestInit): Promise<T> {
   const response = await fetch(path, { ...request, headers: { authorization: `Bearer ${token}` } });
-  /** @type {unknown} */
-  const body = await response.json();
+  const body: unknown = await response.json();
   if (!response.ok) {
-    throw new Refusal(response, /** @type {{ message: string }} */ (body).message);
+    throw new Refusal(response, (body as { message: string }).message);
   }
-  return /** @type {T} */ (body);
+  return body as T;
 }
 
 /**
  * An operator's call. Parameters that are empty are left out.
- * @template T
- * @param {string[]} segments the path below /admin/v1
- * @param {Record<string, string>} parameters
- * @param {RequestInit} request
- * @returns {Promise<T>}
+ * @param segments the path below /admin/v1
  */
-export async function admin(segments, parameters = {}, request = {}) {
+export async function admin<T>(
+  segments: string[],
+  parameters: Record<string, string> = {},
+  request: RequestInit = {},
+): Promise<T> {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   const path = `/admin/v1/${segments.map(encodeURIComponent).join("/")}?${query.toString()}`;
   try {

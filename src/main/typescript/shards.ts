@@ -1,14 +1,12 @@
 // Every shard, with those in trouble first.
+import type { ShardState } from "#api";
 import { html } from "./dom.js";
 import { bytes, NONE } from "./format.js";
 import { shardHealth, URGENCY } from "./health.js";
 import { live, watch } from "./live.js";
 import { badge, heading, link, searchField } from "./parts.js";
-import { numbers, sortedTable } from "./table.js";
+import { numbers, sortedTable, type Column } from "./table.js";
 
-/** @import { ShardState } from "#api" */
-
-/** @satisfies {Record<string, import("./table.js").Column<ShardState>>} */
 export const SHARD_COLUMNS = {
   shard: { title: "Shard", cell: (it) => shardLink(it.shard), order: (it) => it.shard },
   health: {
@@ -27,16 +25,14 @@ export const SHARD_COLUMNS = {
   databases: ofData("Databases", (it) => it.databases),
   size: ofData("Size", (it) => it.bytes, bytes),
   requests: ofData("Requests/s", (it) => it.requests_per_second),
-};
+} satisfies Record<string, Column<ShardState>>;
 
-/** @type {import("./main.js").Page} */
-export function shards(_, signal) {
+export function shards(_: URLSearchParams, signal: AbortSignal) {
   const filter = searchField("filter", "Filter by number, node or site");
   const list = sortedTable(Object.values(SHARD_COLUMNS), urgency);
   const show = () => {
     const wanted = filter.value.trim().toLowerCase();
-    /** @param {ShardState} it */
-    const matches = (it) =>
+    const matches = (it: ShardState) =>
       /^\d+$/.test(wanted)
         ? it.shard === Number(wanted)
         : [it.kind, it.home_site, ...it.members].join(" ").includes(wanted);
@@ -47,30 +43,22 @@ export function shards(_, signal) {
   return [heading("Shards", filter), list.element];
 }
 
-/** @param {number} shard */
-export function shardLink(shard) {
+export function shardLink(shard: number) {
   return link(String(shard), "shards", { filter: String(shard) });
 }
 
-/**
- * A figure that only a data shard's leader has.
- * @param {string} title
- * @param {(shard: ShardState) => number} value
- * @param {typeof bytes} [format]
- */
-function ofData(title, value, format) {
-  /** @param {ShardState} it */
-  const known = (it) => (it.leader && it.kind === "data" ? value(it) : null);
+/** A figure that only a data shard's leader has. */
+function ofData(title: string, value: (shard: ShardState) => number, format?: typeof bytes) {
+  const known = (it: ShardState) => (it.leader && it.kind === "data" ? value(it) : null);
   return numbers(title, known, format);
 }
 
-/** @param {ShardState} shard */
-function urgency(shard) {
+function urgency(shard: ShardState) {
   return URGENCY[shardHealth(shard).tone];
 }
 
-/** Each is named with its role, unless it is a plain follower. @param {ShardState} shard */
-function others({ members, leader, replicas }) {
+/** Each is named with its role, unless it is a plain follower. */
+function others({ members, leader, replicas }: ShardState) {
   return members
     .filter((member) => member !== leader)
     .map((member) => {

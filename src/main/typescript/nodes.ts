@@ -1,20 +1,15 @@
 // Every node, with those in trouble first.
+import type { Load, NodeState, Status } from "#api";
 import { html } from "./dom.js";
 import { bytes, millis, NONE } from "./format.js";
-import { nodeHealth, URGENCY } from "./health.js";
+import { nodeHealth, URGENCY, type Health } from "./health.js";
 import { live, watch } from "./live.js";
 import { badge, heading, link, searchField, share } from "./parts.js";
-import { numbers, sortedTable } from "./table.js";
+import { numbers, sortedTable, type Column } from "./table.js";
 
-/** @import { Load, NodeState, Status } from "#api" */
-/** @typedef {NodeState & { health: import("./health.js").Health, leads: number, sequencer: boolean }} Row */
+type Row = NodeState & { health: Health; leads: number; sequencer: boolean };
 
-/**
- * @param {string} title
- * @param {(load: Load) => number} used
- * @returns {import("./table.js").Column<Row>}
- */
-function shares(title, used) {
+function shares(title: string, used: (load: Load) => number): Column<Row> {
   return {
     title,
     number: true,
@@ -23,8 +18,7 @@ function shares(title, used) {
   };
 }
 
-/** @type {import("./table.js").Column<Row>[]} */
-const COLUMNS = [
+const COLUMNS: Column<Row>[] = [
   {
     title: "Node",
     cell: ({ name }) => link(name, "shards", { filter: name }),
@@ -47,8 +41,7 @@ const COLUMNS = [
   numbers("Feed lag", (it) => it.feed_lag),
 ];
 
-/** @type {import("./main.js").Page} */
-export function nodes(_, signal) {
+export function nodes(_: URLSearchParams, signal: AbortSignal) {
   const filter = searchField("filter", "Filter by name, site or role");
   const list = sortedTable(COLUMNS, (it) => URGENCY[it.health.tone]);
   const show = () => {
@@ -68,8 +61,7 @@ export function nodes(_, signal) {
   return [heading("Nodes", filter), list.element];
 }
 
-/** @param {Status} status */
-function rows(status) {
+function rows(status: Status) {
   const health = nodeHealth(status);
   const led = Map.groupBy(status.shards, (shard) => shard.leader);
   return status.nodes.map((node) => ({
@@ -80,7 +72,6 @@ function rows(status) {
   }));
 }
 
-/** @param {Row} node */
-function roles(node) {
+function roles(node: Row) {
   return node.sequencer ? [...node.roles, "sequencer"] : node.roles;
 }

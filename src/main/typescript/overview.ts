@@ -1,25 +1,33 @@
 // The first page: is anything wrong, and how hard is the fleet working?
+import type { Load, NodeState, OrganizationPage, Status } from "#api";
 import { ACCOUNT_COLUMNS } from "./accounts.js";
 import { admin } from "./api.js";
 import { chart } from "./chart.js";
 import { html, patch } from "./dom.js";
 import { bytes, count, counted, millis, sum } from "./format.js";
-import { nodeHealth } from "./health.js";
+import { nodeHealth, type Health } from "./health.js";
 import { live, watch } from "./live.js";
-import { badge, bar, box, failure, figure, heading, link, note, panel } from "./parts.js";
+import {
+  badge,
+  bar,
+  box,
+  failure,
+  figure,
+  heading,
+  link,
+  note,
+  panel,
+  type Tone,
+} from "./parts.js";
 import { SHARD_COLUMNS } from "./shards.js";
 import { table } from "./table.js";
-
-/** @import { Load, NodeState, OrganizationPage, Status } from "#api" */
-/** @import { Health } from "./health.js" */
 
 const TOP = 5;
 const MAX_SENTENCES = 100;
 const PROMISED_USAGE_LAG_MS = 5_000;
 const ACCOUNTS_PERIOD_MS = 30_000;
 
-/** @type {import("./main.js").Page} */
-export function overview(_, signal) {
+export function overview(_: URLSearchParams, signal: AbortSignal) {
   const fleet = box("stack", note("Loading…"));
   const [shards, accounts] = [box("stack"), box("stack")];
   watch((status) => {
@@ -51,8 +59,7 @@ export function overview(_, signal) {
   ];
 }
 
-/** @param {Status} status */
-function verdict({ ready, stuck, nodes, shards, sequencer }) {
+function verdict({ ready, stuck, nodes, shards, sequencer }: Status) {
   if (stuck.length === 0) {
     const size = `${counted(nodes.filter((node) => node.reachable).length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
     return box(
@@ -71,12 +78,7 @@ function verdict({ ready, stuck, nodes, shards, sequencer }) {
   );
 }
 
-/**
- * @param {import("./parts.js").Tone} tone
- * @param {string} title
- * @param {string[]} sentences
- */
-function notice(tone, title, sentences) {
+function notice(tone: Tone, title: string, sentences: string[]) {
   return html(
     "div",
     { class: `notice ${tone}`, hidden: sentences.length === 0 },
@@ -85,13 +87,11 @@ function notice(tone, title, sentences) {
   );
 }
 
-/** @param {string[]} sentences */
-function list(sentences) {
+function list(sentences: string[]) {
   return html("ul", {}, ...sentences.slice(0, MAX_SENTENCES).map((it) => html("li", {}, it)));
 }
 
-/** @param {Load} now */
-function charts(now) {
+function charts(now: Load) {
   return box(
     "columns",
     panel(
@@ -122,8 +122,7 @@ function charts(now) {
   );
 }
 
-/** @param {Status} status */
-function tiles({ load, shards, feed_lag, feed_sequence }) {
+function tiles({ load, shards, feed_lag, feed_sequence }: Status) {
   const [spent, budget] = [load.store_operations_per_second, load.store_budget_per_second];
   const stored = bytes(sum(shards, (shard) => shard.bytes));
   const lateUsage = load.usage_lag_millis > PROMISED_USAGE_LAG_MS;
@@ -154,8 +153,7 @@ function tiles({ load, shards, feed_lag, feed_sequence }) {
   );
 }
 
-/** @param {Status} status */
-function sites(status) {
+function sites(status: Status) {
   const health = nodeHealth(status);
   const nodesOf = Map.groupBy(
     status.nodes.filter((node) => node.state !== "drained"),
@@ -167,12 +165,11 @@ function sites(status) {
   );
 }
 
-/**
- * @param {Status["sites"][number]} site
- * @param {NodeState[]} nodes
- * @param {(node: NodeState) => Health} health
- */
-function site({ name, region, load }, nodes, health) {
+function site(
+  { name, region, load }: Status["sites"][number],
+  nodes: NodeState[],
+  health: (node: NodeState) => Health,
+) {
   const up = nodes.filter((node) => node.reachable).length;
   const well = up === nodes.length;
   const lamps = nodes.map((node) =>
@@ -199,8 +196,7 @@ function site({ name, region, load }, nodes, health) {
   );
 }
 
-/** @param {Status} status */
-function busiestShards(status) {
+function busiestShards(status: Status) {
   const { shard, leader, databases, requests } = SHARD_COLUMNS;
   const busiest = status.shards
     .filter(({ kind }) => kind === "data")
@@ -215,8 +211,10 @@ function busiestShards(status) {
 async function fullestAccounts() {
   const { account, storage, limit, used } = ACCOUNT_COLUMNS;
   try {
-    /** @type {OrganizationPage} */
-    const page = await admin(["organizations"], { order: "fullest", limit: String(TOP) });
+    const page: OrganizationPage = await admin(["organizations"], {
+      order: "fullest",
+      limit: String(TOP),
+    });
     return table(
       [account, storage, limit, used],
       page.organizations,

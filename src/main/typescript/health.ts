@@ -1,15 +1,15 @@
 // What counts as healthy. The words go with the colours, for those who cannot tell them apart.
+import type { NodeState, ShardState, Status } from "#api";
+import type { Tone } from "./parts.js";
 
-/** @import { NodeState, ShardState, Status } from "#api" */
-/** @typedef {{ tone: import("./parts.js").Tone, text: string }} Health */
+export interface Health {
+  tone: Tone;
+  text: string;
+}
 
 export const URGENCY = { good: 0, idle: 0.5, warn: 1, bad: 2 };
 
-/**
- * @param {Status} status
- * @returns {(node: NodeState) => Health}
- */
-export function nodeHealth(status) {
+export function nodeHealth(status: Status): (node: NodeState) => Health {
   const stuck = new Set(status.stuck.map((reason) => reason.split(":")[0]));
   return ({ name, state, load }) => {
     if (state === "drained") {
@@ -33,11 +33,7 @@ export function nodeHealth(status) {
   };
 }
 
-/**
- * @param {ShardState} shard
- * @returns {Health}
- */
-export function shardHealth(shard) {
+export function shardHealth(shard: ShardState): Health {
   if (shard.leader === null) {
     return { tone: "bad", text: "No leader" };
   }

@@ -6,23 +6,17 @@ const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const ROUGH = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
-/** @typedef {number | null | undefined} Figure */
+type Figure = number | null | undefined;
 
-/** @param {Figure} value */
-export function count(value) {
+export function count(value: Figure) {
   return value == null ? NONE : WHOLE.format(value);
 }
 
-/**
- * @param {number} value
- * @param {string} noun
- */
-export function counted(value, noun) {
+export function counted(value: number, noun: string) {
   return `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 }
 
-/** @param {Figure} value */
-export function bytes(value) {
+export function bytes(value: Figure) {
   if (value == null) {
     return NONE;
   }
@@ -30,29 +24,22 @@ export function bytes(value) {
   return `${ROUGH.format(value / 1000 ** unit)} ${UNITS[unit] ?? ""}`;
 }
 
-/** @param {Figure} value */
-export function millis(value) {
+export function millis(value: Figure) {
   if (value == null) {
     return NONE;
   }
   return value < 1000 ? `${ROUGH.format(value)} ms` : `${ROUGH.format(value / 1000)} s`;
 }
 
-/** @param {number} share */
-export function percent(share) {
+export function percent(share: number) {
   return `${count(100 * share)}%`;
 }
 
-/** In UTC, as the logs have it. @param {string} iso */
-export function time(iso) {
+/** In UTC, as the logs have it. */
+export function time(iso: string) {
   return `${iso.slice(0, 10)} ${iso.slice(11, 19)} UTC`;
 }
 
-/**
- * @template T
- * @param {T[]} items
- * @param {(item: T) => number} part
- */
-export function sum(items, part) {
+export function sum<T>(items: T[], part: (item: T) => number) {
   return items.reduce((total, item) => total + part(item), 0);
 }
