@@ -17,7 +17,7 @@ final class Terminal {
 
   @Option(
       names = "--dir",
-      defaultValue = "${env:FLOTILLA_DIR:-" + ClusterFile.DEFAULT_DIR + "}",
+      defaultValue = ClusterFile.DIR_OPTION_DEFAULT,
       description = "The cluster's folder, or its cluster.json.")
   Path dir = Path.of(ClusterFile.DEFAULT_DIR);
 

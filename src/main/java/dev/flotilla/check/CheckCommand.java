@@ -24,7 +24,10 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class CheckCommand implements Callable<Integer> {
-  @Option(names = "--dir", description = "The cluster's folder, or its cluster.json.")
+  @Option(
+      names = "--dir",
+      defaultValue = ClusterFile.DIR_OPTION_DEFAULT,
+      description = "The cluster's folder, or its cluster.json.")
   private Path dir = Path.of(ClusterFile.DEFAULT_DIR);
 
   @Option(names = "--history", description = "The file that holds the record.")
@@ -35,7 +38,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Option(
       names = "--judge-only",
-      description = "Judges an existing record, and contacts no cluster.",
+      description = "Judge an existing record, and contact no cluster.",
       showDefaultValue = Visibility.NEVER)
   private boolean judgeOnly;
 

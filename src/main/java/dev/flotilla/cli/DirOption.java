@@ -9,7 +9,7 @@ final class DirOption {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
-      defaultValue = "${env:FLOTILLA_DIR:-" + ClusterFile.DEFAULT_DIR + "}",
+      defaultValue = ClusterFile.DIR_OPTION_DEFAULT,
       description = "A local cluster's folder (default: ${DEFAULT-VALUE}) [FLOTILLA_DIR].")
   private Path dir;
 

@@ -99,9 +99,10 @@ final class FleetCommand {
     for (JsonNode node : changed) {
       text.append("%s is %s.%n".formatted(node.path("name").asText(), node.path("state").asText()));
     }
-    text.append(
-        "Start each new node from its folder in %s/nodes, and follow with `flotilla status`."
-            .formatted(folder.dir()));
+    if (!shape(earlier).containsAll(shape(fleet))) {
+      text.append("Start each new node from its folder in %s/nodes.%n".formatted(folder.dir()));
+    }
+    text.append("Follow the fleet with `flotilla status`.");
     target.print(Api.object().putPOJO("nodes", changed), text);
   }
 

@@ -44,8 +44,8 @@ final class KeyCommand {
     keys.addAll(FleetFile.Secrets.generate().tokens());
     save(dir, keys);
     System.out.printf(
-        "Added the key %s. %s%nThen: flotilla token key promote %1$s%n",
-        Tokens.keyId(keys.getLast()), ROLL_OUT);
+        "Added the key %s. %s%nThen: flotilla token key promote %1$s%3$s%n",
+        Tokens.keyId(keys.getLast()), ROLL_OUT, dir.asArguments());
   }
 
   @Command(name = "promote", description = "Sign new tokens with a key that every edge accepts.")

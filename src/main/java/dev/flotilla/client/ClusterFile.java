@@ -16,6 +16,9 @@ public record ClusterFile(String adminToken, List<Edge> edges, List<Node> nodes)
   /** Where {@code flotilla up} keeps a cluster, unless it is told another folder. */
   public static final String DEFAULT_DIR = ".flotilla";
 
+  /** The default of each command's {@code --dir}, as picocli spells it. */
+  public static final String DIR_OPTION_DEFAULT = "${env:FLOTILLA_DIR:-" + DEFAULT_DIR + "}";
+
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
