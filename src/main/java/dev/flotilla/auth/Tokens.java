@@ -25,7 +25,7 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /**
- * Mints and checks JWTs signed with HS256. Use it on the loop only.
+ * Mints and checks JWTs signed with HS256. Thread-safe.
  *
  * <p>Tokens outlive releases, so a claim keeps its name and meaning, and a new layout gets a new
  * {@code kind}. A token holds no time of issue, so a repeated create can give its first answer.
@@ -41,8 +41,8 @@ public final class Tokens {
   private static final class Key {
     final Algorithm algorithm;
 
-    /** When a token that it signed was last accepted. The metrics' thread reads it, unordered. */
-    long usedAtSeconds;
+    /** When a token that it signed was last accepted. */
+    volatile long usedAtSeconds;
 
     Key(String secret) {
       this.algorithm = Algorithm.HMAC256(secret);
@@ -103,7 +103,9 @@ public final class Tokens {
       throw Code.UNAUTHORIZED.because(
           "the token expired at " + Instant.ofEpochSecond(known.expiresAtSeconds()));
     }
-    known.key().usedAtSeconds = nowSeconds;
+    if (known.key().usedAtSeconds != nowSeconds) { // Spares the other threads' caches.
+      known.key().usedAtSeconds = nowSeconds;
+    }
     return known.claims();
   }
 

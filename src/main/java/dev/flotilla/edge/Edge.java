@@ -13,6 +13,7 @@ import dev.flotilla.usage.Quotas;
 
 /** Everything that an edge serves, as typed calls. Use it on the loop only. */
 public final class Edge {
+  private final NodeContext context;
   private final EdgeSettings settings;
   private final ShardClient shards;
   private final Queries queries;
@@ -29,6 +30,7 @@ public final class Edge {
     Reads reads = new Reads(routing, shards);
     Locator locator = new Locator(context, reads);
     AccountCache accounts = new AccountCache(context.loop(), reads);
+    this.context = context;
     this.settings = settings;
     this.shards = shards;
     this.queries = new Queries(context, tokens, locator, accounts, shards);
@@ -41,6 +43,10 @@ public final class Edge {
             locator,
             accounts,
             quotas);
+  }
+
+  public NodeContext context() {
+    return context;
   }
 
   public EdgeSettings settings() {

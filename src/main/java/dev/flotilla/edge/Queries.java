@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes pipelines to their databases. Nothing here calls the central region. */
@@ -52,8 +51,6 @@ public final class Queries {
   private final Locator locator;
   private final AccountCache accounts;
   private final Deliveries deliveries;
-  private final Shedder shedder;
-  private final QueryMeter meter;
 
   Queries(
       NodeContext context,
@@ -64,12 +61,13 @@ public final class Queries {
     this.tokens = tokens;
     this.locator = locator;
     this.accounts = accounts;
-    this.shedder = new Shedder(context.loop());
-    this.meter = new QueryMeter(context);
     this.deliveries = new Deliveries(context, shards);
   }
 
-  /** Throws a failure unless {@code token} may query the database at {@code address}. */
+  /**
+   * Throws a failure unless {@code token} may query the database at {@code address}. Any thread may
+   * call it.
+   */
   public Access authorize(String token, Address address) {
     Claims claims = tokens.verify(token);
     if (!address.slug().isEmpty() && !address.slug().equals(claims.slug())) {
@@ -114,14 +112,6 @@ public final class Queries {
    * pipeline with the caller's key has written, gives its answer again.
    */
   public CompletableFuture<Result> run(
-      Access access, String baton, List<StreamRequest> requests, Caller caller) {
-    Supplier<CompletableFuture<Result>> query = () -> start(access, baton, requests, caller);
-    // A stream that is open may hold a lock, so it is let through to finish.
-    return meter.watch(
-        baton.isEmpty() ? shedder.run(access.grant().getAccount(), query) : query.get());
-  }
-
-  private CompletableFuture<Result> start(
       Access access, String baton, List<StreamRequest> requests, Caller caller) {
     Query.Builder query =
         Query.newBuilder()

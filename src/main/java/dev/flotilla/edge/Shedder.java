@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 
 /**
  * Refuses the queries that the node's loop has no time for, from the busiest accounts first.
+ * Thread-safe.
  *
  * <p>It takes three signs together. Many queries are under way, which alone may mean a distant
  * leader or an election. The loop's last turn was slow, which alone may mean a busy machine. And
@@ -34,7 +35,7 @@ final class Shedder {
   /** After this long with no crowd in a slow turn, the overload is over. */
   private static final Duration CALM = Duration.ofMillis(500);
 
-  /** Refusing takes time too, and a flood must not leave the loop time for nothing else. */
+  /** Where refusing takes the loop's time, a flood must not leave it time for nothing else. */
   private static final int REFUSALS_PER_QUERY = 2;
 
   private static final int MAX_REFUSALS = 16 * CROWD;
@@ -45,6 +46,7 @@ final class Shedder {
           Code.OVERLOADED.because("the account has its share of an overloaded edge"));
 
   private final Loop loop;
+  private final boolean refusesOnLoop;
 
   /** The queries under way, by account. */
   private final Multiset<Long> underWay = HashMultiset.create();
@@ -57,24 +59,37 @@ final class Shedder {
   private long waitedNanos;
   private long troubleNanos;
 
-  Shedder(Loop loop) {
+  /** {@code refusesOnLoop} if the node's loop also serves the clients. */
+  Shedder(Loop loop, boolean refusesOnLoop) {
     this.loop = loop;
+    this.refusesOnLoop = refusesOnLoop;
   }
 
-  /** Starts the query, or fails with {@code OVERLOADED}. */
+  /** Starts the query, or fails with {@code OVERLOADED}. {@code query} must not throw. */
   <T> CompletableFuture<T> run(long account, Supplier<CompletableFuture<T>> query) {
+    if (!admit(account)) {
+      return failedFuture(refusal);
+    }
+    CompletableFuture<T> result = query.get();
+    result.whenComplete((_, _) -> onEnded(account));
+    return result;
+  }
+
+  private synchronized boolean admit(long account) {
     if (underWay.size() >= CROWD) {
       onCrowd();
       if (refusalsLeft > 0 && isOverloaded() && !isModest(account)) {
-        refusalsLeft--;
-        return failedFuture(refusal);
+        refusalsLeft -= refusesOnLoop ? 1 : 0;
+        return false;
       }
     }
     refusalsLeft = Math.min(refusalsLeft + REFUSALS_PER_QUERY, MAX_REFUSALS);
-    CompletableFuture<T> result = query.get();
     underWay.add(account);
-    result.whenComplete((_, _) -> underWay.remove(account));
-    return result;
+    return true;
+  }
+
+  private synchronized void onEnded(long account) {
+    underWay.remove(account);
   }
 
   private void onCrowd() {
@@ -82,7 +97,8 @@ final class Shedder {
     if (!watching) {
       watching = true;
       troubleNanos = loop.nanoTime();
-      probe();
+      turnStartNanos = troubleNanos;
+      loop.execute(this::endTurn);
     }
   }
 
@@ -102,12 +118,12 @@ final class Shedder {
     return underWay.count(account) < 0.9 * underWay.size() / underWay.elementSet().size();
   }
 
-  private void probe() {
+  private synchronized void probe() {
     turnStartNanos = loop.nanoTime();
     loop.schedule(PROBE, this::endTurn);
   }
 
-  private void endTurn() {
+  private synchronized void endTurn() {
     long lengthNanos = loop.nanoTime() - turnStartNanos;
     behind = lengthNanos > SLOW_TURN.toNanos();
     if (behind && crowded) {

@@ -9,10 +9,6 @@ import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
-import dev.flotilla.edge.api.Api;
-import dev.flotilla.edge.api.TransferApi;
-import dev.flotilla.edge.http.HttpServer;
-import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -47,6 +43,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +72,8 @@ public final class Node {
 
   /** What a clean stop starts on the loop, and waits for. */
   private final List<Supplier<CompletableFuture<Void>>> farewells = new ArrayList<>();
+
+  private @Nullable Fronts fronts;
 
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
   public static void start(Path fleetPath, String name, Path dataDir, Path sharedMemory)
@@ -130,16 +129,7 @@ public final class Node {
     listen(self.port(), network::bind);
     farewells.add(roles::handOver);
     if (roles.edge().isPresent()) {
-      HttpServer http = onLoop(() -> new HttpServer(context, api(roles.edge().get())));
-      SslContext tls =
-          fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
-      Channel listener =
-          listen(
-              requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
-      farewells.add(() -> {
-        loop.stopListening(listener);
-        return http.finish();
-      });
+      serveClients(roles.edge().get());
     }
     probeLag(metrics.timer("flotilla.loop.lag"));
     Monitor monitor = new Monitor(context, roles::status, tempDir);
@@ -163,13 +153,21 @@ public final class Node {
     }
   }
 
-  private Service api(Edge edge) {
+  private void serveClients(Edge edge) throws IOException {
+    Fronts started = onLoop(() -> new Fronts(loop, edge, transfers(edge)));
+    SslContext tls = fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
+    Channel listener =
+        listen(requireNonNull(self.httpPort()), address -> started.listen(address, tls));
+    farewells.add(() -> started.finish(listener));
+    fronts = started;
+  }
+
+  private Transfers transfers(Edge edge) {
     ThreadFactory factory =
         Thread.ofPlatform().name("transfer-", 1).stackSize(Sqlite.STACK_BYTES).daemon().factory();
     Executor threads =
         Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
-    Transfers transfers = new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
-    return new TransferApi(new Api(context, edge), edge, transfers, context.limits());
+    return new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
   }
 
   private Roles.Services services() {
@@ -243,6 +241,9 @@ public final class Node {
     onLoop(() -> farewells.stream().map(Supplier::get).toList()).forEach(CompletableFuture::join);
     // Work that ends on other threads now finds the loop gone, which is no fault.
     Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
+    if (fronts != null) {
+      fronts.close();
+    }
     loop.close();
     store.quiesce();
     LOG.info("Node {} has stopped", self.name());

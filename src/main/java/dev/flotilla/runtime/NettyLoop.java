@@ -1,5 +1,6 @@
 package dev.flotilla.runtime;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +11,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -25,15 +28,21 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The production loop: one Netty event loop, which also carries all of the node's sockets. Each
- * turn reads from the sockets, runs tasks, and ends with the tasks of {@link #atEndOfTurn}.
+ * The production loop: one Netty event loop, which also carries sockets. Each turn reads from the
+ * sockets, runs tasks, and ends with the tasks of {@link #atEndOfTurn}.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
@@ -54,19 +63,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  private final SingleThreadIoEventLoop eventLoop =
-      new SingleThreadIoEventLoop(
-          /* parent= */ null,
-          new DefaultThreadFactory("loop"),
-          EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-          /* maxPendingTasks= */ Integer.MAX_VALUE,
-          RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MILLIS);
-
+  private final SingleThreadIoEventLoop eventLoop;
   private final Consumer<Throwable> halt;
 
   /** {@code halt} stops the node. It is given whatever a task throws. */
   public NettyLoop(Consumer<Throwable> halt) {
+    this("loop", halt);
+  }
+
+  public NettyLoop(String name, Consumer<Throwable> halt) {
+    this.eventLoop =
+        new SingleThreadIoEventLoop(
+            /* parent= */ null,
+            new DefaultThreadFactory(name),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            /* maxPendingTasks= */ Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
     this.halt = halt;
   }
 
@@ -77,8 +90,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Accepts connections on this loop, under {@code tls} unless it is null. */
   public ChannelFuture listen(
       InetSocketAddress address, @Nullable SslContext tls, Consumer<Channel> serve) {
+    return listen(address, tls, Map.of(this, serve));
+  }
+
+  /** Accepts connections on this loop, and deals them in turn to the loops of {@code servers}. */
+  public ChannelFuture listen(
+      InetSocketAddress address,
+      @Nullable SslContext tls,
+      Map<NettyLoop, Consumer<Channel>> servers) {
+    Map<EventLoop, Consumer<Channel>> serve = new HashMap<>();
+    servers.forEach((loop, server) -> serve.put(loop.eventLoop, server));
     return new ServerBootstrap()
-        .group(eventLoop)
+        .group(eventLoop, groupOf(serve.keySet()))
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.RECVBUF_ALLOCATOR, EPOLL ? new BurstAccepts() : null)
         .childHandler(
@@ -88,10 +111,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 if (tls != null) {
                   channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                 }
-                serve.accept(channel);
+                requireNonNull(serve.get(channel.eventLoop())).accept(channel);
               }
             })
         .bind(address);
+  }
+
+  private static EventLoopGroup groupOf(Set<EventLoop> loops) {
+    Iterator<EventLoop> children = loops.iterator();
+    return new MultithreadEventLoopGroup(loops.size(), (Executor) Runnable::run) {
+      @Override
+      protected EventLoop newChild(Executor unused, Object... arguments) {
+        return children.next();
+      }
+    };
   }
 
   /**
@@ -113,7 +146,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    eventLoop.execute(() -> runOrHalt(task));
+    try {
+      eventLoop.execute(() -> runOrHalt(task));
+    } catch (RejectedExecutionException closed) {
+      // Other threads go on for a moment while the node stops.
+    }
   }
 
   @Override

@@ -7,7 +7,9 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.api.Api;
+import dev.flotilla.edge.http.Headcount;
 import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -42,7 +44,7 @@ public final class EdgeRig {
                   node("sequencer", Role.CONTROL))));
   public final FakePeers peers = new FakePeers(world);
   public final Edge edge;
-  public final Api api;
+  public final Service api;
 
   private final NodeContext context = world.context("edge");
   private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
@@ -60,8 +62,8 @@ public final class EdgeRig {
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
             _ -> false);
-    api = new Api(context, edge);
-    server = new HttpServer(context, api);
+    api = new Api(edge).at(Front.open(edge, List.of(context)).getFirst());
+    server = new HttpServer(context, api, new Headcount(context.metrics()));
   }
 
   public Wire connect() {

@@ -10,7 +10,9 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
+import dev.flotilla.edge.http.Headcount;
 import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fuzz.Fuzz;
@@ -45,7 +47,7 @@ class RequestFuzzTest {
 
   private final World world = new World(1, Topologies.fleet(1, 1, 1));
   private final MemoryCatalogStore catalog = new MemoryCatalogStore(world);
-  private Api api;
+  private Service api;
   private HttpServer server;
   private String apiToken;
   private String token;
@@ -67,8 +69,8 @@ class RequestFuzzTest {
     Claims.Api claims = management.authorize(apiToken);
     Database app = world.await(management.databases().create(claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);
-    api = new Api(world.context(NODE), edge);
-    server = new HttpServer(world.context(NODE), api);
+    api = new Api(edge).at(Front.open(edge, List.of(world.context(NODE))).getFirst());
+    server = new HttpServer(world.context(NODE), api, new Headcount(world.context(NODE).metrics()));
     assertThat(sql("CREATE TABLE t (x)")).doesNotContain("error");
   }
 

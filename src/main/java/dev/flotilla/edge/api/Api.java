@@ -1,6 +1,7 @@
 package dev.flotilla.edge.api;
 
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.Front;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Service;
@@ -8,16 +9,15 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.transport.Network.Handler;
 
 /** Every URL that an edge serves. */
-public final class Api implements Service {
-  private final Budget budget;
-  private final HranaEndpoints hrana;
+public final class Api {
+  private final Urls urls;
   private final Routes routes;
 
-  public Api(NodeContext context, Edge edge) {
-    Urls urls = new Urls(edge.settings());
-    this.budget = new Budget(context);
-    this.hrana = new HranaEndpoints(context, edge.queries(), urls, budget);
-    this.routes = new Routes(edge.management(), budget, new Auditor(context));
+  /** Make it on the node's loop. */
+  public Api(Edge edge) {
+    NodeContext context = edge.context();
+    this.urls = new Urls(edge.settings());
+    this.routes = new Routes(edge.management(), new Auditor(context));
     new ConsoleFiles(context).addTo(routes);
     new WatchApi(context, edge.management()).addTo(routes);
     new SearchApi(edge.management()).addTo(routes);
@@ -29,13 +29,19 @@ public final class Api implements Service {
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }
 
-  @Override
-  public Handler accept(Request request) {
-    return hrana.accept(request).orElseGet(() -> routes.accept(request));
-  }
+  /** The service for the connections of one front. */
+  public Service at(Front front) {
+    HranaEndpoints hrana = new HranaEndpoints(front, urls);
+    return new Service() {
+      @Override
+      public Handler accept(Request request) {
+        return hrana.accept(request).orElseGet(() -> routes.accept(request, front));
+      }
 
-  @Override
-  public Budget budget() {
-    return budget;
+      @Override
+      public Budget budget() {
+        return front.budget();
+      }
+    };
   }
 }

@@ -2,13 +2,13 @@ package dev.flotilla.edge.api;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.Address;
+import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.socket.SocketEndpoint;
-import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.Cursors;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.Footprint;
@@ -34,18 +34,18 @@ final class HranaEndpoints {
   private static final Map<String, Encoding> VERSIONS =
       Map.of("v2", JSON, "v3", JSON, "v3-protobuf", new ProtobufEncoding());
 
-  private final Queries queries;
+  private final Front front;
   private final Urls urls;
   private final Budget budget;
   private final SocketEndpoint sockets;
   private final int maxBodyBytes;
 
-  HranaEndpoints(NodeContext context, Queries queries, Urls urls, Budget budget) {
-    this.queries = queries;
+  HranaEndpoints(Front front, Urls urls) {
+    this.front = front;
     this.urls = urls;
-    this.budget = budget;
-    this.sockets = new SocketEndpoint(context, queries, budget);
-    this.maxBodyBytes = context.limits().requestBytes();
+    this.budget = front.budget();
+    this.sockets = new SocketEndpoint(front);
+    this.maxBodyBytes = front.context().limits().requestBytes();
   }
 
   /** Empty if the request is for no endpoint of Hrana's. */
@@ -81,7 +81,7 @@ final class HranaEndpoints {
     if (!request.method().equals("POST")) {
       return Optional.of(Routes.wrongMethod(request, "POST"));
     }
-    Queries.Access access = queries.authorize(request.bearerToken(), address);
+    Queries.Access access = front.authorize(request.bearerToken(), address);
     Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
     return Optional.of(
         Service.Handler.whole(
@@ -123,8 +123,7 @@ final class HranaEndpoints {
 
   private CompletableFuture<Queries.Result> run(
       Queries.Access access, String baton, List<StreamRequest> requests, Queries.Caller caller) {
-    return budget.holding(
-        Footprint.of(requests), () -> queries.run(access, baton, requests, caller));
+    return budget.holding(Footprint.of(requests), () -> front.run(access, baton, requests, caller));
   }
 
   private CompletableFuture<Response> respond(

@@ -9,6 +9,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -30,47 +32,61 @@ public final class Budget {
 
   private static final Duration CONTENTION = Duration.ofSeconds(30);
 
-  private final NodeContext context;
-  private final long capacityBytes;
-  private long heldBytes;
-  private long contendedUntilNanos;
-  private CompletableFuture<?> lastHuge = completedFuture(null);
+  /** What the budgets of all of an edge's loops draw on. Thread-safe. */
+  public static final class Pool {
+    private final long capacityBytes;
+    private final AtomicLong heldBytes = new AtomicLong();
+    private volatile long contendedUntilNanos;
 
-  public Budget(NodeContext context) {
-    Limits limits = context.limits();
+    /** Completes once the last huge message in line has been coded. */
+    private final AtomicReference<CompletableFuture<?>> lastHuge =
+        new AtomicReference<>(completedFuture(null));
+
+    public Pool(NodeContext context) {
+      Limits limits = context.limits();
+      this.contendedUntilNanos = context.loop().nanoTime();
+      this.capacityBytes =
+          Math.max(
+              MIN_CAPACITY_BYTES,
+              (long) ANSWERS * Math.max(limits.requestBytes(), limits.answerBytes()));
+      context.metrics().gauge("flotilla.edge.held.bytes", heldBytes);
+    }
+  }
+
+  private final NodeContext context;
+  private final Pool pool;
+
+  public Budget(NodeContext context, Pool pool) {
     this.context = context;
-    this.contendedUntilNanos = context.loop().nanoTime();
-    this.capacityBytes =
-        Math.max(
-            MIN_CAPACITY_BYTES,
-            (long) ANSWERS * Math.max(limits.requestBytes(), limits.answerBytes()));
+    this.pool = pool;
   }
 
   /** Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. */
   public void checkRoom(long sizeBytes, long more) {
     // Answers can pass the capacity, since they grow as they are encoded.
-    long limit = sizeBytes <= SMALL_BYTES ? 2 * capacityBytes : capacityBytes / 2;
-    if (heldBytes + more > limit) {
+    long limit = sizeBytes <= SMALL_BYTES ? 2 * pool.capacityBytes : pool.capacityBytes / 2;
+    if (heldBytes() + more > limit) {
       noteRefusal();
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
   }
 
   public void hold(long bytes) {
-    heldBytes += bytes;
+    pool.heldBytes.addAndGet(bytes);
   }
 
   public void release(long bytes) {
-    heldBytes -= bytes;
+    pool.heldBytes.addAndGet(-bytes);
   }
 
   public long heldBytes() {
-    return heldBytes;
+    return pool.heldBytes.get();
   }
 
   /** Whether something has lately been refused for want of room, and room is still short. */
   boolean isContended() {
-    return heldBytes > capacityBytes / 4 && context.loop().nanoTime() - contendedUntilNanos < 0;
+    return heldBytes() > pool.capacityBytes / 4
+        && context.loop().nanoTime() - pool.contendedUntilNanos < 0;
   }
 
   /** Holds {@code bytes} for as long as {@code work} runs, or fails if they have no room. */
@@ -96,7 +112,7 @@ public final class Budget {
    * An answer's size was not known when its request was let in, so a large one may find no room.
    */
   public void checkRoomForAnswer(int sizeBytes) {
-    if (sizeBytes > SMALL_BYTES && heldBytes + sizeBytes > capacityBytes) {
+    if (sizeBytes > SMALL_BYTES && heldBytes() + sizeBytes > pool.capacityBytes) {
       throw noRoomForAnswer();
     }
   }
@@ -115,20 +131,24 @@ public final class Budget {
 
   /** JSON can be six times the size of what it spells, so the room may have gone meanwhile. */
   private <T> CompletableFuture<T> encodeIfRoom(Supplier<T> work) {
-    return heldBytes > capacityBytes ? failedFuture(noRoomForAnswer()) : context.offload(work);
+    return heldBytes() > pool.capacityBytes
+        ? failedFuture(noRoomForAnswer())
+        : context.offload(work);
   }
 
   /**
    * The next starts in a later task, once whoever takes this one's result has been charged for it.
    */
   private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> work) {
-    CompletableFuture<T> result = lastHuge.thenCompose(_ -> work.get());
-    lastHuge = result.handleAsync((_, _) -> true, context.loop());
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    CompletableFuture<T> result =
+        pool.lastHuge.getAndSet(done).thenComposeAsync(_ -> work.get(), context.loop());
+    result.whenCompleteAsync((_, _) -> done.complete(null), context.loop());
     return result;
   }
 
   private void noteRefusal() {
-    contendedUntilNanos = context.loop().nanoTime() + CONTENTION.toNanos();
+    pool.contendedUntilNanos = context.loop().nanoTime() + CONTENTION.toNanos();
   }
 
   private Failure noRoomForAnswer() {

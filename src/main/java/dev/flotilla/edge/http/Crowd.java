@@ -30,41 +30,49 @@ final class Crowd {
 
   private final NodeContext context;
   private final Budget budget;
-  private final int capacity;
+  private final Headcount headcount;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Counter dismissed;
   private long nextBatchNanos;
 
-  Crowd(NodeContext context, Budget budget, int capacity) {
+  Crowd(NodeContext context, Budget budget, Headcount headcount) {
     this.context = context;
     this.budget = budget;
-    this.capacity = capacity;
+    this.headcount = headcount;
     this.dismissed = context.metrics().counter("flotilla.edge.dismissed");
     this.nextBatchNanos = context.loop().nanoTime();
-    context.metrics().gauge("flotilla.edge.connections", connections, Set::size);
-    context.loop().repeat(SWEEP, SWEEP, this::sweep);
+    // It may be made on another thread.
+    context.loop().execute(() -> context.loop().repeat(SWEEP, SWEEP, this::sweep));
   }
 
   /** Whether one more connection can be served, if need be in place of a stalled one. */
   boolean makeRoom() {
     long now = context.loop().nanoTime();
-    if (connections.size() >= capacity && now - nextBatchNanos >= 0) {
+    if (headcount.room() <= 0 && now - nextBatchNanos >= 0) {
       nextBatchNanos = now + BATCH_PAUSE_NANOS;
       Failure reason = Code.OVERLOADED.because("this edge has too many connections");
-      int wanted = connections.size() - capacity + Math.ceilDiv(capacity, BATCH_DIVISOR);
+      int wanted =
+          Math.max(0, Math.ceilDiv(headcount.capacity(), BATCH_DIVISOR) - headcount.room());
       stalled(_ -> true).stream().limit(wanted).forEach(it -> dismiss(it, reason));
     }
-    return connections.size() < capacity;
+    return headcount.room() > 0;
   }
 
   /** Whether there is not even a place in which to tell one more that it is refused. */
   boolean isOverflowing() {
-    return connections.size() >= capacity + capacity / HttpServer.REFUSAL_DIVISOR;
+    return -headcount.room() >= headcount.capacity() / HttpServer.REFUSAL_DIVISOR;
   }
 
   void add(Connection connection) {
     connections.add(connection);
-    connection.channel().closeFuture().addListener(_ -> connections.remove(connection));
+    headcount.add(1);
+    connection
+        .channel()
+        .closeFuture()
+        .addListener(_ -> {
+          connections.remove(connection);
+          headcount.add(-1);
+        });
   }
 
   Set<Connection> connections() {

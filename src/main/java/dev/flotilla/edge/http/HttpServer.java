@@ -1,7 +1,7 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.runtime.Descriptors;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
@@ -12,12 +12,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Accepts connections, and holds what they share. Use it on the loop only. */
+/** Serves the connections of one loop, and holds what they share. Use it on that loop only. */
 public final class HttpServer {
   /** Past its capacity, the server takes this share more connections, only to refuse them. */
   static final int REFUSAL_DIVISOR = 4;
-
-  private static final int MAX_CONNECTIONS = 20_000;
 
   /**
    * In a stop, the time for busy clients to be told to go, and the most that a request is given.
@@ -35,14 +33,12 @@ public final class HttpServer {
   private final Map<Integer, Counter> responses = new HashMap<>();
   private boolean stopping;
 
-  public HttpServer(NodeContext context, Service service) {
+  public HttpServer(NodeContext context, Service service, Headcount headcount) {
     this.context = context;
     this.service = service;
     this.log = new RequestLog(context);
 
-    this.crowd =
-        new Crowd(context, service.budget(), Math.min(MAX_CONNECTIONS, Descriptors.percent(40)));
-    context.metrics().gauge("flotilla.edge.held.bytes", service.budget(), Budget::heldBytes);
+    this.crowd = new Crowd(context, service.budget(), headcount);
   }
 
   /** Speaks HTTP on a channel that runs on the loop. */
@@ -67,19 +63,15 @@ public final class HttpServer {
    */
   public CompletableFuture<Void> finish() {
     stopping = true;
-    CompletableFuture<Void> finished = new CompletableFuture<>();
-    long deadlineNanos = loop().nanoTime() + LAST_REQUEST.toNanos();
-    loop().schedule(NOTICE, () -> awaitIdle(finished, deadlineNanos));
-    return finished;
+    CompletableFuture<Void> noticed = new CompletableFuture<>();
+    loop().schedule(NOTICE, () -> noticed.complete(null));
+    return noticed
+        .thenCompose(_ -> Futures.poll(loop(), STOP_POLL, LAST_REQUEST.minus(NOTICE), this::isIdle))
+        .thenRun(() -> {});
   }
 
-  private void awaitIdle(CompletableFuture<Void> finished, long deadlineNanos) {
-    if (crowd.connections().stream().anyMatch(Connection::isBusy)
-        && loop().nanoTime() - deadlineNanos < 0) {
-      loop().schedule(STOP_POLL, () -> awaitIdle(finished, deadlineNanos));
-    } else {
-      finished.complete(null);
-    }
+  private boolean isIdle() {
+    return crowd.connections().stream().noneMatch(Connection::isBusy);
   }
 
   boolean isStopping() {

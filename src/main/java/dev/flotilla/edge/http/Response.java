@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public final class Response {
 
   private final HttpResponse head;
   private final byte[] body;
-  private final @Nullable Pieces rest;
+  private @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
   private String errorMessage = "";
 
@@ -100,6 +101,11 @@ public final class Response {
 
   public Response with(CharSequence header, String value) {
     head.headers().set(header, value);
+    return this;
+  }
+
+  Response mapRest(UnaryOperator<Pieces> change) {
+    rest = rest == null ? null : change.apply(rest);
     return this;
   }
 

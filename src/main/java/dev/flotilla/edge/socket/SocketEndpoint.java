@@ -3,6 +3,7 @@ package dev.flotilla.edge.socket;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.flotilla.edge.Address;
+import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
@@ -27,13 +28,13 @@ public final class SocketEndpoint {
   private static final List<String> SUBPROTOCOLS = List.of(PROTOBUF, "hrana3", "hrana2", "hrana1");
 
   private final NodeContext context;
-  private final Queries queries;
+  private final Front front;
   private final Budget budget;
 
-  public SocketEndpoint(NodeContext context, Queries queries, Budget budget) {
-    this.context = context;
-    this.queries = queries;
-    this.budget = budget;
+  public SocketEndpoint(Front front) {
+    this.context = front.context();
+    this.front = front;
+    this.budget = front.budget();
   }
 
   public static boolean isHandshake(Request request) {
@@ -57,11 +58,7 @@ public final class SocketEndpoint {
       new WebSocketServerHandshaker13("", subprotocol, frames).handshake(channel, head);
       Conversation conversation =
           new Conversation(
-              context.limits(),
-              queries,
-              budget,
-              address,
-              new Queries.Caller("", channel::isActive));
+              context.limits(), front, budget, address, new Queries.Caller("", channel::isActive));
       Socket socket = new Socket(context, budget, channel, encoding, conversation);
       socket.start();
       return socket;

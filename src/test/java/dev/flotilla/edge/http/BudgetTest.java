@@ -15,7 +15,8 @@ class BudgetTest {
   private static final int MIB = 1 << 20;
 
   private final World world = new World(1, Topologies.of("edge"));
-  private final Budget budget = new Budget(world.context("edge"));
+  private final Budget budget =
+      new Budget(world.context("edge"), new Budget.Pool(world.context("edge")));
 
   @Test
   void answersThatGrowAsTheyAreEncodedStopLaterLargeOnesButNoSmallRequest() {

@@ -1,0 +1,81 @@
+package dev.flotilla.node;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.google.common.collect.Maps;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.Front;
+import dev.flotilla.edge.api.Api;
+import dev.flotilla.edge.api.TransferApi;
+import dev.flotilla.edge.http.Headcount;
+import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.edge.http.Service;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.transfer.Transfers;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loops that serve an edge's clients. Reading a request and writing its answer cost nearly as
+ * much as the node's loop spends on it, and a refusal costs them little less, so they get half of
+ * the cores. With only one, another thread would gain nothing, and the node's loop does it all.
+ */
+final class Fronts {
+  /** This many can take twice what the node's loop can answer, with time to spare. */
+  private static final int MAX_LOOPS = 3;
+
+  private final SequencedMap<NettyLoop, HttpServer> servers = new LinkedHashMap<>();
+  private final NettyLoop acceptor;
+
+  /** Call it on the node's loop, {@code own}. */
+  Fronts(NettyLoop own, Edge edge, Transfers transfers) {
+    int count =
+        Integer.getInteger(
+            "flotilla.fronts", Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors() / 2));
+    List<NettyLoop> loops =
+        count == 0
+            ? List.of(own)
+            : Stream.generate(() -> new NettyLoop("front", Halt::because)).limit(count).toList();
+    List<NodeContext> contexts =
+        loops.stream().map(loop -> edge.context().on(loop, new SecureRandom())).toList();
+    List<Front> fronts = Front.open(edge, contexts);
+    Api api = new Api(edge);
+    Headcount headcount = new Headcount(edge.context().metrics());
+    for (int i = 0; i < loops.size(); i++) {
+      Front front = fronts.get(i);
+      Service service = new TransferApi(api.at(front), edge, front, transfers);
+      servers.put(loops.get(i), new HttpServer(front.context(), service, headcount));
+    }
+    this.acceptor = loops.getFirst();
+  }
+
+  ChannelFuture listen(InetSocketAddress address, @Nullable SslContext tls) {
+    return acceptor.listen(address, tls, Maps.transformValues(servers, server -> server::serve));
+  }
+
+  /** Takes no more connections, and completes once the requests under way have been answered. */
+  CompletableFuture<Void> finish(Channel listener) {
+    acceptor.execute(() -> acceptor.stopListening(listener));
+    List<CompletableFuture<Void>> finished = new ArrayList<>();
+    servers.forEach(
+        (loop, server) -> finished.add(supplyAsync(server::finish, loop).thenCompose(it -> it)));
+    return Futures.all(finished);
+  }
+
+  /** Closes every client's connection. */
+  void close() {
+    servers.keySet().forEach(NettyLoop::close);
+  }
+}
