@@ -9,6 +9,7 @@ const limits = [
   "idle_transaction_millis=2000",
   "idle_stream_millis=5000",
   "database_bytes=3000000",
+  "transaction_bytes=2500000",
 ];
 const cluster = await Cluster.start("limits", [
   ...["--sites", "1", "--object-memory", "2000000"],
@@ -60,6 +61,16 @@ describe("an operator's limits", () => {
     await database.column(insert);
     await assert.rejects(database.column(insert), /3,?000,?000/);
     assert.deepEqual(await database.column("SELECT count(*) FROM t"), [1]);
+  });
+
+  it("refuse a VACUUM that would rewrite more than a transaction may, and say what to do", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x)");
+    await database.column("INSERT INTO t VALUES (zeroblob(1400000))");
+    await database.column("INSERT INTO t VALUES (zeroblob(1400000))");
+    await assert.rejects(database.column("VACUUM"), /VACUUM would rewrite more .* export a dump/);
+    await database.column("DELETE FROM t WHERE rowid = 1");
+    await database.column("VACUUM");
+    assert.deepEqual(await database.column("PRAGMA freelist_count"), [0]);
   });
 
   it("put databases to sleep when memory is short, and wake them with their data", async () => {

@@ -30,6 +30,9 @@ final class DatabaseFile implements VfsFile {
 
     void afterWriteLock();
 
+    /** One more page is about to be held for the transaction. */
+    void beforeStaging();
+
     void beforeCommit();
   }
 
@@ -163,6 +166,7 @@ final class DatabaseFile implements VfsFile {
           "over the limit of %s on a database's size".formatted(SqlFailure.size(databaseBytes)));
     }
     if (!staged.containsKey(number)) {
+      gate.beforeStaging();
       allowance.take(PAGE_BYTES);
     }
     staged.put(number, from.toArray(JAVA_BYTE));

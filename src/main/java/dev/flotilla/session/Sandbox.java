@@ -75,14 +75,25 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     long limitBytes = temporaryFiles.usedBytes() + transactionBytes + DiskFile.LEAST_BYTES;
     return bytes -> {
       if (bytes > 0 && temporaryFiles.usedBytes() + bytes > limitBytes) {
-        throw SQLITE_FULL.because(
-            ("VACUUM would rewrite more than the limit of %s on the bytes that a transaction"
-                    + " changes; free pages are reused and not counted as storage, and to repack"
-                    + " the rest, export a dump and import it")
-                .formatted(SqlFailure.size(transactionBytes)));
+        throw vacuumTooLarge();
       }
       temporaryFiles.take(bytes);
     };
+  }
+
+  @Override
+  public void beforeStaging() {
+    if (guard.isVacuuming() && stagedPages.usedBytes() + Backing.PAGE_BYTES > transactionBytes) {
+      throw vacuumTooLarge();
+    }
+  }
+
+  private SqlFailure vacuumTooLarge() {
+    return SQLITE_FULL.because(
+        ("VACUUM would rewrite more than the limit of %s on the bytes that a transaction"
+                + " changes; free pages are reused and not counted as storage, and to repack"
+                + " the rest, export a dump and import it")
+            .formatted(SqlFailure.size(transactionBytes)));
   }
 
   @Override
