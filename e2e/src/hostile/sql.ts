@@ -59,6 +59,9 @@ describe("an account with more endless queries than there are workers", () => {
       each.stream().failure(`${ENDLESS} SELECT max(i) FROM n`),
     );
     assert.ok(await isWaiting(Promise.race(endless)));
+    await eventually(async () => {
+      assert.ok((await node.metric("flotilla_sql_workers_waiting")) >= 16, "they take turns");
+    }, REQUEST_MS);
     const answered = neighbour.column("INSERT INTO t VALUES (1) RETURNING 'neighbour'");
     assert.deepEqual(await Promise.race([answered, ...endless]), ["neighbour"]);
     for (const { message } of await Promise.all(endless)) {

@@ -39,6 +39,8 @@ describe("the console", () => {
         await page.getByRole("region", { name: "Store budget" }).innerText(),
         /of 3,000/,
       );
+      assert.match(await figure("Feed lag"), /^\d+$/);
+      assert.match(await figure("Usage lag"), /\d m?s$/);
     }));
 
   it("marks an account that is over its limit", () =>

@@ -11,6 +11,7 @@ function enlarge(real: Status): Status {
   assert.ok(site && node && shard);
   return {
     ...real,
+    quarantined: ["an-id (app) crashed node-777"],
     sites: Array.from({ length: 40 }, (_, n) => ({ ...site, name: `site-${n}` })),
     nodes: Array.from({ length: 1_000 }, (_, n) => ({
       ...node,
@@ -33,6 +34,7 @@ it("the console shows a large fleet's trouble first, in a bounded page that keep
     await page.route("**/admin/v1/status?", (route) => route.fulfill({ json }));
     await signIn(page, cluster.file.admin_token);
     await page.getByRole("region", { name: "site-17" }).getByText("24 of 25 up").waitFor();
+    await page.getByText("an-id (app) crashed node-777").waitFor();
 
     await page.keyboard.press("2");
     await page.getByText("100 of 1,000").waitFor();

@@ -29,7 +29,10 @@ final class Pacer implements Workers.Pace {
   private long yieldsUntilNanos;
   private boolean hasCore;
 
-  // Other threads read these.
+  /** The loop's. */
+  private long lastSeenNanos;
+
+  // The loop reads these.
   private volatile long nextLookNanos;
   private volatile boolean inLine;
 
@@ -83,8 +86,17 @@ final class Pacer implements Workers.Pace {
     }
   }
 
-  /** Whether the request has gone this long without a chance to give way. For any thread. */
-  boolean isSilentFor(Duration time) {
-    return !inLine && System.nanoTime() - nextLookNanos > time.toNanos();
+  boolean isInLine() {
+    return inLine;
+  }
+
+  /**
+   * Whether the request has had no chance to give way since the last call. For the loop, whose
+   * calls are a tick apart in which the process has run, so that a pause is not taken for silence.
+   */
+  boolean hasBeenSilent() {
+    long before = lastSeenNanos;
+    lastSeenNanos = nextLookNanos;
+    return !inLine && lastSeenNanos == before;
   }
 }

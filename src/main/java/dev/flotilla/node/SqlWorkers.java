@@ -37,9 +37,6 @@ final class SqlWorkers implements Workers {
   /** How often the loop looks at a queue that is not empty. */
   private static final Duration WATCH = Duration.ofMillis(1);
 
-  /** A worker that has reported no progress in this long cannot be paced. */
-  private static final Duration SILENCE = Duration.ofMillis(20);
-
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final ThreadLocal<Worker> SELF = new ThreadLocal<>();
 
@@ -77,7 +74,17 @@ final class SqlWorkers implements Workers {
 
   SqlWorkers measuredBy(MeterRegistry metrics) {
     metrics.gauge("flotilla.sql.workers.busy", this, it -> it.busy);
+    metrics.gauge("flotilla.sql.workers.waiting", this, SqlWorkers::inLine);
     return this;
+  }
+
+  private long inLine() {
+    lock.lock();
+    try {
+      return workers.stream().filter(worker -> worker.pacer.isInLine()).count();
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
@@ -113,7 +120,7 @@ final class SqlWorkers implements Workers {
     lock.lock();
     try {
       return workers.stream()
-          .filter(worker -> worker.thread.equals(thread) && worker.isSilent())
+          .filter(worker -> worker.thread.equals(thread) && !worker.pacer.isInLine())
           .anyMatch(worker -> Crashes.isReportedBy(requireNonNull(worker.niceness).threadId()));
     } finally {
       lock.unlock();
@@ -212,7 +219,7 @@ final class SqlWorkers implements Workers {
     }
 
     boolean isSilent() {
-      return current != null && pacer.isSilentFor(SILENCE);
+      return current != null && pacer.hasBeenSilent();
     }
 
     /** Stops counting as awake, until its task ends. */

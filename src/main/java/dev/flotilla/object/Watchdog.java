@@ -97,9 +97,7 @@ final class Watchdog {
       heavy.increment();
       tellEdge(request);
     }
-    if (it.runningTicks >= HEAVY_TICKS) {
-      workers.demoteIfSilent(worker);
-    }
+    workers.demoteIfSilent(worker);
     if (!it.crashed && it.runningTicks % CRASH_TICKS == 0 && workers.hasCrashed(worker)) {
       it.crashed = true;
       request.stream.object.onCrashed();

@@ -23,7 +23,7 @@ public interface Workers {
     return Pace.FREE;
   }
 
-  /** Lowers the priority of a worker with a heavy request, if that reports no progress. */
+  /** Lowers a worker's priority, if its request has reported no progress since the last call. */
   default void demoteIfSilent(Thread worker) {}
 
   /** Whether this worker has crashed in native code, and so is about to end the process. */

@@ -3,13 +3,11 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.runtime.NettyLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,9 +78,9 @@ class SqlWorkersTest {
                 return niceness();
               },
               of(account)));
-      worker.join();
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(30));
-      worker.thenAcceptAsync(pool::demoteIfSilent, loop).join();
+      for (int tick = 0; tick < 2; tick++) {
+        worker.thenAcceptAsync(pool::demoteIfSilent, loop).join();
+      }
     }
     CompletableFuture<Integer> next = CompletableFuture.supplyAsync(() -> niceness(), workers);
     release.complete(null);
