@@ -5,17 +5,40 @@
 **Problem.** The kernel shares a core between threads, so beside 24 scans the loop had a 25th of it. Earlier figures hid
 this, because their nodes had cores to spare. One account could also take every worker.
 
-| Heavy workers | Neighbours' reads beside 24 scans, p50; p99 | Their errors, in about 3,600 queries |
+At first heavy workers kept their priority: beside 24 scans, neighbours' reads had a p50 of 8 s, and two in five failed. Then the loop made
+them nice after two ticks, to weigh as one thread together (commit 5b2fabd). That left a p99 of 300 ms, which each thread's `schedstat` and
+the safepoint log explained:
+
+- All 24 ran at full priority until the loop, which they starved, had ticked twice.
+- From then on the loop stood in the run queue for 250 ms of every 500, against 60 alone. A nice thread that has the core still finishes its kernel slice.
+- One collection of 7 ms became a pause of 82, most of it in leaving the safepoint.
+
+So the cure was not a better priority, but fewer runnable threads. SQLite already calls us every few microseconds.
+
+| Long requests | Neighbours' p99 beside 24 scans, in ms | Alone |
 |---|---|---|
-| Keep their priority | 7.5 s; 10 s, and 8.2 s; 10 s | 1,420 and 1,661 |
-| Are made nice, to weigh as one thread together (chosen) | 5.8 ms; 321 ms, and 3.4 ms; 286 ms | none |
+| Are made nice | 292; 122; 226 | 16; 9.8; 10 |
+| Queue for a core after each millisecond of CPU, one run | 32 | 16 |
+| The same, and yield every 200 µs (chosen) | 9.5; 11; 81 | 15; 14; 13 |
 
-Alone, they waited 4 ms; 22 to 33 ms. The method is in [performance.md](../docs/performance.md), and the first row is the same
-build without the call of `demote` in `Watchdog`. A priority cannot be raised again, so a demoted thread ends with its task.
+The first and last rows ran alternately, by the method in [performance.md](../docs/performance.md). The second is the last without `Thread.yield`.
+The 81 was not traced. In another run the only long waits came as the scans started together: 167 ms with new threads, and 49 the second time.
 
-The p99 that remains has not been traced. The likely cause is the start of the phase, when all 24 run at full priority until
-the loop, which they starve, has ticked twice. Demoting after a few milliseconds might mend that, but would also catch
-workers that only wait for the disk. `SCHED_IDLE` was set aside on paper: a busy node would never finish a migration.
+The price is paid on a core that is full. Beside a thread that never sleeps, a scan of about 3.5 s took about 12 s, and 8 s before.
+`SCHED_IDLE` was set aside on paper, because there a migration would never finish. So was a limit on the rate of CPU time: when short requests take
+their part, the long ones all become runnable again. Niceness remains for statements that never call back.
+
+Other abuse of one core, each for 8 s in one run at commit 999a7d9, beside a throwaway client's 200 reads a second, whose p99 alone was 8.5 ms:
+
+| Clients that each send, again and again | Neighbours' p99 in ms | |
+|---|---|---|
+| 24, a scan of a few milliseconds | 16 | |
+| 8, an endless sort | 10 | |
+| 8, a statement that allocates 512 MiB | 146 | One stall of 200 ms; no collection at that time |
+| 4, a request of 15 MB | 169 | The loop decodes it. |
+| 8, an answer that passes 32 MiB | 752 | Collections of up to 440 ms copy the rows. |
+
+The last three are not mended. The last would need answers kept off the heap.
 
 ## A statement that looks at no clock
 
@@ -44,8 +67,19 @@ The edge sent it to the next leader, and the next, which would take a shard's ma
 
 The JVM's other threads run on while the one that crashed writes its report, so even an instant crash looks like a long
 request. We guessed that the report alone takes long enough, but five of seven runs of `crash.test.ts`, whose function reads
-address 0, failed; in the one that we read, the next leader died too. So the JVM now also waits half a second, and six of six passed. The client can still send the request again, and
-nothing yet sets its database aside. An edge in the same process as the leader dies with it.
+address 0, failed; in the one that we read, the next leader died too. So the JVM now also waits half a second, and six of six passed. An edge in the same process as the leader dies with it.
+
+The client can still send the request again, so its database is put in quarantine.
+
+| How to find it | Verdict |
+|---|---|
+| Mark each worker's database in shared memory, and read that at the next start | On paper: a kill leaves the same marks, every long query is a suspect, and the retry reaches the next replica before the first is back. |
+| Count the leaders that an edge has lost under one database | On paper: a kill or a partition looks the same. |
+| Install a signal handler | On paper: the JVM needs `SIGSEGV` for itself, and Java cannot run in a handler. |
+| Use the half second: the thread that crashed is the one that waits for the `OnError` command | Chosen. It names one worker, and the node is still there to tell the shard's members. |
+
+We meant to find that thread by its `children` in `/proc`, which not every kernel has; its current system call is always there. The list is kept by each
+host and not in the shard's log, so it needs no majority, and a new member or a move loses it at the cost of one more crash.
 
 ## VACUUM of a large database
 
