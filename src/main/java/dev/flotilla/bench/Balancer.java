@@ -1,6 +1,7 @@
 package dev.flotilla.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -22,7 +24,7 @@ final class Balancer implements Doors, AutoCloseable {
   private static final int STAND_INS = 8;
 
   /** What the checks have found, for other threads to read. */
-  private record View(int[] homes, int[] others, long[] detourNanos) {}
+  private record View(int[] homes, int[] others, Map<String, Long> detourNanos) {}
 
   private final Http http = new Http();
   private final List<ClusterFile.Edge> edges;
@@ -40,7 +42,7 @@ final class Balancer implements Doors, AutoCloseable {
     this.failures = new int[edges.size()];
     this.leastRoundTripNanos = new long[edges.size()];
     Arrays.fill(leastRoundTripNanos, Long.MAX_VALUE);
-    this.view = new View(own, others, new long[edges.size()]);
+    this.view = new View(own, others, Map.of());
     long period = PERIOD.toMillis();
     for (int i = 0; i < edges.size(); i++) {
       int edge = i;
@@ -63,8 +65,13 @@ final class Balancer implements Doors, AutoCloseable {
   }
 
   @Override
-  public long detourNanos(int edge) {
-    return view.detourNanos()[edge];
+  public boolean hasDatabasesAway() {
+    return true;
+  }
+
+  @Override
+  public long detourNanos(Database database) {
+    return view.detourNanos().getOrDefault(database.awayAt, 0L);
   }
 
   /** Where the site's users enter now. */
@@ -105,15 +112,13 @@ final class Balancer implements Doors, AutoCloseable {
     return Arrays.stream(among).filter(edge -> failures[edge] < FAILURES).toArray();
   }
 
-  /**
-   * This process runs beside its site. A query that enters far away so goes there and back twice:
-   * from here to the edge, and from the edge to its database.
-   */
-  private long[] detours() {
-    long near = Arrays.stream(own).mapToLong(edge -> leastRoundTripNanos[edge]).max().orElseThrow();
-    return Arrays.stream(leastRoundTripNanos)
-        .map(trip -> trip == Long.MAX_VALUE ? 0 : 2 * Math.max(0, trip - near))
-        .toArray();
+  /** By site, the least round trip to it. */
+  private Map<String, Long> detours() {
+    return Arrays.stream(others)
+        .filter(edge -> leastRoundTripNanos[edge] != Long.MAX_VALUE)
+        .boxed()
+        .collect(
+            toMap(edge -> edges.get(edge).site(), edge -> leastRoundTripNanos[edge], Math::min));
   }
 
   @Override

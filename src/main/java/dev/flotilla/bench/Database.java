@@ -11,6 +11,9 @@ final class Database {
   final String id;
   final Model model = new Model();
 
+  /** The site that it lives at, if that is not where its users are. */
+  String awayAt = "";
+
   /** When a request to it was last due. */
   long usedNanos = System.nanoTime();
 

@@ -14,8 +14,11 @@ interface Doors {
   /** An edge of another site than {@code home}'s, or any edge if there is no other site. */
   int elsewhere(int home, RandomGenerator random);
 
-  /** The round trips that a query makes only because it entered at this edge. */
-  long detourNanos(int edge);
+  /** Whether the databases' own places make a share of the queries remote, so all enter at home. */
+  boolean hasDatabasesAway();
+
+  /** The round trip that a query makes only because its database lives away. */
+  long detourNanos(Database database);
 
   /** For a cluster on one machine: every edge is some database's home, and none is far. */
   static Doors everywhere(List<ClusterFile.Edge> edges) {
@@ -33,7 +36,12 @@ interface Doors {
       }
 
       @Override
-      public long detourNanos(int edge) {
+      public boolean hasDatabasesAway() {
+        return false;
+      }
+
+      @Override
+      public long detourNanos(Database database) {
         return 0;
       }
     };

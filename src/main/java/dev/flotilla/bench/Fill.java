@@ -9,11 +9,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,7 +41,8 @@ final class Fill extends SiteCommand {
 
   @Override
   int run(Site site) throws InterruptedException, SQLException {
-    Workers workers = site.workers().only(this::isOwn);
+    Workers own = site.workers().only(this::isOwn);
+    Workers others = site.workers().avoiding(name);
     BitSet done = site.inventory().numbers();
     int wanted = databases(site);
     RateLimiter pace = RateLimiter.create(workload.rate * site.share());
@@ -48,6 +51,7 @@ final class Fill extends SiteCommand {
         next < wanted && failure.get() == null;
         next = done.nextClearBit(next + 1)) {
       int number = next;
+      Workers workers = livesAway(number) ? others : own;
       places.acquire();
       pace.acquire();
       CompletableFuture.supplyAsync(
@@ -81,32 +85,39 @@ final class Fill extends SiteCommand {
             .formatted(Instant.now().getEpochSecond(), done.cardinality(), databases(site)));
   }
 
-  private static CompletableFuture<Inventory.Item> make(Workers workers, Mix mix, int number) {
-    AccountClient account = mix.account(number).at(workers.edge(number, number));
+  private CompletableFuture<Inventory.Item> make(Workers workers, Mix mix, int number) {
+    int edge = new SplittableRandom(number).nextInt(workers.edges().size());
+    String awayAt = livesAway(number) ? workers.edges().get(edge).site() : "";
+    AccountClient account = mix.account(number).at(workers.edge(number, edge));
     String name = mix.name(number);
+    BiFunction<String, String, Inventory.Item> item =
+        (id, token) -> new Inventory.Item(number, id, token, awayAt);
     return workers
         .insist(number, () -> account.createDatabase(name, Account.GROUP, ""))
         .thenCompose(reply -> {
           boolean existed = reply.status() == CONFLICT;
           CompletableFuture<Inventory.Item> found =
               existed
-                  ? find(workers, account, name, number)
+                  ? find(workers, account, name, number, item)
                   : completedFuture(
-                      new Inventory.Item(
-                          number, reply.value().database().id(), reply.value().token()));
-          return found.thenCompose(item ->
-              Population.setUp(workers, number, mix.database(item), Mix.ballast(number), existed)
-                  .thenApply(_ -> item));
+                      item.apply(reply.value().database().id(), reply.value().token()));
+          return found.thenCompose(it ->
+              Population.setUp(workers, number, mix.database(it), Mix.ballast(number), existed)
+                  .thenApply(_ -> it));
         });
   }
 
   /** An earlier try, or an earlier process, made the database. */
-  private static CompletableFuture<Inventory.Item> find(
-      Workers workers, AccountClient account, String name, int number) {
+  private static <T> CompletableFuture<T> find(
+      Workers workers,
+      AccountClient account,
+      String name,
+      int number,
+      BiFunction<String, String, T> ofIdAndToken) {
     return workers
         .insist(number, () -> account.getDatabase(name))
         .thenCombine(
             workers.insist(number, () -> account.mintDatabaseToken(name, AccountClient.Grant.FULL)),
-            (database, token) -> new Inventory.Item(number, database.value().id(), token.value()));
+            (database, token) -> ofIdAndToken.apply(database.value().id(), token.value()));
   }
 }

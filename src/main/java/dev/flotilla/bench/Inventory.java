@@ -18,7 +18,8 @@ import java.util.List;
  * it, and each run takes from it databases that no earlier run has written to.
  */
 final class Inventory implements AutoCloseable {
-  record Item(int number, String id, String token) {}
+  /** {@code awayAt} is the other site that the database lives at, or empty. */
+  record Item(int number, String id, String token, String awayAt) {}
 
   private final Connection connection;
 
@@ -29,7 +30,8 @@ final class Inventory implements AutoCloseable {
       statement.execute(
           """
           CREATE TABLE IF NOT EXISTS databases (
-            number INTEGER PRIMARY KEY, id TEXT NOT NULL, token TEXT NOT NULL, taken INTEGER)\
+            number INTEGER PRIMARY KEY, id TEXT NOT NULL, token TEXT NOT NULL, taken INTEGER,
+            away_at TEXT NOT NULL)\
           """);
     }
   }
@@ -48,11 +50,12 @@ final class Inventory implements AutoCloseable {
   void add(List<Item> items) throws SQLException {
     connection.setAutoCommit(false);
     try (PreparedStatement insert =
-        connection.prepareStatement("INSERT INTO databases VALUES (?, ?, ?, NULL)")) {
+        connection.prepareStatement("INSERT INTO databases VALUES (?, ?, ?, NULL, ?)")) {
       for (Item item : items) {
         insert.setInt(1, item.number());
         insert.setString(2, item.id());
         insert.setString(3, item.token());
+        insert.setString(4, item.awayAt());
         insert.addBatch();
       }
       insert.executeBatch();
@@ -60,21 +63,24 @@ final class Inventory implements AutoCloseable {
     connection.setAutoCommit(true);
   }
 
-  /** The oldest that have never been taken. */
-  List<Item> take(int count) throws SQLException {
+  /** The oldest that have never been taken, of those that live away or of the rest. */
+  List<Item> take(int count, boolean away) throws SQLException {
     List<Item> items = new ArrayList<>();
     connection.setAutoCommit(false);
     try (PreparedStatement take =
         connection.prepareStatement(
             """
             UPDATE databases SET taken = 1 WHERE number IN (
-              SELECT number FROM databases WHERE taken IS NULL ORDER BY number LIMIT ?)
-            RETURNING number, id, token\
+              SELECT number FROM databases WHERE taken IS NULL AND (away_at != '') = ?
+              ORDER BY number LIMIT ?)
+            RETURNING number, id, token, away_at\
             """)) {
-      take.setInt(1, count);
+      take.setBoolean(1, away);
+      take.setInt(2, count);
       try (ResultSet rows = take.executeQuery()) {
         while (rows.next()) {
-          items.add(new Item(rows.getInt(1), rows.getString(2), rows.getString(3)));
+          items.add(
+              new Item(rows.getInt(1), rows.getString(2), rows.getString(3), rows.getString(4)));
         }
       }
     }

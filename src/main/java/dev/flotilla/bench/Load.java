@@ -121,8 +121,8 @@ final class Load {
       Sample.Kind read = idle ? Sample.Kind.WAKE_UP : Sample.Kind.WARM_READ;
       Sample.Kind kind = write ? Sample.Kind.WRITE : read;
       Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
-      int edge = entry(doors.home(index), random);
-      long sinceNanos = dueNanos + doors.detourNanos(edge);
+      int edge = doors.hasDatabasesAway() ? doors.home(index) : entry(doors.home(index), random);
+      long sinceNanos = dueNanos + doors.detourNanos(database);
       return query
           .send(workers.edge(index, edge))
           .thenAccept(

@@ -46,6 +46,9 @@ abstract class SiteCommand implements Callable<Integer> {
     ClusterFile cluster = terminal.cluster();
     long edges = cluster.edges().stream().filter(this::isOwn).count();
     checkArgument(edges > 0, "the fleet has no edge in a site named %s", name);
+    checkArgument(
+        edges < cluster.edges().size() || workload.remote == 0,
+        "the fleet has edges in only one site, so --remote must be 0");
     try (Inventory inventory = new Inventory(inventoryFile);
         Workers workers =
             new Workers(
@@ -58,6 +61,15 @@ abstract class SiteCommand implements Callable<Integer> {
 
   final boolean isOwn(ClusterFile.Edge edge) {
     return edge.site().equals(name);
+  }
+
+  /** Picks the share {@code --remote} of a list, evenly spaced. They live at other sites. */
+  final boolean livesAway(int index) {
+    return awayAmong(index + 1) > awayAmong(index);
+  }
+
+  final int awayAmong(int count) {
+    return (int) (count * workload.remote);
   }
 
   final int databases(Site site) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -87,17 +88,24 @@ final class SiteLoad extends SiteCommand {
     return 0;
   }
 
-  /** Shuffled, so that popularity has nothing to do with a database's size or account. */
   private List<Database> takeActive(Site site) throws SQLException {
+    int count = databases(site);
+    Iterator<Inventory.Item> away = shuffled(site.inventory().take(awayAmong(count), true));
+    Iterator<Inventory.Item> own = shuffled(site.inventory().take(count - awayAmong(count), false));
     List<Database> active = new ArrayList<>();
-    for (Inventory.Item item : site.inventory().take(databases(site))) {
-      Database database = site.mix().database(item);
+    for (int i = 0; i < count; i++) {
+      Database database = site.mix().database(livesAway(i) ? away.next() : own.next());
       database.usedNanos -= Duration.ofDays(1).toNanos();
       active.add(database);
     }
-    Collections.shuffle(active, new Random(workload.seed));
     workload.seed = workload.seed * 31 + name.hashCode(); // Or all sites would send in step.
     return active;
+  }
+
+  /** So that popularity has nothing to do with a database's size or account. */
+  private Iterator<Inventory.Item> shuffled(List<Inventory.Item> items) {
+    Collections.shuffle(items, new Random(workload.seed + name.hashCode()));
+    return items.iterator();
   }
 
   private Population probed(Site site, Workers home) {

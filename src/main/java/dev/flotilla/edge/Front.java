@@ -24,7 +24,8 @@ public final class Front {
   /** One for each of {@code contexts}, whose loops serve clients. They share all limits. */
   public static List<Front> open(Edge edge, List<NodeContext> contexts) {
     Loop own = edge.context().loop();
-    Shedder shedder = new Shedder(own, contexts.getFirst().loop().equals(own));
+    Shedder shedder =
+        new Shedder(own, contexts.getFirst().loop().equals(own), edge.shards()::distantCalls);
     Budget.Pool pool = new Budget.Pool(edge.context());
     return contexts.stream().map(context -> new Front(context, edge, shedder, pool)).toList();
   }

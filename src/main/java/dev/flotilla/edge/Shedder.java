@@ -10,15 +10,16 @@ import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
  * Refuses the queries that the node's loop has no time for, from the busiest accounts first.
  * Thread-safe.
  *
- * <p>It takes three signs together. Many queries are under way, which alone may mean a distant
- * leader or an election. The loop's last turn was slow, which alone may mean a busy machine. And
- * that has lasted, so it is not a pause, a burst or a new JVM, whose clients do better to wait.
+ * <p>It takes three signs together. Many queries are under way, which alone may mean an election.
+ * The loop's last turn was slow, which alone may mean a busy machine. And that has lasted, so it is
+ * not a pause, a burst or a new JVM, whose clients do better to wait.
  */
 final class Shedder {
   /** Enough to keep the loop busy and its batches full. With fewer, nothing is refused. */
@@ -47,6 +48,7 @@ final class Shedder {
 
   private final Loop loop;
   private final boolean refusesOnLoop;
+  private final IntSupplier distant;
 
   /** The queries under way, by account. */
   private final Multiset<Long> underWay = HashMultiset.create();
@@ -59,8 +61,12 @@ final class Shedder {
   private long waitedNanos;
   private long troubleNanos;
 
-  /** {@code refusesOnLoop} if the node's loop also serves the clients. */
-  Shedder(Loop loop, boolean refusesOnLoop) {
+  /**
+   * @param refusesOnLoop whether the node's loop also serves the clients
+   * @param distant how many queries wait for another region, and so are no part of a crowd here
+   */
+  Shedder(Loop loop, boolean refusesOnLoop, IntSupplier distant) {
+    this.distant = distant;
     this.loop = loop;
     this.refusesOnLoop = refusesOnLoop;
   }
@@ -76,7 +82,7 @@ final class Shedder {
   }
 
   private synchronized boolean admit(long account) {
-    if (underWay.size() >= CROWD) {
+    if (underWay.size() - distant.getAsInt() >= CROWD) {
       onCrowd();
       if (refusalsLeft > 0 && isOverloaded() && !isModest(account)) {
         refusalsLeft -= refusesOnLoop ? 1 : 0;

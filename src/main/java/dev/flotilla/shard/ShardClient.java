@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -52,6 +53,8 @@ public final class ShardClient {
   /** By shard, the calls that have asked every member in vain. */
   private final Map<Integer, Deque<Call<?, ?>>> waiting = new HashMap<>();
 
+  private final AtomicInteger distantCalls = new AtomicInteger();
+
   public ShardClient(NodeContext context, Directory directory) {
     this(context, context.network(), directory);
   }
@@ -64,6 +67,11 @@ public final class ShardClient {
 
   public Directory directory() {
     return directory;
+  }
+
+  /** How many calls are out in another region. Any thread may ask. */
+  public int distantCalls() {
+    return distantCalls.get();
   }
 
   /**
@@ -118,6 +126,11 @@ public final class ShardClient {
     Call<?, ?> scout = calls.remove();
     resume(shard, call -> call.isOutOfTime() || leaders.containsKey(shard));
     scout.resume();
+  }
+
+  private boolean isDistant(String node) {
+    return context.topology().isInService(node)
+        && !context.topology().node(node).region().equals(context.self().region());
   }
 
   private void onLeaderFound(int shard, String node) {
@@ -202,9 +215,16 @@ public final class ShardClient {
     private void send(String node) {
       sentNanos = context.loop().nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
+      boolean distant = isDistant(node);
+      if (distant) {
+        distantCalls.incrementAndGet();
+      }
       caller
           .call(node, method, request.apply(left), left)
           .whenComplete((answer, thrown) -> {
+            if (distant) {
+              distantCalls.decrementAndGet();
+            }
             if (thrown == null) {
               onLeaderFound(shard, node);
               result.complete(answer);

@@ -22,7 +22,8 @@ class ShedderTest implements Loop {
   private record Due(long nanos, Runnable task) {}
 
   private final List<Due> timers = new ArrayList<>();
-  private final Shedder shedder = new Shedder(this, /* refusesOnLoop= */ true);
+  private int distant;
+  private final Shedder shedder = new Shedder(this, /* refusesOnLoop= */ true, () -> distant);
   private List<CompletableFuture<Void>> underWay = new ArrayList<>();
   private long serveNanos = 100_000;
   private long now;
@@ -58,6 +59,21 @@ class ShedderTest implements Loop {
       answer(underWay);
     }
     assertThat(admitted).isBetween(400_000 * 3 / 10, 400_000 * 4 / 10);
+  }
+
+  @Test
+  void queriesThatWaitForAnotherRegionAreNoCrowd() {
+    distant = 2_000;
+    for (int i = 0; i < distant; i++) {
+      shedder.run(GREEDY, CompletableFuture::new);
+    }
+    for (int turn = 0; turn < 200; turn++) {
+      for (int client = 0; client < 256; client++) {
+        assertThat(take(GREEDY)).isTrue();
+      }
+      runTimers();
+      answer(underWay);
+    }
   }
 
   @Test
