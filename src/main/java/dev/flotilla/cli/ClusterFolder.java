@@ -90,6 +90,10 @@ record ClusterFolder(Path path) {
       // deadlines.
       command.add("-XX:TieredStopAtLevel=1");
     }
+    if (2 * nodes > Runtime.getRuntime().availableProcessors()) {
+      // Each would take the machine's cores for its own, and start loops that have none to run on.
+      command.add("-Dflotilla.fronts=0");
+    }
     command.add("-XX:ErrorFile=" + logs().resolve(node + ".crash"));
     command.addAll(cache().jvmOptions());
     String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");

@@ -27,23 +27,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The loops that serve an edge's clients. Reading a request and writing its answer cost nearly as
- * much as the node's loop spends on it, and a refusal costs them little less, so they get half of
- * the cores. With only one, another thread would gain nothing, and the node's loop does it all.
- */
+/** The loops that serve an edge's clients. With none, the node's own loop does that too. */
 final class Fronts {
-  /** This many can take twice what the node's loop can answer, with time to spare. */
-  private static final int MAX_LOOPS = 3;
-
   private final SequencedMap<NettyLoop, HttpServer> servers = new LinkedHashMap<>();
   private final NettyLoop acceptor;
 
   /** Call it on the node's loop, {@code own}. */
   Fronts(NettyLoop own, Edge edge, Transfers transfers) {
-    int count =
-        Integer.getInteger(
-            "flotilla.fronts", Math.min(MAX_LOOPS, Runtime.getRuntime().availableProcessors() / 2));
+    int count = Integer.getInteger("flotilla.fronts", usualCount());
     List<NettyLoop> loops =
         count == 0
             ? List.of(own)
@@ -59,6 +50,15 @@ final class Fronts {
       servers.put(loops.get(i), new HttpServer(front.context(), service, headcount));
     }
     this.acceptor = loops.getFirst();
+  }
+
+  /**
+   * Answering or refusing a request takes a front about as long as the query takes the node's loop,
+   * so one could not keep up with twice the peak. On a single core, threads would only add waits.
+   */
+  private static int usualCount() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return cores == 1 ? 0 : Math.clamp(cores / 2, 2, 3);
   }
 
   ChannelFuture listen(InetSocketAddress address, @Nullable SslContext tls) {

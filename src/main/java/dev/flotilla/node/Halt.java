@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.flotilla.runtime.Libc;
 import dev.flotilla.storage.StoreFailure;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;

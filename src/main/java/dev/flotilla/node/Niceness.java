@@ -2,6 +2,7 @@ package dev.flotilla.node;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.flotilla.runtime.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;

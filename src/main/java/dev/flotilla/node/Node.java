@@ -14,6 +14,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sqlite.Sqlite;
@@ -154,6 +155,7 @@ public final class Node {
   }
 
   private void serveClients(Edge edge) throws IOException {
+    Descriptors.reserve();
     Fronts started = onLoop(() -> new Fronts(loop, edge, transfers(edge)));
     SslContext tls = fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
     Channel listener =
