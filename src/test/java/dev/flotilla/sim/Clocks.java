@@ -1,15 +1,13 @@
 package dev.flotilla.sim;
 
 import java.time.Duration;
-import java.time.Instant;
 
 /** A machine's clocks. Each runs at its own rate, and counts from its own origin. */
 final class Clocks {
   /** The most that NTP slews a clock by. */
   private static final double MAX_DRIFT = 500e-6;
 
-  private static final long WORLD_BEGAN_MILLIS =
-      Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  private static final long WORLD_BEGAN_MILLIS = World.BEGAN.toEpochMilli();
 
   private final World world;
   private double rate;

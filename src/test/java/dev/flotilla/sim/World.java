@@ -5,6 +5,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,6 +27,8 @@ import java.util.random.RandomGenerator;
  * callback, or logs an exception as an error, since each is a broken invariant.
  */
 public final class World {
+  static final Instant BEGAN = Instant.parse("2027-01-01T00:00:00Z");
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int MAX_EVENTS_IN_AN_INSTANT = 2_000_000;
 
@@ -108,6 +111,11 @@ public final class World {
   /** The true time since the world began, which no node can read. */
   public long nanos() {
     return nowNanos;
+  }
+
+  /** What a wall clock that is right shows, {@code nanos} after the world began. */
+  public static Instant wallTime(long nanos) {
+    return BEGAN.plusNanos(nanos);
   }
 
   /** Schedules a task of the test's own. No fault affects it. */

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.manage;
 
 import dev.flotilla.wire.catalog.Configuration;
+import java.time.Instant;
 import java.util.Optional;
 
 /** The creates that tests ask for, all in the default group. */
@@ -17,6 +18,10 @@ public final class NewDatabases {
 
   public static NewDatabase branch(String name, String idempotencyKey, String source) {
     return of(name, idempotencyKey, Optional.of(new NewDatabase.Source(source, Optional.empty())));
+  }
+
+  public static NewDatabase restore(String name, String idempotencyKey, String source, Instant at) {
+    return of(name, idempotencyKey, Optional.of(new NewDatabase.Source(source, Optional.of(at))));
   }
 
   private static NewDatabase of(String name, String key, Optional<NewDatabase.Source> source) {

@@ -34,6 +34,9 @@ final class Life {
   /** When its create was first sent, if that is known. */
   long createSentAt;
 
+  /** The past time that it was restored from, or never. */
+  long asOf = NEVER;
+
   /** When its create, and its delete, were first acknowledged. */
   long createdAt = NEVER;
 
@@ -62,16 +65,18 @@ final class Life {
     return inherited;
   }
 
-  /** Whether it began with what {@code source} held at some time after the create was sent. */
+  /** Whether it began with what {@code source} held during the create, or as of its time. */
   boolean mayBeBranchOf(Life source) {
     List<Write> whole = new ArrayList<>(requireNonNullElse(source.inherited, List.of()));
     whole.addAll(source.history);
     int common = Math.min(whole.size(), inherited.size());
+    long from = Math.min(asOf, createSentAt);
+    long until = Math.min(asOf, existedBy);
     return source.deletedAt > createSentAt
         && whole.subList(0, common).equals(inherited.subList(0, common))
         && (common == whole.size()
-            || whole.get(common).name == source.name && whole.get(common).seenAt() > createSentAt)
-        && inherited.stream().allMatch(write -> write.mayBeCommittedBy(existedBy));
+            || whole.get(common).name == source.name && whole.get(common).seenAt() > from)
+        && inherited.stream().allMatch(write -> write.mayBeCommittedBy(until));
   }
 
   List<Write> history() {

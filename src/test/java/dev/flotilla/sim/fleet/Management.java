@@ -9,6 +9,7 @@ import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
@@ -52,10 +53,7 @@ final class Management {
   }
 
   CompletableFuture<Reply<Database>> create(Machine edge, Name name, Change change) {
-    NewDatabase wanted =
-        name.source == null
-            ? NewDatabases.empty(name.text, change.key)
-            : NewDatabases.branch(name.text, change.key, name.source.text);
+    NewDatabase wanted = wanted(name, change);
     return client
         .call(
             edge,
@@ -71,6 +69,16 @@ final class Management {
           name.onCreate(change, reply);
           return reply;
         });
+  }
+
+  private static NewDatabase wanted(Name name, Change create) {
+    if (name.source == null) {
+      return NewDatabases.empty(name.text, create.key);
+    }
+    return create.asOf == Life.NEVER
+        ? NewDatabases.branch(name.text, create.key, name.source.text)
+        : NewDatabases.restore(
+            name.text, create.key, name.source.text, World.wallTime(create.asOf));
   }
 
   CompletableFuture<Reply<Database>> delete(Machine edge, Name name, Change change) {

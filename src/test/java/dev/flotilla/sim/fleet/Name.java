@@ -28,6 +28,10 @@ final class Name {
   static final class Change {
     final String key;
     final long firstSentAt;
+
+    /** For a restore, the past time that it asks for. */
+    long asOf = Life.NEVER;
+
     private boolean hadUnknownAttempt;
     private Life result;
 
@@ -105,6 +109,7 @@ final class Name {
           reply,
           life);
       life.createSentAt = create.firstSentAt;
+      life.asOf = create.asOf;
       life.createdAt = Math.min(life.createdAt, reply.answeredAt());
       life.existedBy = Math.min(life.existedBy, reply.answeredAt());
       verdicts.add(() -> requireAlone(life, create.firstSentAt, reply));

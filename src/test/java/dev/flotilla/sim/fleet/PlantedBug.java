@@ -81,6 +81,7 @@ enum PlantedBug {
       "!record.hasArrival() && !ObjectRecords.isFrozen(record)",
       "!record.hasArrival()"),
   OLD_TOKEN_IS_NOT_FOLLOWED("host/MoveState", "state.records.noteVacated(sequence, batch);", ""),
+  RESTORE_TAKES_THE_PRESENT("host/Snapshots", "request.hasAtMillis()", "false"),
   ROUND_USES_FILE(
       "routing/Rounds",
       "return log.map().fleet().quorums();",

@@ -38,7 +38,7 @@ final class Simulation implements AutoCloseable {
     this.client = new Client(fleet);
     Management management = new Management(fleet, client);
     Transactions transactions = new Transactions(fleet, client);
-    this.workload = new Workload(fleet, client, management, transactions, scenario.isLong());
+    this.workload = new Workload(fleet, client, management, transactions, scenario);
     this.nemesis = new Nemesis(fleet, scenario.faults());
     this.reshaper = new Reshaper(fleet, client, reshaping);
     this.audit = new Audit(fleet, management, transactions);

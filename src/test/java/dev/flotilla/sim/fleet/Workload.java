@@ -20,6 +20,8 @@ final class Workload {
   private static final int MAX_IN_FLIGHT = 60;
   private static final int MAX_TENANTS = 3;
   private static final int MAX_TEMPLATE_BRANCHES = 32;
+  private static final int MAX_RESTORES = 24;
+  private static final long MILLISECOND = 1_000_000;
 
   /** The first names are never deleted, so that they build long histories and exact counts. */
   private static final int LASTING_NAMES = 2;
@@ -44,6 +46,7 @@ final class Workload {
   private final long meanGapNanos;
   private int accountsTried;
   private int templateBranches;
+  private int restores;
   private boolean running;
 
   Workload(
@@ -51,7 +54,7 @@ final class Workload {
       Client client,
       Management management,
       Transactions transactions,
-      boolean sparse) {
+      Scenario scenario) {
     this.fleet = fleet;
     this.world = fleet.world();
     this.random = world.random();
@@ -62,7 +65,7 @@ final class Workload {
     this.branches = random.nextInt(3) == 0;
     // The largest makes a commit that is split over several log entries.
     this.largestRow = random.nextInt(12) == 0 ? 700_000 : 12_000;
-    this.meanGapNanos = random.nextLong(15_000_000, 60_000_000) * (sparse ? 3 : 1);
+    this.meanGapNanos = random.nextLong(15_000_000, 60_000_000) * (scenario.isLong() ? 3 : 1);
 
     weigh(8, 16, () -> transactions.read(fleet.anyEdge(), anyTarget()));
     weigh(3, 10, () -> thenRead(transactions.write(fleet.anyEdge(), anyTarget(), anySize())));
@@ -80,6 +83,9 @@ final class Workload {
     weigh(1, 3, this::askAgain);
     if (random.nextInt(10) == 0) {
       weigh(8, 16, this::branchTemplate);
+    }
+    if (!scenario.faults().contains(Fault.CLOCK_JUMP) && random.nextInt(3) == 0) {
+      weigh(1, 3, this::restore);
     }
     if (random.nextBoolean()) {
       Mover mover = new Mover(fleet, client);
@@ -142,6 +148,23 @@ final class Workload {
   private void create(Name name, Supplier<Machine> edge) {
     Change change = name.beginCreate(client.stamp());
     untilSettled(() -> management.create(edge.get(), name, change), false);
+  }
+
+  /**
+   * Branches a lasting database from some time in its past, which may never be refused as wrong.
+   */
+  private void restore() {
+    Tenant tenant = tenants.getFirst();
+    Name source = tenant.name("db-" + random.nextInt(LASTING_NAMES));
+    long born = source.lives().stream().mapToLong(it -> it.createdAt).min().orElse(Life.NEVER);
+    if (restores < MAX_RESTORES && born < world.nanos() - MILLISECOND) {
+      Name name = tenant.name(source.text + Tenant.BRANCH + "-past-" + restores++);
+      Change change = name.beginCreate(client.stamp());
+      // Commits are dated in milliseconds, so it is the end of one.
+      long millis = random.nextLong(born / MILLISECOND, world.nanos() / MILLISECOND);
+      change.asOf = (millis + 1) * MILLISECOND - 1;
+      untilSettled(() -> management.create(fleet.anyEdge(), name, change), false);
+    }
   }
 
   /** Fills a database, and then branches it so often at one edge that it becomes a template. */
