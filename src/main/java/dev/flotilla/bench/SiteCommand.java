@@ -18,8 +18,8 @@ import picocli.CommandLine.Option;
  */
 @Command(showDefaultValues = true, sortOptions = false)
 abstract class SiteCommand implements Callable<Integer> {
-  /** A thread's connections to one edge. Those to a far edge are busy for whole round trips. */
-  private static final int CONNECTIONS_PER_EDGE = 512;
+  /** A thread's connections to one edge. With too few, an excess waits here and is not refused. */
+  private static final int CONNECTIONS_PER_EDGE = 2_048;
 
   /** What a site's process works with. */
   record Site(ClusterFile cluster, double share, Workers workers, Mix mix, Inventory inventory) {}
