@@ -1,3 +1,4 @@
+// Its node must keep a neighbour served on one core, so no other test may share that core.
 import "./hostile/sql.js";
 import "./hostile/files.js";
 import "./hostile/requests.js";
