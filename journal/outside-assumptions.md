@@ -6,6 +6,7 @@ pgJDBC's connection parameters, Netty's `MessageAggregator` and the Hrana 3 spec
 | Of | We assumed | In fact | Now |
 |---|---|---|---|
 | RocksDB | Opening a damaged store ends, in success or in an error. | If one byte gives a record in a log or manifest the type of a recycled log, the reader spins for ever. A torn tail can do it. The fuzzer met it within its first 40 seeds. | `RecordTypes` rewrites that byte first, and the checksum decides. |
+| RocksDB | Damage is reported as corruption, or as a missing file. | A damaged `CURRENT` can name a file too long to open, and the node then would not start. Found by the second long run. | That is corruption too, so the node refills from its peers. |
 | RocksDB | It always has descriptors. | An edge took 40,000 connections, and the node port any number, whatever the process's limit. | Both take a share of that limit. |
 | SQLite | `xLock` is always asked for more, and `xUnlock` for less. | Either may be asked for what is already so, and must then do nothing. We found no way to provoke it. | Each moves only its own way. |
 | SQLite | A library that loads will do. | One built without threads loads too. | It is refused. |
@@ -28,12 +29,12 @@ transaction holds the write lock until the idle limit.
 
 ## The long run
 
-100 s for each subject, on a machine at a load of about 50, after the two fixes above. It found nothing more, nor did a
-further 55,386 dumps and 56,677 files on SQLite 3.54, and 301 damaged stores.
+Ten minutes on each of two cores, 100 to 120 s for each subject, from seed 7,000,000 at commit ad14cda. It found the damaged `CURRENT`, and the
+store's figure is from after that fix. An earlier run, which also tried dumps and files on SQLite 3.54, had found nothing.
 
 | Tokens | Page records | HTTP | Handshakes | Management bodies | Node messages | Query bodies | Database files | Dumps | WebSocket conversations | The store's log |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 2,007,164 | 382,481 | 280,130 | 213,054 | 90,138 | 34,573 | 29,773 | 24,987 | 24,048 | 4,687 | 81 |
+| 5,384,513 | 1,128,951 | 584,660 | 527,500 | 351,027 | 263,549 | 288,428 | 38,729 | 55,930 | 64,719 | 422 |
 
 The fuzzers mutate valid input, with no feedback from coverage. Node messages are damaged as frames; a peer that holds the
 secret and sends well-formed nonsense is outside the fault model. The first version of the request fuzzer passed while it

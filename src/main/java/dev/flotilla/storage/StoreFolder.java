@@ -139,11 +139,12 @@ final class StoreFolder {
     }
   }
 
-  /** RocksDB has no code for a file that has gone missing. */
+  /** RocksDB has no code for a file that has gone missing, or that a damaged CURRENT names. */
   private static boolean isCorruption(RocksDBException e) {
     String message = String.valueOf(e.getMessage());
     return (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption)
         || message.contains("No such file or directory")
+        || message.contains("File name too long")
         || message.contains("does not exist");
   }
 }

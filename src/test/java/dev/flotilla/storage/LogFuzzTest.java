@@ -31,6 +31,18 @@ class LogFuzzTest {
     Fuzz.run("the store's log", 40, this::trial);
   }
 
+  @Test
+  void aStoreThatNamesAnImpossibleManifestIsReplaced() throws IOException {
+    Path marks = Files.createDirectory(root.resolve("marks"));
+    var settings = new RocksStore.Settings(root.resolve("disk"), "a", false, marks);
+    long incarnation = rig.open(settings).incarnation();
+    rig.stop();
+
+    Files.writeString(root.resolve("disk/store-v1/CURRENT"), "MANIFEST-" + "0".repeat(300) + "5\n");
+
+    assertThat(rig.open(settings).incarnation()).isNotEqualTo(incarnation);
+  }
+
   private void trial(Random random) throws IOException {
     rig.stop();
     MoreFiles.deleteDirectoryContents(root, RecursiveDeleteOption.ALLOW_INSECURE);
