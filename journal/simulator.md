@@ -44,7 +44,7 @@ not show one that is then lost.
 A profile was flat, with no method above 6%. The time was outside the code: with 24 threads in a heap
 of 6 GiB, collections stopped every thread for a fifth of the time, and stack traces for expected
 refusals took another 5%. A young generation of 12 GiB or more, huge pages, compact headers and no
-stack traces took it from about 1.7 to 3.8 seeds a second for each core. The flags were not measured one by one.
+stack traces took it from 1.35 to 3.9 seeds a second for each core. The flags were not measured one by one.
 
 ## Wrong guesses and mistakes
 
