@@ -13,6 +13,7 @@ import dev.flotilla.usage.Quotas;
 
 /** Everything that an edge serves, as typed calls. Use it on the loop only. */
 public final class Edge {
+  private final NodeContext context;
   private final EdgeSettings settings;
   private final ShardClient shards;
   private final Queries queries;
@@ -29,12 +30,17 @@ public final class Edge {
     Reads reads = new Reads(routing, shards);
     Locator locator = new Locator(context, reads);
     GroupCache groups = new GroupCache(context.loop(), reads);
+    this.context = context;
     this.settings = settings;
     this.shards = shards;
     this.queries = new Queries(context, tokens, locator, groups, shards);
     this.management =
         new Management(
             context, new AdminToken(settings.adminToken()), tokens, reads, locator, groups, quotas);
+  }
+
+  public NodeContext context() {
+    return context;
   }
 
   public EdgeSettings settings() {

@@ -52,20 +52,16 @@ public final class Queries {
   private final Locator locator;
   private final GroupCache groups;
   private final Deliveries deliveries;
-  private final Shedder shedder;
-  private final QueryMeter meter;
 
   Queries(
       NodeContext context, Tokens tokens, Locator locator, GroupCache groups, ShardClient shards) {
     this.tokens = tokens;
     this.locator = locator;
     this.groups = groups;
-    this.shedder = new Shedder(context.loop());
-    this.meter = new QueryMeter(context);
     this.deliveries = new Deliveries(context, shards);
   }
 
-  /** Throws a failure unless {@code token} may query the database at {@code address}. */
+  /** Throws a failure unless {@code token} may query the database at {@code address}. Any thread may call it. */
   public Access authorize(String token, Address address) {
     Claims claims = tokens.verify(token);
     if (!address.slug().isEmpty() && !address.slug().equals(claims.slug())) {
@@ -110,14 +106,6 @@ public final class Queries {
    * pipeline with the caller's key has written, gives its answer again.
    */
   public CompletableFuture<Result> run(
-      Access access, String baton, List<StreamRequest> requests, Caller caller) {
-    Supplier<CompletableFuture<Result>> query = () -> start(access, baton, requests, caller);
-    // A stream that is open may hold a lock, so it is let through to finish.
-    return meter.watch(
-        baton.isEmpty() ? shedder.run(access.grant().getAccount(), query) : query.get());
-  }
-
-  private CompletableFuture<Result> start(
       Access access, String baton, List<StreamRequest> requests, Caller caller) {
     Query.Builder query =
         Query.newBuilder()

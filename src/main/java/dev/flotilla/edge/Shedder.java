@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  */
 final class Shedder {
   /** Enough to keep the loop busy and its batches full. With fewer, nothing is refused. */
-  private static final int CROWD = 512;
+  private static final int CROWD = 512 / Math.max(1, Integer.getInteger("flotilla.fronts", 1));
 
   private static final Duration PROBE = Duration.ofMillis(1);
   private static final Duration SLOW_TURN = Duration.ofMillis(5);
@@ -45,6 +45,7 @@ final class Shedder {
           Code.OVERLOADED.because("the account has its share of an overloaded edge"));
 
   private final Loop loop;
+  private final Supplier<CompletableFuture<?>> roundTrip;
 
   /** The queries under way, by account. */
   private final Multiset<Long> underWay = HashMultiset.create();
@@ -57,8 +58,10 @@ final class Shedder {
   private long waitedNanos;
   private long troubleNanos;
 
-  Shedder(Loop loop) {
+  /** {@code roundTrip} goes from {@code loop} to the node's loop and back, as a query does. */
+  Shedder(Loop loop, Supplier<CompletableFuture<?>> roundTrip) {
     this.loop = loop;
+    this.roundTrip = roundTrip;
   }
 
   /** Starts the query, or fails with {@code OVERLOADED}. */
@@ -104,7 +107,7 @@ final class Shedder {
 
   private void probe() {
     turnStartNanos = loop.nanoTime();
-    loop.schedule(PROBE, this::endTurn);
+    loop.schedule(PROBE, () -> roundTrip.get().thenRun(this::endTurn));
   }
 
   private void endTurn() {

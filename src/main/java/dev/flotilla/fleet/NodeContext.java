@@ -35,6 +35,11 @@ public record NodeContext(
     return roster.topology();
   }
 
+  /** The same node, for code that runs on another loop. It must leave the network and the store alone. */
+  public NodeContext on(Loop other, RandomGenerator itsRandom) {
+    return new NodeContext(self, roster, limits, other, itsRandom, network, store, background, metrics);
+  }
+
   /** Runs {@code work} in the background. The future completes on the loop. */
   public <T> CompletableFuture<T> offload(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, background).whenCompleteAsync((_, _) -> {}, loop);

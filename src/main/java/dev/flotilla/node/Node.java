@@ -3,6 +3,11 @@ package dev.flotilla.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.flotilla.edge.Front;
+import java.util.Map;
+import java.util.HashMap;
+import io.netty.channel.EventLoop;
+import java.util.SplittableRandom;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.consensus.Tuning;
@@ -130,16 +135,7 @@ public final class Node {
     listen(self.port(), network::bind);
     farewells.add(roles::handOver);
     if (roles.edge().isPresent()) {
-      HttpServer http = onLoop(() -> new HttpServer(context, api(roles.edge().get())));
-      SslContext tls =
-          fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
-      Channel listener =
-          listen(
-              requireNonNull(self.httpPort()), address -> loop.listen(address, tls, http::serve));
-      farewells.add(() -> {
-        loop.stopListening(listener);
-        return http.finish();
-      });
+      serveClients(roles.edge().get());
     }
     probeLag(metrics.timer("flotilla.loop.lag"));
     Monitor monitor = new Monitor(context, roles::status, tempDir);
@@ -163,13 +159,38 @@ public final class Node {
     }
   }
 
-  private Service api(Edge edge) {
+  private void serveClients(Edge edge) throws IOException {
+    int count = Integer.getInteger("flotilla.fronts", 1);
+    List<NettyLoop> loops = new ArrayList<>();
+    for (int i = 0; i < Math.max(1, count); i++) {
+      loops.add(count == 0 ? loop : new NettyLoop("front", Halt::because));
+    }
+    Transfers transfers = onLoop(() -> transfers(edge));
+    Map<EventLoop, HttpServer> servers = new HashMap<>();
+    Api first = null;
+    for (NettyLoop each : loops) {
+      Front front = new Front(context.on(each, new SplittableRandom(new SecureRandom().nextLong())), edge);
+      Api api = first == null ? onLoop(() -> new Api(edge, front)) : new Api(edge, front, first);
+      first = api;
+      Service service = new TransferApi(api, edge, front, transfers);
+      HttpServer http = CompletableFuture.supplyAsync(() -> new HttpServer(front.context(), service), each).join();
+      servers.put(each.group(), http);
+      farewells.add(() -> CompletableFuture.supplyAsync(http::finish, each).thenCompose(it -> it));
+    }
+    SslContext tls = fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
+    Channel listener =
+        listen(
+            requireNonNull(self.httpPort()),
+            address -> loops.getFirst().listen(address, tls, loops, channel -> requireNonNull(servers.get(channel.eventLoop())).serve(channel)));
+    farewells.add(() -> CompletableFuture.runAsync(() -> loops.getFirst().stopListening(listener), loops.getFirst()));
+  }
+
+  private Transfers transfers(Edge edge) {
     ThreadFactory factory =
         Thread.ofPlatform().name("transfer-", 1).stackSize(Sqlite.STACK_BYTES).daemon().factory();
     Executor threads =
         Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
-    Transfers transfers = new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
-    return new TransferApi(new Api(context, edge), edge, transfers, context.limits());
+    return new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
   }
 
   private Roles.Services services() {

@@ -3,6 +3,13 @@ package dev.flotilla.runtime;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import java.util.concurrent.Executor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -54,19 +61,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  private final SingleThreadIoEventLoop eventLoop =
-      new SingleThreadIoEventLoop(
-          /* parent= */ null,
-          new DefaultThreadFactory("loop"),
-          EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-          /* maxPendingTasks= */ Integer.MAX_VALUE,
-          RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MILLIS);
-
+  private final SingleThreadIoEventLoop eventLoop;
   private final Consumer<Throwable> halt;
 
   /** {@code halt} stops the node. It is given whatever a task throws. */
   public NettyLoop(Consumer<Throwable> halt) {
+    this("loop", halt);
+  }
+
+  public NettyLoop(String name, Consumer<Throwable> halt) {
+    this.eventLoop =
+      new SingleThreadIoEventLoop(
+          /* parent= */ null,
+          new DefaultThreadFactory(name),
+          EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+          /* maxPendingTasks= */ Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MILLIS);
     this.halt = halt;
   }
 
@@ -77,8 +88,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Accepts connections on this loop, under {@code tls} unless it is null. */
   public ChannelFuture listen(
       InetSocketAddress address, @Nullable SslContext tls, Consumer<Channel> serve) {
+    return listen(address, tls, List.of(this), serve);
+  }
+
+  /** Accepts connections on this loop, and deals them to {@code servers} in turn. */
+  public ChannelFuture listen(
+      InetSocketAddress address, @Nullable SslContext tls, List<NettyLoop> servers, Consumer<Channel> serve) {
+    Iterator<NettyLoop> next = Iterators.cycle(servers);
     return new ServerBootstrap()
-        .group(eventLoop)
+        .group(eventLoop, new MultiThreadIoEventLoopGroup(servers.size(), NioIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
+            return next.next().eventLoop;
+          }
+        })
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.RECVBUF_ALLOCATOR, EPOLL ? new BurstAccepts() : null)
         .childHandler(

@@ -60,7 +60,7 @@ public final class EdgeRig {
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
             _ -> false);
-    api = new Api(context, edge);
+    api = new Api(edge, new Front(context, edge));
     server = new HttpServer(context, api);
   }
 

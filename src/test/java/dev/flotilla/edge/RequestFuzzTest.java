@@ -64,7 +64,7 @@ class RequestFuzzTest {
     Claims.Api claims = management.authorize(apiToken);
     Database app = world.await(management.databases().create(claims, "app", "default", ""));
     token = management.databases().token(claims, app, Terms.FULL);
-    api = new Api(world.context(NODE), edge);
+    api = new Api(edge, new Front(world.context(NODE), edge));
     server = new HttpServer(world.context(NODE), api);
     assertThat(sql("CREATE TABLE t (x)")).doesNotContain("error");
   }

@@ -22,7 +22,7 @@ class ShedderTest implements Loop {
   private record Due(long nanos, Runnable task) {}
 
   private final List<Due> timers = new ArrayList<>();
-  private final Shedder shedder = new Shedder(this);
+  private final Shedder shedder = new Shedder(this, () -> CompletableFuture.completedFuture(null));
   private List<CompletableFuture<Void>> underWay = new ArrayList<>();
   private long serveNanos = 100_000;
   private long now;

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.api;
 
+import dev.flotilla.edge.Front;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Queries;
@@ -34,18 +35,18 @@ final class HranaEndpoints {
   private static final Map<String, Encoding> VERSIONS =
       Map.of("v2", JSON, "v3", JSON, "v3-protobuf", new ProtobufEncoding());
 
-  private final Queries queries;
+  private final Front front;
   private final Urls urls;
   private final Budget budget;
   private final SocketEndpoint sockets;
   private final int maxBodyBytes;
 
-  HranaEndpoints(NodeContext context, Queries queries, Urls urls, Budget budget) {
-    this.queries = queries;
+  HranaEndpoints(Front front, Urls urls, Budget budget) {
+    this.front = front;
     this.urls = urls;
     this.budget = budget;
-    this.sockets = new SocketEndpoint(context, queries, budget);
-    this.maxBodyBytes = context.limits().requestBytes();
+    this.sockets = new SocketEndpoint(front, budget);
+    this.maxBodyBytes = front.context().limits().requestBytes();
   }
 
   /** Empty if the request is for no endpoint of Hrana's. */
@@ -81,7 +82,7 @@ final class HranaEndpoints {
     if (!request.method().equals("POST")) {
       return Optional.of(Routes.wrongMethod(request, "POST"));
     }
-    Queries.Access access = queries.authorize(request.bearerToken(), address);
+    Queries.Access access = front.authorize(request.bearerToken(), address);
     Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
     return Optional.of(
         Service.Handler.whole(
@@ -124,7 +125,7 @@ final class HranaEndpoints {
   private CompletableFuture<Queries.Result> run(
       Queries.Access access, String baton, List<StreamRequest> requests, Queries.Caller caller) {
     return budget.holding(
-        Footprint.of(requests), () -> queries.run(access, baton, requests, caller));
+        Footprint.of(requests), () -> front.run(access, baton, requests, caller));
   }
 
   private CompletableFuture<Response> respond(

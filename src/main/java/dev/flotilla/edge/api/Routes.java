@@ -2,6 +2,8 @@ package dev.flotilla.edge.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.runtime.Bridge;
+import dev.flotilla.edge.http.Bridged;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
@@ -26,7 +28,7 @@ import java.util.function.Function;
 
 /** The table of management calls, by method and path. */
 final class Routes {
-  /** Checks a call's token, and says what to do with its body. */
+  /** Checks a call's token, on the connection's loop, and says what the node's loop is to do with its body. */
   interface Endpoint {
     Function<ByteString, CompletableFuture<Response>> admit(Call call);
   }
@@ -91,14 +93,12 @@ final class Routes {
   private static final int MAX_LIMIT = 200;
 
   private final Management management;
-  private final Budget budget;
   private final Auditor auditor;
   private final List<Row> rows = new ArrayList<>();
 
-  Routes(Management management, Budget budget, Auditor auditor) {
+  Routes(Management management, Auditor auditor) {
     this.management = management;
     this.auditor = auditor;
-    this.budget = budget;
   }
 
   /** Adds a route such as {@code GET /v1/organizations/{org}}. All but a GET are audited. */
@@ -149,7 +149,7 @@ final class Routes {
     return rows.stream().map(row -> row.method() + " /" + String.join("/", row.pattern())).toList();
   }
 
-  Service.Handler accept(Request request) {
+  Service.Handler accept(Request request, Budget budget, Bridge bridge) {
     List<String> allowed = new ArrayList<>();
     for (Row row : rows) {
       Optional<Map<String, String>> match = row.match(request.path());
@@ -157,8 +157,9 @@ final class Routes {
         continue;
       }
       if (row.method().equals(request.method())) {
+        var respond = row.endpoint().admit(new Call(request, match.get()));
         return Service.Handler.whole(
-            budget, Budget.SMALL_BYTES, row.endpoint().admit(new Call(request, match.get())));
+            budget, Budget.SMALL_BYTES, body -> Bridged.response(bridge, () -> respond.apply(body)));
       }
       allowed.add(row.method());
     }

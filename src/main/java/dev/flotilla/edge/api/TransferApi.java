@@ -3,6 +3,9 @@ package dev.flotilla.edge.api;
 import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.edge.Front;
+import dev.flotilla.runtime.Bridge;
+import dev.flotilla.edge.http.Bridged;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Queries;
@@ -38,16 +41,18 @@ public final class TransferApi implements Service {
 
   private final Service rest;
   private final Queries queries;
+  private final Bridge bridge;
   private final Urls urls;
   private final Transfers transfers;
   private final long maxUploadBytes;
 
-  public TransferApi(Service rest, Edge edge, Transfers transfers, Limits limits) {
+  public TransferApi(Service rest, Edge edge, Front front, Transfers transfers) {
+    this.bridge = front.bridge();
     this.rest = rest;
     this.queries = edge.queries();
     this.urls = new Urls(edge.settings());
     this.transfers = transfers;
-    this.maxUploadBytes = DUMP_GROWTH * limits.databaseBytes();
+    this.maxUploadBytes = DUMP_GROWTH * edge.context().limits().databaseBytes();
   }
 
   @Override
@@ -81,7 +86,7 @@ public final class TransferApi implements Service {
     return urls.parse(request, path.subList(0, base))
         .map(address ->
             request.method().equals(method)
-                ? serve.apply(queries.authorize(request.bearerToken(), address))
+                ? Bridged.handler(bridge, serve.apply(queries.authorize(request.bearerToken(), address)))
                 : Routes.wrongMethod(request, method));
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.http;
 
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -37,7 +38,7 @@ public final class Response {
 
   private final HttpResponse head;
   private final byte[] body;
-  private final @Nullable Pieces rest;
+  private @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
   private String errorMessage = "";
 
@@ -100,6 +101,11 @@ public final class Response {
 
   public Response with(CharSequence header, String value) {
     head.headers().set(header, value);
+    return this;
+  }
+
+  Response mapRest(UnaryOperator<Pieces> change) {
+    rest = rest == null ? null : change.apply(rest);
     return this;
   }
 

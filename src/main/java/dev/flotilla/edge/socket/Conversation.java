@@ -3,6 +3,7 @@ package dev.flotilla.edge.socket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
@@ -32,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 final class Conversation {
   private static final int MAX_STREAMS = 1_024;
 
-  private final Queries queries;
+  private final Front front;
   private final Queries.Caller caller;
   private final Budget budget;
   private final Address address;
@@ -52,9 +53,9 @@ final class Conversation {
   private String token = "";
 
   Conversation(
-      Limits limits, Queries queries, Budget budget, Address address, Queries.Caller caller) {
+      Limits limits, Front front, Budget budget, Address address, Queries.Caller caller) {
     this.caller = caller;
-    this.queries = queries;
+    this.front = front;
     this.budget = budget;
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
@@ -105,7 +106,7 @@ final class Conversation {
 
   private ServerMessage greet(String offered) {
     try {
-      queries.authorize(offered, address);
+      front.authorize(offered, address);
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
@@ -167,7 +168,7 @@ final class Conversation {
         streams.put(
             stream,
             new SocketStream(
-                queries, () -> queries.authorize(token, address), caller, maxPipelineBytes));
+                front, () -> front.authorize(token, address), caller, maxPipelineBytes));
       }
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.socket;
 
+import dev.flotilla.edge.Front;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.flotilla.edge.Address;
@@ -27,12 +28,12 @@ public final class SocketEndpoint {
   private static final List<String> SUBPROTOCOLS = List.of(PROTOBUF, "hrana3", "hrana2", "hrana1");
 
   private final NodeContext context;
-  private final Queries queries;
+  private final Front front;
   private final Budget budget;
 
-  public SocketEndpoint(NodeContext context, Queries queries, Budget budget) {
-    this.context = context;
-    this.queries = queries;
+  public SocketEndpoint(Front front, Budget budget) {
+    this.context = front.context();
+    this.front = front;
     this.budget = budget;
   }
 
@@ -58,7 +59,7 @@ public final class SocketEndpoint {
       Conversation conversation =
           new Conversation(
               context.limits(),
-              queries,
+              front,
               budget,
               address,
               new Queries.Caller("", channel::isActive));

@@ -2,6 +2,7 @@ package dev.flotilla.edge.socket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -31,7 +32,7 @@ final class SocketStream {
 
   private record Pending(StreamRequest request, CompletableFuture<StreamResult> result) {}
 
-  private final Queries queries;
+  private final Front front;
   private final Supplier<Queries.Access> authorize;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
@@ -42,12 +43,12 @@ final class SocketStream {
   private @Nullable Failure lost;
 
   SocketStream(
-      Queries queries,
+      Front front,
       Supplier<Queries.Access> authorize,
       Queries.Caller caller,
       int maxPipelineBytes) {
     this.caller = caller;
-    this.queries = queries;
+    this.front = front;
     this.authorize = authorize;
     this.maxPipelineBytes = maxPipelineBytes;
   }
@@ -102,7 +103,7 @@ final class SocketStream {
     busy = true;
     List<StreamRequest> requests = pipeline.stream().map(Pending::request).toList();
     completedFuture(requests)
-        .thenCompose(_ -> queries.run(authorize.get(), baton, requests, caller))
+        .thenCompose(_ -> front.run(authorize.get(), baton, requests, caller))
         .thenAccept(result -> {
           baton = result.answer().getBaton();
           if (baton.isEmpty()) {
