@@ -3,8 +3,12 @@ package dev.flotilla.node;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import dev.flotilla.runtime.Libc;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
 
 /** Linux's priority of one thread. Without privileges it can be lowered, and never raised again. */
@@ -25,8 +29,16 @@ final class Niceness {
 
   /** Of the calling thread. */
   Niceness() {
+    this(ownThreadId());
+  }
+
+  private Niceness(int threadId) {
+    this.threadId = threadId;
+  }
+
+  private static int ownThreadId() {
     try {
-      threadId = (int) GET_THREAD_ID.invokeExact();
+      return (int) GET_THREAD_ID.invokeExact();
     } catch (Throwable thrown) {
       throw new IllegalStateException(thrown);
     }
@@ -34,6 +46,21 @@ final class Niceness {
 
   int threadId() {
     return threadId;
+  }
+
+  /** Does as {@link #shareWith} to each thread whose name starts so, native ones included. */
+  static void ofThreadsNamed(String prefix, int threads) throws IOException {
+    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path task : tasks) {
+        try {
+          if (Files.readString(task.resolve("comm")).startsWith(prefix)) {
+            new Niceness(Integer.parseInt(task.getFileName().toString())).shareWith(threads);
+          }
+        } catch (IOException ended) {
+          // Compilers' threads come and go.
+        }
+      }
+    }
   }
 
   /** Makes threads of which this many weigh as much as one ordinary thread. */

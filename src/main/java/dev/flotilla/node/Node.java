@@ -52,6 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int BACKGROUND_THREADS = 8;
+  private static final int STORE_THREADS_A_SHARE = 4;
   private static final int SQL_THREADS =
       Math.max(64, 4 * Runtime.getRuntime().availableProcessors());
   private static final Duration LAG_PROBE = Duration.ofMillis(100);
@@ -101,6 +102,8 @@ public final class Node {
     var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory);
     this.store = RocksStore.open(settings, loop, metrics, Halt::because);
 
+    // A flush at full weight leaves a busy node too little for its queries, for about a second.
+    Niceness.ofThreadsNamed("rocksdb:", STORE_THREADS_A_SHARE);
     // Only now, with the store's lock held, is it certain that no other process uses the folder.
     this.tempDir = PrivateFiles.createFolder(dataDir.resolve("tmp"));
     MoreFiles.deleteDirectoryContents(tempDir, RecursiveDeleteOption.ALLOW_INSECURE);
