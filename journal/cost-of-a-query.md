@@ -62,14 +62,32 @@ another machine, ZGC and generational Shenandoah were no better than G1 either, 
 Timing each task of the loop found a second pause, of our own making. Every second, all of a node's leaders logged the rows
 read by 64 databases each, and every replica applied them in one turn of up to 11 ms. Leaders now tick in turn, and log 8.
 
+## The p99 at 70% of the peak
+
+These runs used the [fronts' set-up](front-loops.md#trials), on an idle machine. The reads' p99 was 99 to 133 ms on nodes of two cores, and 32 on four.
+A thread sampled each loop's stack whenever a task had waited 8 ms.
+
+| Suspect | Evidence | Outcome |
+|---|---|---|
+| `accept` | Half of the samples or more. The likely cause is the kernel doubling the process's table of descriptors, for which it waits for every core. | The table is now grown at the start. On four cores the p99 went from 88 to 32 ms, in single runs. On two, no gain showed. |
+| G1 | Pauses of 9 ms on average on four cores, and 15 on two, for 0.5 to 0.7% of the time. With ZGC there are none, and the p99 was 103, 243 and 489 ms on two cores, and 53 on four. | G1 stays. The earlier blame on its pauses was a wrong guess. |
+| RocksDB's flushes and compactions | They take about 1.2 s of CPU in 15 s, in bursts, from two cores that are 85% busy. With no writes in the load, the p99 was 25 ms. | At a niceness of 7 (ab8662c) it was 93, 31 and 80 ms, against 119, 65 and one run with refusals, on a machine that was being robbed of its cores. Not kept: the ranges overlap, and a flush that falls behind stops the loop. It is the best lead. |
+
+A young collection copies about 8 MB, however long ago the last one was. The large parts that live that long are the blocks of recent receipts,
+and the pages of each idle database's last commit (3.6 MB). A query allocates about 30 KB, of which copies of pages are 22%. The two extra copies of
+page 1 in a commit are 3%. Cutting those was not tried, since a collector with no pauses gave nothing.
+
+Only reasoned about: a read of a busy database waits at the output gate for the write before it, so the reads' p99 follows the writes'.
+Reading the last stored version would avoid that, at the cost of a second connection and its cache.
+
 ## The other misses
 
 | Miss | What was tried | What limits it |
 |---|---|---|
-| The p99 at 70% of the peak | The pauses above; [accepting in bursts](load-generator.md) | A query takes 270 to 540 µs of its loop when it comes alone, so the loop is nearly full long before 70% of a peak that batches. A p99 of 5 ms holds up to somewhere between a tenth and a third of the peak. |
-| 400,000 active of 1 million | Passing connections on, and keeping their hash | About 17,000 databases a node stay open. In a profile with most asleep, reading pages back from RocksDB was 12%: a new iterator for each page, over every level. The page cache forgets a database that sleeps. |
+| The p99 at 70% of the peak | The two sections above; [accepting in bursts](load-generator.md); [fronts](front-loops.md) | A query takes 270 to 540 µs of its loop when it comes alone, so the cores are nearly full long before 70% of a peak that batches. Any burst of other work then builds a queue. |
+| 400,000 active of 1 million | Passing connections on, and keeping their hash | About 17,000 databases a node stay open. With 300,000 active, seeking pages in RocksDB was 6.6% of the profile, the loop's gets 6.1% against 3.9%, and the collector 7%. Two more changes were only reasoned about. Reusing iterators could save 1.6%. A page cache that outlives sleep has no room: its 39,000 pages are about what the open databases use. |
 | Creates | The [AOT cache](cold-start.md), less inlining and [a cheaper catalog](large-fleets.md), which together took a cold fleet from 438 to 800 a second | Warm, one costs 2.5 ms of CPU, and five times PostgreSQL would be 1.1. A quarter is SQLite opening a connection and compiling the migration, and a quarter is RocksDB's puts and compactions, for three replicas and five copies of the catalog. |
-| Goodput at twice the peak | See [overload](overload.md) | A refusal is mostly the kernel's read and write, on the same loop as the queries. |
+| Goodput at twice the peak, on one core | See [overload](overload.md) and [fronts](front-loops.md) | A refusal is mostly the kernel's read and write, on the same core as the queries. |
 
 All of this together left the CPU of a query where the baseline had it: 114 µs (103 to 128) against 120 (117 to 124).
 

@@ -12,7 +12,8 @@ run the real code deterministically.
 | Virtual threads and blocking code | The easiest to read, but their scheduling cannot be seeded, and a native call into SQLite pins its carrier. |
 | One loop for all protocol code, with workers for SQL | Chosen. |
 
-The design's nodes have one or two cores, so one loop gives nothing up there. What it costs: a node
+The design's nodes have one or two cores, so one loop was thought to give nothing up. On two it did, and the clients'
+connections [moved to loops of their own](front-loops.md). What one loop still costs: a node
 cannot use many cores for protocol work, and anything slow on the loop delays heartbeats. So scans,
 JDBC and large bodies go to background threads, and large commits are cut into parts.
 

@@ -37,7 +37,7 @@ Three nodes on 3 cores and the generator on 3 more, on a machine with a load ave
 Goodput should not depend on which accounts are spared, so the step from 80% to 95% is probably the machine's noise.
 The larger crowd was meant to buy goodput with larger batches. It bought none, and its turns were so long that the generator ran out of connections again.
 
-**A limit of any such design.** A refusal still costs a read, a write and the HTTP parsing: about a fifth of a query, and most of that in the kernel.
+**A limit of refusing on the loop.** A refusal still costs a read, a write and the HTTP parsing: about a fifth of a query, and most of that in the kernel.
 If clients ignore `Retry-After` and offer twice the peak, that leaves (1 - 0.4) / 0.8 = 75% of the peak, and larger batches win back only some.
 The old design showed 127% because it refused nothing. Building the error's body is under 2% of a node's CPU, so that was left alone.
 
@@ -48,5 +48,5 @@ The peak now has the same company as the phases. What remains is that an open lo
 **A collapse on a quiet machine.** With cores to spare, the peak is set by the loop alone, and a refusal is a far larger part of the loop's work on a
 query. At d16d863, twice a peak of 27,456 left a goodput of 7,114: every turn refused thousands and let in only the 512. On another machine the same
 build kept 80%. Now each query that is let in earns two refusals, so a flood cannot take the whole loop; what is beyond that waits at its client.
-That gave 85% on the second machine, and 53% on one like the first, where the excess then waited for 4.7 s. Reaching 90% there
-needs refusals on another thread than the queries, which has not been tried.
+That gave 85% on the second machine, and 53% on one like the first, where the excess then waited for 4.7 s. That rule is now only for a node of one core.
+Larger ones refuse on [other threads than the queries](front-loops.md).
