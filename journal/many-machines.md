@@ -1,7 +1,6 @@
 # Loading a fleet of many machines
 
-The figures are in [Scale](../docs/scale.md). The full-load run was prepared and not made: four requests for machines, of 83, 4, 4 and 2
-nodes, were refused.
+The figures are in [Scale](../docs/scale.md). Four early requests for machines were refused. Starting six and adding the rest worked.
 
 ## The generator
 
@@ -11,36 +10,70 @@ One generator spends about 80 µs on a query, so 500,000 a second need tens of t
 |---|---|
 | Every generator queries every database | Reasoned only. The bounds on an answer would have to be shared between machines. |
 | A coordinator hands out work and gathers results | Reasoned only. It is one more thing that a fault can cut off. |
-| One for each site, with that site's databases, a common start time, and a record that adds up by the second | Chosen. Only an account that all sites share has to be judged in the merge. |
+| One for each site, with that site's databases, and a fifth of its queries sent to any other edge | Built first (until 3455eaf). Such a query crossed between machines four times where a real one crosses twice, and each site kept 7,000 connections. |
+| One for each site, and a fifth of its databases living at other sites | Chosen. It is kinder to the edges' caches, because a database is always entered at the same site. |
 
-It has two prices. Popularity is ranked within each site, so no database is as hot as one ranking would make it. And a query that enters
-elsewhere crosses the distance twice, so the generator measures that trip and takes it off.
+Popularity is ranked within each site, so no database is as hot as one ranking would make it.
 
 A second run cannot know what the first wrote. Saving each database's bounds would fail whenever a generator is killed, so
 each run takes databases that none has used. Filling from a template was set aside, unmeasured: the checks rely on each database's
 name being in its rows.
 
-## Bottlenecks
+## Bottlenecks, in the order in which they were met
 
-**Packets, on separate machines.** A query had cost about 110 µs on loopback at saturation, and the guess was that 200 cores, or 400 µs
-a query, left plenty of room. Six virtual machines spent about 550 µs, half of it outside the node, mostly in their network's tunnel. Two
-of a query's five packets are the client's, and no batching between nodes can save those. Not fixed. Gateways for queries were not tried:
-they would add a hop to the fifth of the queries that leave their site, and nothing to the rest.
+**Packets.** A query had cost about 110 µs on loopback at saturation, and the guess was that 200 cores, or 400 µs a query, left plenty
+of room. With a machine for each 2-core node it cost about 550 µs, half of it in the machines' network, a tunnel in user space that
+spends some 55 µs on a packet. So a site became one machine of 8 cores, with its generator beside it. The tunnel still takes 1.4 cores
+there, from any core that it likes.
 
-**Little to batch.** On the same machines, the nodes' own CPU for a query was 896 µs at 3,000 a second and 285 µs at 15,000. Even at the higher rate a
-node made 290 to 500 fsyncs a second, for 750 writes, and its loop took 64% of its CPU against 21% for SQL. A fleet spreads a load thinly, so
-the cost at saturation says little about it.
+**A distant routing replica never caught up.** The fill made 20,000 changes a second, and within five minutes 30 of the 40 replicas were up to
+4.9 million entries behind, on cores that were a fifth busy. The simulator had not shown it, since its tasks take no time and it had run
+12,000 a second at most. There were four faults, all mended in f555189:
 
-**Collections on two cores.** In a sample of eight, young collections took 11 to 87 ms, about once a second. That alone would miss a p99 of 5 ms. The collector's options have changed since, and were not measured there again.
+- A batch of over 500 entries is two messages, and only the last was passed on to the region. So its peers always had a gap.
+- A replica that is 20,000 behind reads from a peer, and got 4,000 entries for each round trip of 0.2 s. That is the feed's own rate.
+- A replica that is behind refuses look-ups. An edge gave up after three refusals, all from its own region, and answered 503.
+- The status said that nothing was stuck.
 
-**The ledger's place.** With 40 sites at a light load, the first eight nodes used 39 to 49% of a core and most others 20 to 26%. The ledger's
-shards are founded at the first eight sites, which is the likely cause; the probes' reads of usage are part of that load. Those sites are in two regions. Not changed.
+With 4 MiB an answer, the replicas gained 20,000 to 40,000 entries a second on the running fill, though those whose source was furthest only held level.
+Turning to a nearer peer was added for them.
 
-**Wrong guess: background work at 40 sites.** Forty nodes on one machine took 10 to 11 cores at 1,500 queries a second, which looked like
-a storm of messages. One node served about 165 calls a second, and its profile had no peak. The same nodes took 10 cores at 12,000 queries a second:
-42 JVMs on 18 cores pay for each wake-up, and wake less often when they have to queue. So one machine cannot give a scaling curve, and none is reported.
+**The loop.** At 500,000 a second the loops of the 2-core nodes were 80 to 85% busy, and the nodes used only 1.3 cores. Single runs
+on the same 40 machines and 12 million databases, without creates:
 
-## What the faults showed
+| Design | Answered | Nodes' cores | Note |
+|---|---|---|---|
+| One loop | 96.9% | 104 | 39 sites. With creates, 81%. |
+| One loop, and 2,048 queries may wait | 83% | | Half of the sites. The slower machines collapsed. |
+| Clients on [a loop of their own](overload.md) | 95.8% | 123 | No better: it refused before its queue could form batches. |
+| The same, and 2,048 may wait | 99.0% | | The other half, in the same run as the second row. |
+| The same, 800 or 1,600 | 97.1% | 125 | Some generators ran out of connections and then of CPU. |
+| 512 besides the distant ones, and the second generator | 99.6% | 122 | The excess waited for seconds at the clients, and with creates 25% timed out. |
+| The same with two such loops, and four times the generator's connections | 98.9% | 126 | Chosen. The excess is refused. With creates, 86%. |
 
-The checker repeats a branch's create for two minutes, which is also how long the centre was cut off. It gave up 1.3 s after the cut ended,
-and later reported the branch's inherited rows as written by nobody. The run was not repeated.
+Lowering the priority of compaction and the compilers, and raising the loop's, changed 96.3% to 97.0% and then 97.7%, in one run whose
+JVMs were also getting warmer. Neither was kept.
+
+**Distant queries counted as a crowd.** An edge refuses once 512 queries are under way and its loop is slow. About 260 of those were
+merely waiting for another region. They no longer count.
+
+**What is left is the hosts' CPU.** A query costs 250 µs, and a create with its first queries and its delete about 4 ms. The profile is as flat as
+[on one machine](cost-of-a-query.md). Refusals came from the same few machines in every run, which lost 4 to 8% of their time to
+other guests. The 40 routing nodes have a core each, of which they need half only while creates are at their peak; hosts that
+shared those cores would have a quarter more. That layout needs 49 machines and a new fill, and was not run.
+
+**Gateways for queries would not help.** Between nodes, encrypting and sending took 5% of a node's CPU, and receiving less. An edge sends 17
+queries a second to each distant host, so through one gateway for each region there would be 160: still one to a packet, and a hop more. They were not built.
+
+**Little to batch at low load.** The nodes used 109 cores at 150,000 queries a second, 117 at 300,000 and 125 at 500,000. Most of the
+first figure is threads being woken for one query each, so CPU says little about how near a fleet is to its limit. The median wait does.
+
+**The ledger's place.** Its eight shards were founded at the first eight sites, which lie in two regions, and those sites refused the most.
+They are now spread over the regions. The large fleet had been founded before that.
+
+## Wrong guesses
+
+- Forty nodes on one machine took 10 cores at 1,500 queries a second, which looked like a storm of messages. They took the same at 12,000.
+- A second loop was expected to add throughput by itself. It did so only once the edge let more queries wait.
+- The first pauses that we looked at, of 100 to 300 ms, were taken for the cause of the p99. They belonged to the fill. Under queries they
+  were 20 to 55 ms, and the loops waited for a core a third of the time.
