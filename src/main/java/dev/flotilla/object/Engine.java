@@ -42,6 +42,9 @@ final class Engine {
 
   private @Nullable Connection writer;
 
+  /** The head at which the parked requests' snapshots were last looked at. */
+  private long checkedVersion;
+
   // What the current turn has done.
   private Workers.Pace pace = Workers.Pace.FREE;
   private List<Commit> commits = List.of();
@@ -165,6 +168,7 @@ final class Engine {
         pages.markStored(progress.storedVersion());
         task.run();
         resumeParked();
+        resumeStale();
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
         // The working copy can no longer be trusted, but the node's other objects can.
         stopped = true;
@@ -178,6 +182,17 @@ final class Engine {
     // Each gets at most one turn, because the log's backlog can park it again.
     for (int left = parked.size(); left > 0 && mayWrite(); left--) {
       takeTurn(parked.removeNext(), /* wasParked= */ true);
+    }
+  }
+
+  /** A write from a snapshot that is no longer the head can only fail, so it does so now. */
+  private void resumeStale() {
+    long head = pages.head().getVersion();
+    if (head != checkedVersion && parked.size() > 0) {
+      checkedVersion = head;
+      parked
+          .removeAll(request -> request.stream.snapshotVersion < head)
+          .forEach(request -> takeTurn(request, /* wasParked= */ true));
     }
   }
 

@@ -48,6 +48,24 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void aQueuedWriteFailsAsSoonAsItsSnapshotIsStale() {
+    String holder = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    String reader = rig.run(rig.open(database, "BEGIN", COUNT)).getBaton();
+    CompletableFuture<Answer> next = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    CompletableFuture<Answer> doomed = rig.send(rig.open(database, INSERT).setBaton(reader));
+    world.runFor(Duration.ofMillis(100));
+    assertThat(doomed).isNotDone();
+
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(next).isCompleted();
+    assertThat(doomed).isCompleted();
+    assertThat(doomed.join().getResults(0).getError().getCode()).isEqualTo("SQLITE_BUSY_SNAPSHOT");
+  }
+
+  @Test
   void aWriteWaitsForOneTransactionHoweverManyAreQueued() {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     CompletableFuture<Answer> next = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
