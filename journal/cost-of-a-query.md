@@ -69,7 +69,7 @@ A thread sampled each loop's stack whenever a task had waited 8 ms.
 
 | Suspect | Evidence | Outcome |
 |---|---|---|
-| `accept` | Half of the samples or more. The likely cause is the kernel doubling the process's table of descriptors, for which it waits for every core. | The table is now grown at the start. On four cores the p99 went from 88 to 32 ms, in single runs. On two, no gain showed. |
+| `accept` | About half of the samples. The likely cause is the kernel doubling the process's table of descriptors, for which it waits for every core. | The table is now grown at the start. On four cores the p99 went from 88 to 32 ms, in single runs. On two, no gain showed. |
 | G1 | Pauses of 9 ms on average on four cores, and 15 on two, for 0.5 to 0.7% of the time. With ZGC there are none, and the p99 was 103, 243 and 489 ms on two cores, and 53 on four. | G1 stays. The earlier blame on its pauses was a wrong guess. |
 | RocksDB's flushes and compactions | They take about 1.2 s of CPU in 15 s, in bursts, from two cores that are 85% busy. With no writes in the load, the p99 was 25 ms. | At a niceness of 7 (ab8662c) it was 93, 31 and 80 ms, against 119, 65 and one run with refusals, on a machine that was being robbed of its cores. Not kept: the ranges overlap, and a flush that falls behind stops the loop. It is the best lead. |
 
