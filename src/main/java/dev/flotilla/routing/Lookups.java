@@ -40,6 +40,9 @@ final class Lookups {
   }
 
   CompletableFuture<Located> lookup(Lookup lookup) {
+    if (lookup.getWholeRound()) {
+      return rounds.join().thenApply(complete -> locate(lookup, complete));
+    }
     Located now = locate(lookup, false);
     Set<Name> missing = lookup.getAfterRound() ? withNothingNew(lookup, now) : Set.of();
     if (missing.isEmpty()) {

@@ -67,6 +67,10 @@ public final class FakePeers {
 
   public final List<Database> published = new ArrayList<>();
   public boolean roundsComplete = true;
+
+  /** Each look-up finds another database, which is deleted before it can be asked. */
+  public boolean namesAreReused;
+
   public Duration roundTime = Duration.ofMillis(10);
   public Group defaultGroup = Group.newBuilder().setAccount(ACCOUNT).setName("default").build();
 
@@ -167,9 +171,14 @@ public final class FakePeers {
     lookups.add(lookup);
     Located.Builder located = Located.newBuilder();
     for (Name name : lookup.getNamesList()) {
+      if (namesAreReused) {
+        published.clear();
+        published.add(record(name.getName(), 1000));
+      }
+      boolean endsEarly = namesAreReused && !lookup.getWholeRound();
       located
           .addAnswersBuilder()
-          .setComplete(lookup.getAfterRound() && roundsComplete)
+          .setComplete(lookup.getAfterRound() && roundsComplete && !endsEarly)
           .addAllDatabases(
               (lookup.getAfterRound() ? published : map)
                   .stream().filter(database -> database.getName().equals(name.getName())).toList());

@@ -30,13 +30,15 @@ public final class Locator {
   final Reads reads;
   final Lookups map;
   final Lookups rounds;
+  final Lookups wholeRounds;
   final ShardSearch shardSearch;
   private final Counter misses;
 
   public Locator(NodeContext context, Reads reads) {
     this.reads = reads;
-    this.map = new Lookups(context, reads, false);
-    this.rounds = new Lookups(context, reads, true);
+    this.map = new Lookups(context, reads, Lookups.Kind.MAP);
+    this.rounds = new Lookups(context, reads, Lookups.Kind.ROUND);
+    this.wholeRounds = new Lookups(context, reads, Lookups.Kind.WHOLE_ROUND);
     this.shardSearch = new ShardSearch(context.loop(), reads);
     this.misses = context.metrics().counter("flotilla.edge.route.misses");
   }

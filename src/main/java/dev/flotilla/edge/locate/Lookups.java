@@ -24,6 +24,13 @@ import java.util.concurrent.CompletableFuture;
  * after it arrived, and has seen every create that was acknowledged by then.
  */
 final class Lookups {
+  enum Kind {
+    MAP,
+    /** It ends as soon as the name has a route that has not been tried. */
+    ROUND,
+    WHOLE_ROUND
+  }
+
   private static final int NAMES_PER_CALL = 256;
   private static final int CALLS_IN_FLIGHT = 32;
   private static final int WAITING_NAMES = 16_384;
@@ -33,17 +40,19 @@ final class Lookups {
 
   private final Loop loop;
   private final Reads reads;
-  private final boolean afterRound;
+  private final Kind kind;
   private final Counter calls;
   private final LinkedHashMap<DatabaseName, Waiters> waiting = new LinkedHashMap<>();
   private int inFlight;
 
-  Lookups(NodeContext context, Reads reads, boolean afterRound) {
+  Lookups(NodeContext context, Reads reads, Kind kind) {
     this.loop = context.loop();
     this.reads = reads;
-    this.afterRound = afterRound;
+    this.kind = kind;
     this.calls =
-        context.metrics().counter("flotilla.edge.lookups", "kind", afterRound ? "round" : "map");
+        context
+            .metrics()
+            .counter("flotilla.edge.lookups", "kind", kind == Kind.MAP ? "map" : "round");
   }
 
   CompletableFuture<Candidates> find(DatabaseName name, Set<Long> tried) {
@@ -67,7 +76,8 @@ final class Lookups {
   }
 
   private void sendBatch() {
-    Lookup.Builder lookup = Lookup.newBuilder().setAfterRound(afterRound);
+    Lookup.Builder lookup =
+        Lookup.newBuilder().setAfterRound(kind != Kind.MAP).setWholeRound(kind == Kind.WHOLE_ROUND);
     List<CompletableFuture<Candidates>> answers = new ArrayList<>();
     while (!waiting.isEmpty() && answers.size() < NAMES_PER_CALL) {
       Map.Entry<DatabaseName, Waiters> next = waiting.pollFirstEntry();

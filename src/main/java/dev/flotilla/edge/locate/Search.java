@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * One call's hunt through a {@link Locator}'s sources. Each step gives the call's final outcome.
  */
 final class Search<T> {
-  /** A round may end early with a new route. This bounds the chase when a name changes fast. */
+  /** This bounds the chase of a database that keeps moving. */
   private static final int MAX_ROUNDS = 4;
 
   /** In place of an id, for whichever database bears the name. */
@@ -57,9 +57,13 @@ final class Search<T> {
     return lookUp(locator.map, hints -> tryEach(untried(hints), () -> fromRound(1)));
   }
 
+  /**
+   * Only the first round may end early, or a name that is reused fast could be chased for ever. If
+   * the database that a complete round names is not there, the name was free during this call.
+   */
   private CompletableFuture<T> fromRound(int round) {
     return lookUp(
-        locator.rounds,
+        round == 1 ? locator.rounds : locator.wholeRounds,
         candidates -> {
           List<Route> untried = untried(candidates);
           if (candidates.getComplete() && untried.isEmpty()) {
@@ -68,7 +72,22 @@ final class Search<T> {
           boolean again = !untried.isEmpty() && round < MAX_ROUNDS;
           return tryEach(
               untried,
-              () -> again ? fromRound(round + 1) : tryDestination(candidates, this::fromShards));
+              () -> {
+                if (round > 1 && candidates.getComplete() && areGone(candidates)) {
+                  return failedFuture(notFound());
+                }
+                return again ? fromRound(round + 1) : tryDestination(candidates, this::fromShards);
+              });
+        });
+  }
+
+  private boolean areGone(Candidates all) {
+    return all.getDatabasesList().stream()
+        .allMatch(database -> {
+          Failure refusal = requireNonNull(refusals.get(database.getRoute().getSequence()));
+          return refusal.code() == Code.NOT_FOUND
+              && !Forwarding.mayBeElsewhere(refusal)
+              && !database.hasMovingTo();
         });
   }
 

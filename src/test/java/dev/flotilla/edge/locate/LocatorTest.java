@@ -35,6 +35,13 @@ class LocatorTest {
   }
 
   @Test
+  void aNameThatIsReusedFasterThanItCanBeFollowedIsNotFoundAfterTwoRounds() {
+    peers.namesAreReused = true;
+    assertFails(Code.NOT_FOUND);
+    assertThat(peers.rounds()).isEqualTo(2);
+  }
+
+  @Test
   void aStaleRouteCostsAHop() {
     Database first = peers.create("app", 1000);
     peers.map.add(first);
