@@ -89,7 +89,8 @@ Reading the last stored version would avoid that, at the cost of a second connec
 | Creates | The [AOT cache](cold-start.md), less inlining and [a cheaper catalog](large-fleets.md), which together took a cold fleet from 438 to 800 a second | Warm, one costs 2.5 ms of CPU, and five times PostgreSQL would be 1.1. A quarter is SQLite opening a connection and compiling the migration, and a quarter is RocksDB's puts and compactions, for three replicas and five copies of the catalog. |
 | Goodput at twice the peak, on one core | See [overload](overload.md) and [fronts](front-loops.md) | A refusal is mostly the kernel's read and write, on the same core as the queries. |
 
-All of this together left the CPU of a query where the baseline had it: 114 µs (103 to 128) against 120 (117 to 124).
+All of this together left the CPU of a query where the baseline had it: 114 µs (103 to 128) against 120 (117 to 124) at cc3eadb, and
+123 (106 to 125) against 107 (99 to 133) at 4e8214a.
 
 ## Wrong guesses
 
