@@ -27,7 +27,7 @@ spends some 55 µs on a packet. So a site became one machine of 8 cores, with it
 there, from any core that it likes.
 
 **A distant routing replica never caught up.** The fill made 20,000 changes a second, and within five minutes 30 of the 40 replicas were up to
-4.9 million entries behind, on cores that were a fifth busy. The simulator had not shown it, since its tasks take no time and it had run
+4.9 million entries behind, on cores that were a fifth to a third busy. The simulator had not shown it: its tasks take no time, and it had run
 12,000 a second at most. There were four faults, all mended in f555189:
 
 - A batch of over 500 entries is two messages, and only the last was passed on to the region. So its peers always had a gap.
@@ -35,7 +35,7 @@ there, from any core that it likes.
 - A replica that is behind refuses look-ups. An edge gave up after three refusals, all from its own region, and answered 503.
 - The status said that nothing was stuck.
 
-With 4 MiB an answer, the replicas gained 20,000 to 40,000 entries a second on the running fill, though those whose source was furthest only held level.
+With 4 MiB an answer, most replicas gained 5,000 to 40,000 entries a second on the running fill, though a few only held level.
 Turning to a nearer peer was added for them.
 
 **The loop.** At 500,000 a second the loops of the 2-core nodes were 80 to 85% busy, and the nodes used only 1.3 cores. Single runs
@@ -58,9 +58,13 @@ JVMs were also getting warmer. Neither was kept.
 merely waiting for another region. They no longer count.
 
 **What is left is the hosts' CPU.** A query costs 250 µs, and a create with its first queries and its delete about 4 ms. The profile is as flat as
-[on one machine](cost-of-a-query.md). Refusals came from the same few machines in every run, which lost 4 to 8% of their time to
-other guests. The 40 routing nodes have a core each, of which they need half only while creates are at their peak; hosts that
-shared those cores would have a quarter more. That layout needs 49 machines and a new fill, and was not run.
+[on one machine](cost-of-a-query.md). Refusals came mostly from the same few machines in every run, and some of those lost 4 to 8% of their time to
+other guests.
+
+**The layout.** The 40 routing nodes have a core each, and use a tenth of it unless creates are at their peak. And 160 nodes of 1 core, with routing on
+the hosts, had answered 545,000 a second in the scaling curve. So 194 of them were expected to carry the full load. They answered 97%, and 88% with
+creates: the machines had no eighth core to give, there were 2.5 times the active databases, and a host that is also a routing replica
+is a bottleneck for its whole site. Its fill ran at 13,000 a second, and was stopped at 1.9 million.
 
 **Gateways for queries would not help.** Between nodes, encrypting and sending took 5% of a node's CPU, and receiving less. An edge sends 17
 queries a second to each distant host, so through one gateway for each region there would be 160: still one to a packet, and a hop more. They were not built.
@@ -70,6 +74,20 @@ first figure is threads being woken for one query each, so CPU says little about
 
 **The ledger's place.** Its eight shards were founded at the first eight sites, which lie in two regions, and those sites refused the most.
 They are now spread over the regions. The large fleet had been founded before that.
+
+**At 1,000 nodes** the limits were the shared cores and the sequencer. Its loop is one thread, and on one core it also competes with
+compaction and its calls to PostgreSQL. It needs the two cores that [Sizing](../docs/sizing.md) gives it. Connections were no limit for the nodes: 1,300 each, of 20,000 allowed.
+They probably were for the generators, which may open 4,096 to each of a site's 23 edges.
+
+## What the faults showed
+
+A site was destroyed 50 s before everything was killed, and its shards then had one member gone and two rebooted. They waited for an
+operator, as the [restart rule](restart-rule.md) says. Replicas are made anew only after 5 minutes, so that is how long a fleet is exposed to this.
+
+A copy of the catalog began again when its node was restarted half way, both times that this happened. Not changed.
+
+The checker's interactive transactions assume short round trips. Across regions the line for one database's lock outgrew the 30 s limit. Part of that line could only
+fail, with a stale snapshot, and now does so at once.
 
 ## Wrong guesses
 
