@@ -32,6 +32,7 @@ reaches a window of a few milliseconds between two overlapping faults in differe
 | A shard waited for ever for a drained member. | `PROGRESS`, `PLACER_RESTS` | 3 in 30,000 | See [the restart rule](restart-rule.md#members-that-have-left). |
 | A new node was refused by its peers until the centre came back. | `WORKS_WITHOUT_CENTRE` | 1 in 20,000 | It was acknowledged once published, which only the sequencer knew. It now waits until a write quorum knows. |
 | A read waited a second with nothing broken. | `WORKS_WITHOUT_CENTRE` | 1 in 50,000 | The edge remembered an idle shard's leader, which had been drained and switched off. The first fix also ignored redirects to a draining node that the placement lacked, which kept a read waiting when the placement was the older news. |
+| A query got 503 with nothing broken. | `WORKS_WITHOUT_CENTRE` | 1 in 400,000 | Its name was deleted and created again during each of four rounds, which all ended early. A higher bound would only make that rarer. A second round now runs to its end, and then one absence proves a 404. |
 | A branch was acknowledged but never made. | | 1 in 20,000 | A delete hid the shard's verdict, and was then lost. The first fix waited for that delete. Reading it showed that a change to such a branch was acknowledged too, so now nothing is decided about a branch before its verdict. |
 
 For the lists, waiting until the entry is published or dropped was set aside: that can take as long

@@ -33,7 +33,7 @@ final class Planter implements Callable<Integer> {
   private List<PlantedBug> bugs = List.of(PlantedBug.values());
 
   @Option(names = "--seeds", description = "The most seeds to try on a bug (${DEFAULT-VALUE}).")
-  private int seeds = 10_000;
+  private int seeds = 50_000;
 
   @Option(names = "--threads", description = "How many seeds to run at once (one for each core).")
   private int threads = Runtime.getRuntime().availableProcessors();
