@@ -16,6 +16,9 @@ The last read of each log settles every unknown outcome, which is what lets usag
 and not just within bounds. Names get the same treatment: their client numbers the generations, and
 retires a name when a request on it is left in doubt.
 
+A change of settings with an unknown outcome can overtake later ones, so the setting goes unjudged until the fleet has next
+been well. Retiring the database, as with names, was only reasoned about: a limit would need a new account each time.
+
 A restore is judged like a read at its time, give or take 0.2 s between clocks. The checker cannot see a
 commit's time, so one clock jump leaves a database unjudged for good. Restores therefore also come from
 young branches, which keeps some judged all through a long run.
@@ -50,6 +53,15 @@ The first runs passed, which proved little. Seven bugs were planted in a scratch
 | An unknown name is 404 without a catch-up round | `not-found` | 58 |
 | The ledger counts a write too many, now and then | `usage-exact` | 7 |
 
+They were planted again in ad14cda and b109f41, by the edits that the simulator uses, and each was caught by the same judge.
+Two more tried the newer judges.
+
+| Planted bug | Judge | Violations |
+|---|---|---|
+| A change of settings is acknowledged before its shard has it | `settings` | 6 |
+| An export stops after 64 pages | None: in a run of that length the largest database has about 53 | 0 |
+| An export stops after 8 pages | `exports` | 20 |
+
 ## What it found
 
 No lost write or stale read; `docs/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
@@ -63,10 +75,17 @@ No lost write or stale read; `docs/guarantees.md` has the runs. What it did find
 | One commit under a fast clock gave its time to the database's later commits, so restores into the next hours silently gave an old state | Found by reading, while working out what the judge of restores could demand | Such a restore now gets 400 |
 | A move lifted its account's block for 0.4 s, since the source reported the size gone before the target reported it | 3 violations of `storage-limits` in 12 minutes on ca63c59, and 6 in 2 minutes once the workload aimed at it | A move now changes no account's total. None in the next 63 minutes. |
 | An edge waited 38 s, and a resent query got a fresh 30 s, so it could win the write lock for a client that had gone | 65 violations of `no-hung-call` in the same run, at a load average of 80, which made a queue 30 s long | One deadline for each query. No later run had such a queue on purpose. |
+| Edges went on sending creates through a node that was drained and stopped | 4 violations of `available`, with seed 43 on 82f48c1 | A draining node is no gateway. The same seed passed on 5b2fabd. |
+| A queued write whose snapshot was already stale waited the whole 30 s for the lock | 12 violations of `available`, with seed 52 on 59777dd, at a load average of 65 | It now fails at once. |
 
-Before the runs in the docs came 226 minutes and 6.9 million operations, on eight commits from 51d3bd0 to 267a7bd.
-They gave no wrong answer. Their violations were 36 refused writes, 36 late creates and deletes, and one
-database whose writes froze for 100 s, all from the first four findings.
+These came before the runs in the docs, and gave no wrong answer.
+
+| Commits | Minutes | Operations | Violations |
+|---|---|---|---|
+| Eight, from 51d3bd0 to 267a7bd | 226 | 6.9 million | 36 refused writes, 36 late creates and deletes, and one database whose writes froze for 100 s, all from the first four findings |
+| cd1c384, 82f48c1 | 199 | 6.6 million | The 4 of seed 43 |
+| 5b2fabd, 59777dd, 728cae0 | 58 | 1.9 million | The 12 of seed 52, and in that run 2 late answers, 3.2 and 3.3 s, from edges that had just started |
+| 4e8214a, four soaks cut short for a newer commit, with no audit | 44 | 1.3 million | None before they were stopped |
 
 It never hit the bug that the simulator found in a resumed sequencer, though it paused sequencers
 in builds that had it. Real processes try few interleavings.
@@ -88,5 +107,7 @@ in builds that had it. Real processes try few interleavings.
   query that overlaps an upload to the same name.
 - The short form kept the centre broken nearly throughout, so on a slow machine too few creates
   succeeded for `progress`. It now ends with 20 s of calm.
+- The judge of errors expected `BLOCKED` for the delete of a protected database, and objected 406 times in its first run.
+  The answer is `FORBIDDEN`, which the API allows.
 - The harness at first let a reboot overlap the loss of another disk. The restart rule cannot tell
   that from two lost disks and waits, so it is now outside the fault model, and stated there.
