@@ -70,6 +70,11 @@ public final class EdgeRig {
     return new Wire(world, server);
   }
 
+  /** To a server that has another service behind it. */
+  public Wire connect(Service service) {
+    return new Wire(world, new HttpServer(context, service, new Headcount(context.metrics())));
+  }
+
   /** Closes a connection, and checks that the edge then holds no memory for any client. */
   public void hangUp(Wire wire) {
     wire.channel.close();

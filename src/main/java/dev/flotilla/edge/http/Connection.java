@@ -135,6 +135,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   }
 
   void timeOut() {
+    if (current != null && current.awaitsSink()) {
+      dismiss(Code.UNAVAILABLE.because("the edge could not pass the body on in time"));
+      return;
+    }
     dismiss(
         Code.TOO_SLOW.because(
             "the limit on sending each %d bytes of a body is %d s"

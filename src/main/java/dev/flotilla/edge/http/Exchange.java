@@ -54,6 +54,11 @@ final class Exchange {
     return receiving && !writing;
   }
 
+  /** Whether it is the service, and not the client, that holds the body up. */
+  boolean awaitsSink() {
+    return writing;
+  }
+
   void begin() {
     connection.awaitBody();
     if (head.decoderResult().isFailure()) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +94,35 @@ class HttpServerTest {
     wire.send(new byte[LIMIT + 1]);
     assertThat(wire.receive().status()).isEqualTo(413);
     assertThat(rig.api.budget().heldBytes()).isLessThan(Budget.SMALL_BYTES);
+  }
+
+  @Test
+  void aClientIsNotBlamedForABodyThatTheServiceHoldsUp() {
+    Wire upload = rig.connect(new Stalled(rig.api.budget()));
+    upload.send(head("Content-Length: 100") + "the first piece");
+    upload.runFor(Duration.ofSeconds(20));
+
+    Wire.Received refusal = upload.receive();
+    assertThat(refusal.status()).isEqualTo(503);
+    assertThat(refusal.head()).contains("retry-after: 1");
+  }
+
+  /** Never takes a piece of a body. */
+  private record Stalled(Budget budget) implements Service, Service.Sink {
+    @Override
+    public Handler accept(Request request) {
+      return new Handler(LIMIT, this);
+    }
+
+    @Override
+    public CompletableFuture<?> write(ByteString piece) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Response> end() {
+      throw new AssertionError("the body has not been taken");
+    }
   }
 
   @Test
