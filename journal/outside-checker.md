@@ -76,7 +76,7 @@ No lost write or stale read; `docs/guarantees.md` has the runs. What it did find
 | A move lifted its account's block for 0.4 s, since the source reported the size gone before the target reported it | 3 violations of `storage-limits` in 12 minutes on ca63c59, and 6 in 2 minutes once the workload aimed at it | A move now changes no account's total. None in the next 63 minutes. |
 | An edge waited 38 s, and a resent query got a fresh 30 s, so it could win the write lock for a client that had gone | 65 violations of `no-hung-call` in the same run, at a load average of 80, which made a queue 30 s long | One deadline for each query. No later run had such a queue on purpose. |
 | Edges went on sending creates through a node that was drained and stopped | 4 violations of `available`, with seed 43 on 82f48c1 | A draining node is no gateway. The same seed passed on 5b2fabd. |
-| A queued write whose snapshot was already stale waited the whole 30 s for the lock | 12 violations of `available`, with seed 52 on 59777dd, at a load average of 65 | It now fails at once. |
+| A queued write whose snapshot was already stale waited the whole 30 s for the lock | 12 violations of `available`, with seed 52 on a draft of d555886, at a load average of 65 | It now fails at once. |
 
 These came before the runs in the docs, and gave no wrong answer.
 
@@ -84,7 +84,7 @@ These came before the runs in the docs, and gave no wrong answer.
 |---|---|---|---|
 | Eight, from 51d3bd0 to 267a7bd | 226 | 6.9 million | 36 refused writes, 36 late creates and deletes, and one database whose writes froze for 100 s, all from the first four findings |
 | cd1c384, 82f48c1 | 199 | 6.6 million | The 4 of seed 43 |
-| 5b2fabd, 59777dd, 728cae0 | 58 | 1.9 million | The 12 of seed 52, and in that run 2 late answers, 3.2 and 3.3 s, from edges that had just started |
+| 5b2fabd, a draft of d555886, 728cae0 | 58 | 1.9 million | The 12 of seed 52, and in that run 2 late answers, 3.2 and 3.3 s, from edges that had just started |
 | 4e8214a, four soaks cut short for a newer commit, with no audit | 44 | 1.3 million | None before they were stopped |
 
 It never hit the bug that the simulator found in a resumed sequencer, though it paused sequencers
