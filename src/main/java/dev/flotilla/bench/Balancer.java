@@ -28,13 +28,15 @@ final class Balancer implements Doors, AutoCloseable {
 
   private final Http http = new Http();
   private final List<ClusterFile.Edge> edges;
+  private final double remoteShare;
   private final int[] own;
   private final int[] others;
   private final int[] failures;
   private final long[] leastRoundTripNanos;
   private volatile View view;
 
-  Balancer(List<ClusterFile.Edge> edges, String site) {
+  Balancer(List<ClusterFile.Edge> edges, String site, double remoteShare) {
+    this.remoteShare = remoteShare;
     this.edges = edges;
     this.own =
         IntStream.range(0, edges.size()).filter(i -> edges.get(i).site().equals(site)).toArray();
@@ -59,14 +61,14 @@ final class Balancer implements Doors, AutoCloseable {
   }
 
   @Override
-  public int elsewhere(int home, RandomGenerator random) {
-    int[] choice = view.others();
-    return choice[random.nextInt(choice.length)];
+  public int homeOrElsewhere(int home, RandomGenerator random) {
+    return Doors.choose(home, view.others(), remoteShare, random);
   }
 
+  /** Always at home: the remote share of the databases lives away, which makes queries remote. */
   @Override
-  public boolean hasDatabasesAway() {
-    return true;
+  public int entry(int index, RandomGenerator random) {
+    return home(index);
   }
 
   @Override

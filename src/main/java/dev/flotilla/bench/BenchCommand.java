@@ -84,13 +84,13 @@ public final class BenchCommand implements Callable<Integer> {
     Thread.sleep(Duration.ofSeconds(warmUpSeconds));
     try (Monitor monitor = new Monitor(cluster.nodes())) {
       long startNanos = System.nanoTime();
-      Duration startCpu = ownCpu();
+      Duration startCpu = ThisProcess.cpu();
       tally.begin();
       Thread.sleep(Duration.ofSeconds(seconds));
       load.stop();
       // It includes the last answers, so that a backlog lowers the rate.
       double elapsed = secondsSince(startNanos);
-      Duration ownCpu = ownCpu().minus(startCpu);
+      Duration ownCpu = ThisProcess.cpu().minus(startCpu);
       List<Monitor.Cost> nodes = monitor.finish();
 
       terminal.progress("Reading the writes back, and comparing them with usage");
@@ -121,9 +121,5 @@ public final class BenchCommand implements Callable<Integer> {
 
   private static double secondsSince(long nanos) {
     return (System.nanoTime() - nanos) / 1e9;
-  }
-
-  static Duration ownCpu() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 }

@@ -48,7 +48,7 @@ final class Costs {
       totals.merge(Slice.NODE_CPU_MICROS, (long) (cost.cpuSeconds() * 1e6), Long::sum);
       totals.merge(Slice.WOKEN, cost.woken(), Long::sum);
     }
-    totals.put(Slice.GENERATOR_CPU_MICROS, BenchCommand.ownCpu().toNanos() / 1_000);
+    totals.put(Slice.GENERATOR_CPU_MICROS, ThisProcess.cpu().toNanos() / 1_000);
     try {
       if (store != null) {
         StoreMeter.Reading reading = store.read();

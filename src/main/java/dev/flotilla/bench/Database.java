@@ -12,19 +12,20 @@ final class Database {
   final Model model = new Model();
 
   /** The site that it lives at, if that is not where its users are. */
-  String awayAt = "";
+  final String awayAt;
 
   /** When a request to it was last due. */
   long usedNanos = System.nanoTime();
 
   private final String token;
 
-  Database(Account account, App app, String name, String id, String token) {
+  Database(Account account, App app, String name, String id, String token, String awayAt) {
     this.account = account;
     this.app = app;
     this.name = name;
     this.id = id;
     this.token = token;
+    this.awayAt = awayAt;
   }
 
   DatabaseClient at(EdgeClient edge) {

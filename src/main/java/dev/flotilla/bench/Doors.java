@@ -11,17 +11,17 @@ interface Doors {
   /** The edge nearest to the users of database number {@code index}. */
   int home(int index);
 
-  /** An edge of another site than {@code home}'s, or any edge if there is no other site. */
-  int elsewhere(int home, RandomGenerator random);
+  /** An edge of another site for the remote share of requests, and {@code home} for the rest. */
+  int homeOrElsewhere(int home, RandomGenerator random);
 
-  /** Whether the databases' own places make a share of the queries remote, so all enter at home. */
-  boolean hasDatabasesAway();
+  /** Where a query of database number {@code index} enters. */
+  int entry(int index, RandomGenerator random);
 
   /** The round trip that a query makes only because its database lives away. */
   long detourNanos(Database database);
 
   /** For a cluster on one machine: every edge is some database's home, and none is far. */
-  static Doors everywhere(List<ClusterFile.Edge> edges) {
+  static Doors everywhere(List<ClusterFile.Edge> edges, double remoteShare) {
     int[][] others = new int[edges.size()][];
     Arrays.setAll(others, home -> outside(edges, edges.get(home).site()));
     return new Doors() {
@@ -31,13 +31,13 @@ interface Doors {
       }
 
       @Override
-      public int elsewhere(int home, RandomGenerator random) {
-        return others[home][random.nextInt(others[home].length)];
+      public int homeOrElsewhere(int home, RandomGenerator random) {
+        return choose(home, others[home], remoteShare, random);
       }
 
       @Override
-      public boolean hasDatabasesAway() {
-        return false;
+      public int entry(int index, RandomGenerator random) {
+        return homeOrElsewhere(home(index), random);
       }
 
       @Override
@@ -45,6 +45,10 @@ interface Doors {
         return 0;
       }
     };
+  }
+
+  static int choose(int home, int[] others, double remoteShare, RandomGenerator random) {
+    return random.nextDouble() < remoteShare ? others[random.nextInt(others.length)] : home;
   }
 
   /** The edges of the other sites, or all of them if there is no other site. */

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,17 +89,16 @@ final class Fill extends SiteCommand {
     String awayAt = livesAway(number) ? workers.edges().get(edge).site() : "";
     AccountClient account = mix.account(number).at(workers.edge(number, edge));
     String name = mix.name(number);
-    BiFunction<String, String, Inventory.Item> item =
-        (id, token) -> new Inventory.Item(number, id, token, awayAt);
     return workers
         .insist(number, () -> account.createDatabase(name, Account.GROUP, ""))
         .thenCompose(reply -> {
           boolean existed = reply.status() == CONFLICT;
           CompletableFuture<Inventory.Item> found =
               existed
-                  ? find(workers, account, name, number, item)
+                  ? find(workers, account, name, number, awayAt)
                   : completedFuture(
-                      item.apply(reply.value().database().id(), reply.value().token()));
+                      new Inventory.Item(
+                          number, reply.value().database().id(), reply.value().token(), awayAt));
           return found.thenCompose(it ->
               Population.setUp(workers, number, mix.database(it), Mix.ballast(number), existed)
                   .thenApply(_ -> it));
@@ -108,16 +106,13 @@ final class Fill extends SiteCommand {
   }
 
   /** An earlier try, or an earlier process, made the database. */
-  private static <T> CompletableFuture<T> find(
-      Workers workers,
-      AccountClient account,
-      String name,
-      int number,
-      BiFunction<String, String, T> ofIdAndToken) {
+  private static CompletableFuture<Inventory.Item> find(
+      Workers workers, AccountClient account, String name, int number, String awayAt) {
     return workers
         .insist(number, () -> account.getDatabase(name))
         .thenCombine(
             workers.insist(number, () -> account.mintDatabaseToken(name, AccountClient.Grant.FULL)),
-            (database, token) -> ofIdAndToken.apply(database.value().id(), token.value()));
+            (database, token) ->
+                new Inventory.Item(number, database.value().id(), token.value(), awayAt));
   }
 }

@@ -40,7 +40,7 @@ final class Load {
         workers,
         workload,
         population,
-        Doors.everywhere(workers.edges()),
+        Doors.everywhere(workers.edges(), workload.remote),
         Rates.steady(workload.rate, workload.lifecycles),
         samples,
         lateness);
@@ -75,10 +75,6 @@ final class Load {
   /** Returns once every request has ended. */
   void stop() {
     pacers.stream().map(Pacer::stop).toList().forEach(CompletableFuture::join);
-  }
-
-  private int entry(int home, RandomGenerator random) {
-    return random.nextDouble() < workload.remote ? doors.elsewhere(home, random) : home;
   }
 
   private long nanosAt(double seconds) {
@@ -121,7 +117,7 @@ final class Load {
       Sample.Kind read = idle ? Sample.Kind.WAKE_UP : Sample.Kind.WARM_READ;
       Sample.Kind kind = write ? Sample.Kind.WRITE : read;
       Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
-      int edge = doors.hasDatabasesAway() ? doors.home(index) : entry(doors.home(index), random);
+      int edge = doors.entry(index, random);
       long sinceNanos = dueNanos + doors.detourNanos(database);
       return query
           .send(workers.edge(index, edge))
@@ -153,7 +149,7 @@ final class Load {
     int home = doors.home(random.nextInt(Integer.MAX_VALUE));
     return new Lifecycle(
             population, freshName("preview", thread, dueNanos), dueNanos, random, samples)
-        .run(workers.edge(thread, home), workers.edge(thread, entry(home, random)));
+        .run(workers.edge(thread, home), workers.edge(thread, doors.homeOrElsewhere(home, random)));
   }
 
   private CompletableFuture<?> queryMissing(int thread, long dueNanos, RandomGenerator random) {

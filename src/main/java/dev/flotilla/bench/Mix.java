@@ -76,9 +76,7 @@ final class Mix {
     Account account = account(item.number());
     App app = Apps.ALL.get(random.nextInt(Apps.ALL.size()));
     String token = random.nextDouble() < workload.groupTokens ? account.groupToken() : item.token();
-    Database database = new Database(account, app, name(item.number()), item.id(), token);
-    database.awayAt = item.awayAt();
-    return database;
+    return new Database(account, app, name(item.number()), item.id(), token, item.awayAt());
   }
 
   /** What makes a few databases large: attachments, which do not compress. */

@@ -96,7 +96,8 @@ final class Population {
     App app = Apps.ALL.get(random.nextInt(Apps.ALL.size()));
     String token =
         random.nextDouble() < workload.groupTokens ? account.groupToken() : created.token();
-    return new Database(account, app, created.database().name(), created.database().id(), token);
+    return new Database(
+        account, app, created.database().name(), created.database().id(), token, /* awayAt= */ "");
   }
 
   /** It is one transaction, so a repeat that finds a table proves that an earlier try committed. */

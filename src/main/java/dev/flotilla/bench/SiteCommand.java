@@ -18,9 +18,6 @@ import picocli.CommandLine.Option;
  */
 @Command(showDefaultValues = true, sortOptions = false)
 abstract class SiteCommand implements Callable<Integer> {
-  /** A thread's connections to one edge. With too few, an excess waits here and is not refused. */
-  private static final int CONNECTIONS_PER_EDGE = 2_048;
-
   /** What a site's process works with. */
   record Site(ClusterFile cluster, double share, Workers workers, Mix mix, Inventory inventory) {}
 
@@ -49,10 +46,12 @@ abstract class SiteCommand implements Callable<Integer> {
     checkArgument(
         edges < cluster.edges().size() || workload.remote == 0,
         "the fleet has edges in only one site, so --remote must be 0");
+    var connections =
+        new ConnectionBudget(
+            cluster.edges(), name, workload.threads, ThisProcess.descriptorLimit());
     try (Inventory inventory = new Inventory(inventoryFile);
         Workers workers =
-            new Workers(
-                cluster.edges(), workload.threads, CONNECTIONS_PER_EDGE, workload.timeout())) {
+            new Workers(cluster.edges(), workload.threads, connections, workload.timeout())) {
       Mix mix = new Mix(workers.only(this::isOwn), workload, name, cluster.adminToken());
       double share = (double) edges / cluster.edges().size();
       return run(new Site(cluster, share, workers, mix, inventory));

@@ -60,7 +60,7 @@ final class SiteLoad extends SiteCommand {
     Rates rates = new Rates(stages.stream().map(Rates.Stage::parse).toList()).times(site.share());
     Workers home = site.workers().only(this::isOwn);
     try (Writer file = Files.newBufferedWriter(record);
-        Balancer balancer = new Balancer(site.cluster().edges(), name)) {
+        Balancer balancer = new Balancer(site.cluster().edges(), name, workload.remote)) {
       Timeline timeline = new Timeline(file, workload.timeout());
       Population active = new Population(home, workload, site.mix().accounts(), takeActive(site));
       UsageProbe probe = new UsageProbe(site.workers(), balancer, probed(site, home), timeline);

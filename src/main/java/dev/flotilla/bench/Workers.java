@@ -6,6 +6,7 @@ import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** The generator's threads, each with its own connections. Task i belongs to thread i mod n. */
@@ -33,10 +35,14 @@ final class Workers implements AutoCloseable {
   private final Duration timeout;
 
   Workers(List<ClusterFile.Edge> edges, int count, Duration timeout) {
-    this(edges, count, Math.max(1, CONNECTIONS / count / edges.size()), timeout);
+    this(edges, count, _ -> Math.max(1, CONNECTIONS / count / edges.size()), timeout);
   }
 
-  Workers(List<ClusterFile.Edge> edges, int count, int connectionsPerEdge, Duration timeout) {
+  Workers(
+      List<ClusterFile.Edge> edges,
+      int count,
+      ToIntFunction<URI> connectionsPerEdge,
+      Duration timeout) {
     this(edges, start(count, connectionsPerEdge), timeout);
   }
 
@@ -46,7 +52,7 @@ final class Workers implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  private static List<Http> start(int count, int connectionsPerEdge) {
+  private static List<Http> start(int count, ToIntFunction<URI> connectionsPerEdge) {
     return Stream.generate(() -> new Http(connectionsPerEdge)).limit(count).toList();
   }
 

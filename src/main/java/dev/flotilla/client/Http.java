@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +38,18 @@ public final class Http implements AutoCloseable {
           1, new DefaultThreadFactory("client", /* daemon= */ true), EpollIoHandler.newFactory());
   private final EventLoop loop = group.next();
   private final Map<String, ConnectionPool> pools = new HashMap<>();
-  private final int connectionsPerServer;
+  private final ToIntFunction<URI> connectionsPerServer;
 
   public Http() {
     this(DEFAULT_CONNECTIONS);
   }
 
-  /** While a server's connections are all busy, requests wait their turn, up to their timeout. */
   public Http(int connectionsPerServer) {
+    this(_ -> connectionsPerServer);
+  }
+
+  /** While a server's connections are all busy, requests wait their turn, up to their timeout. */
+  public Http(ToIntFunction<URI> connectionsPerServer) {
     this.connectionsPerServer = connectionsPerServer;
   }
 
@@ -83,7 +88,7 @@ public final class Http implements AutoCloseable {
     ConnectionPool pool =
         pools.computeIfAbsent(
             server.getRawAuthority(),
-            _ -> new ConnectionPool(loop, server, tls, connectionsPerServer));
+            _ -> new ConnectionPool(loop, server, tls, connectionsPerServer.applyAsInt(server)));
     Future<?> timer =
         loop.schedule(() -> pool.expire(exchange, timeout), timeout.toNanos(), NANOSECONDS);
     exchange.reply.thenRun(() -> timer.cancel(false));

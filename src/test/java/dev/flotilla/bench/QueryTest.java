@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Overlapping requests to item 1, scripted one step at a time. */
 class QueryTest {
   private final Database database =
-      new Database(new Account("acme", "", ""), Apps.BLOG, "app", "id", "");
+      new Database(new Account("acme", "", ""), Apps.BLOG, "app", "id", "", "");
 
   @Test
   void aReadMayOrMayNotSeeAWriteThatItOverlaps() {
