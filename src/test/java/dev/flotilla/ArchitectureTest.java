@@ -89,6 +89,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void subpackagesFormNoCycle() {
+    slices().matching("dev.flotilla.(**)").should().beFreeOfCycles().check(PROGRAM);
+  }
+
+  @Test
   void toolsUseThePublicApiAlone() {
     var tools = resideInAnyPackage(packages(List.of("client", "bench", "check")));
     noClasses()

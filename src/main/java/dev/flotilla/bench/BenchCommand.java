@@ -2,6 +2,28 @@ package dev.flotilla.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.flotilla.bench.load.Audit;
+import dev.flotilla.bench.load.Load;
+import dev.flotilla.bench.load.Population;
+import dev.flotilla.bench.load.Terminal;
+import dev.flotilla.bench.load.Workers;
+import dev.flotilla.bench.load.Workload;
+import dev.flotilla.bench.measure.Monitor;
+import dev.flotilla.bench.measure.Tally;
+import dev.flotilla.bench.measure.ThisProcess;
+import dev.flotilla.bench.scenario.BigTenant;
+import dev.flotilla.bench.scenario.ColdCaches;
+import dev.flotilla.bench.scenario.Failover;
+import dev.flotilla.bench.scenario.MassRestart;
+import dev.flotilla.bench.scenario.Moving;
+import dev.flotilla.bench.scenario.Neighbours;
+import dev.flotilla.bench.scenario.Overload;
+import dev.flotilla.bench.scenario.Turnover;
+import dev.flotilla.bench.site.Fill;
+import dev.flotilla.bench.site.Merge;
+import dev.flotilla.bench.site.SiteLoad;
+import dev.flotilla.bench.space.Branching;
+import dev.flotilla.bench.space.Churn;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,5 +1,9 @@
 package dev.flotilla.bench;
 
+import dev.flotilla.bench.load.Audit;
+import dev.flotilla.bench.measure.Monitor;
+import dev.flotilla.bench.measure.Tally;
+import dev.flotilla.bench.measure.Waits;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;

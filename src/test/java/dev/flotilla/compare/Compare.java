@@ -2,7 +2,7 @@ package dev.flotilla.compare;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.flotilla.bench.Popularity;
+import dev.flotilla.bench.load.Popularity;
 import dev.flotilla.client.Http;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,0 +1,34 @@
+package dev.flotilla.bench.app;
+
+import dev.flotilla.client.DatabaseClient;
+import dev.flotilla.client.EdgeClient;
+
+/** A database that the generator made. Only its worker's thread may query it. */
+public final class Database {
+  public final Account account;
+  public final App app;
+  public final String name;
+  public final String id;
+  public final Model model = new Model();
+
+  /** The site that it lives at, if that is not where its users are. */
+  public final String awayAt;
+
+  /** When a request to it was last due. */
+  public long usedNanos = System.nanoTime();
+
+  private final String token;
+
+  public Database(Account account, App app, String name, String id, String token, String awayAt) {
+    this.account = account;
+    this.app = app;
+    this.name = name;
+    this.id = id;
+    this.token = token;
+    this.awayAt = awayAt;
+  }
+
+  public DatabaseClient at(EdgeClient edge) {
+    return edge.database(account.slug(), name, token);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.flotilla.bench.app;
+
+import java.util.Arrays;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the generator knows of one database: bounds on each item's number of entries. Writes only
+ * append, so they commute, and the bounds hold however requests overlap or end. A read must see at
+ * least what was known when it was sent, and at most what had been sent when it was answered.
+ */
+public final class Model {
+  /** Each item is seeded with this many entries. */
+  private static final int SEEDED = 1;
+
+  private static final class Item {
+    /** The seed, and the writes that were acknowledged. */
+    int acknowledged = SEEDED;
+
+    /** The most entries that are known to be committed. */
+    int least = SEEDED;
+
+    /** The seed, and the writes that were sent and not refused. */
+    int most = SEEDED;
+  }
+
+  /** Indexed by id. Most databases are never written, and most items never are. */
+  private @Nullable Item @Nullable [] items;
+
+  public boolean written() {
+    return items != null;
+  }
+
+  int least(int item) {
+    Item known = find(item);
+    return known == null ? SEEDED : known.least;
+  }
+
+  int most(int item) {
+    Item known = find(item);
+    return known == null ? SEEDED : known.most;
+  }
+
+  /** Takes note of a count in an answer. False if no correct database could have given it. */
+  boolean observe(int item, int leastWhenSent, long entries) {
+    if (entries < leastWhenSent || entries > most(item)) {
+      return false;
+    }
+    if (entries > least(item)) {
+      item(item).least = (int) entries;
+    }
+    return true;
+  }
+
+  void writeSent(int item) {
+    item(item).most++;
+  }
+
+  void writeAcknowledged(int item) {
+    Item known = item(item);
+    known.acknowledged++;
+    known.least = Math.max(known.least, known.acknowledged);
+  }
+
+  /** False if some answer has already shown that write. */
+  boolean writeRefused(int item) {
+    Item known = item(item);
+    known.most--;
+    return known.least <= known.most;
+  }
+
+  /** The writes that are known to be committed. */
+  public long committedWrites() {
+    return sum(item -> item.least - SEEDED);
+  }
+
+  /** The writes that may be committed, but that no answer has shown. */
+  public long doubtfulWrites() {
+    return sum(item -> item.most - item.least);
+  }
+
+  private long sum(ToLongFunction<Item> count) {
+    return items == null
+        ? 0
+        : Arrays.stream(items).mapToLong(item -> item == null ? 0 : count.applyAsLong(item)).sum();
+  }
+
+  private @Nullable Item find(int id) {
+    return items == null ? null : items[id];
+  }
+
+  private Item item(int id) {
+    if (items == null) {
+      items = new Item[App.ITEMS + 1];
+    }
+    Item item = items[id];
+    if (item == null) {
+      item = new Item();
+      items[id] = item;
+    }
+    return item;
+  }
+}

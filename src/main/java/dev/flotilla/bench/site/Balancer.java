@@ -1,0 +1,132 @@
+package dev.flotilla.bench.site;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import dev.flotilla.bench.app.Database;
+import dev.flotilla.bench.load.Doors;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.Http;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Stands in for the load balancer in front of one site's users. It checks each edge's health, and
+ * keeps new requests away from one that has failed twice running. When the whole site has failed,
+ * its users go to the nearest edges that have not.
+ */
+final class Balancer implements Doors, AutoCloseable {
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final int FAILURES = 2;
+  private static final int STAND_INS = 8;
+
+  /** What the checks have found, for other threads to read. */
+  private record View(int[] homes, int[] others, Map<String, Long> detourNanos) {}
+
+  private final Http http = new Http();
+  private final List<ClusterFile.Edge> edges;
+  private final double remoteShare;
+  private final int[] own;
+  private final int[] others;
+  private final int[] failures;
+  private final long[] leastRoundTripNanos;
+  private volatile View view;
+
+  Balancer(List<ClusterFile.Edge> edges, String site, double remoteShare) {
+    this.remoteShare = remoteShare;
+    this.edges = edges;
+    this.own =
+        IntStream.range(0, edges.size()).filter(i -> edges.get(i).site().equals(site)).toArray();
+    this.others = Doors.outside(edges, site);
+    this.failures = new int[edges.size()];
+    this.leastRoundTripNanos = new long[edges.size()];
+    Arrays.fill(leastRoundTripNanos, Long.MAX_VALUE);
+    this.view = new View(own, others, Map.of());
+    long period = PERIOD.toMillis();
+    for (int i = 0; i < edges.size(); i++) {
+      int edge = i;
+      http.loop()
+          .scheduleAtFixedRate(() -> check(edge), period * i / edges.size(), period, MILLISECONDS);
+    }
+    http.loop().scheduleAtFixedRate(this::publish, period, period / 4, MILLISECONDS);
+  }
+
+  @Override
+  public int home(int index) {
+    int[] homes = view.homes();
+    return homes[index % homes.length];
+  }
+
+  @Override
+  public int homeOrElsewhere(int home, RandomGenerator random) {
+    return Doors.choose(home, view.others(), remoteShare, random);
+  }
+
+  /** Always at home: the remote share of the databases lives away, which makes queries remote. */
+  @Override
+  public int entry(int index, RandomGenerator random) {
+    return home(index);
+  }
+
+  @Override
+  public long detourNanos(Database database) {
+    return view.detourNanos().getOrDefault(database.awayAt, 0L);
+  }
+
+  /** Where the site's users enter now. */
+  List<ClusterFile.Edge> homes() {
+    return Arrays.stream(view.homes()).mapToObj(edges::get).toList();
+  }
+
+  private void check(int edge) {
+    long sentNanos = System.nanoTime();
+    http.getText(edges.get(edge).url().resolve("/health"), PERIOD)
+        .thenAccept(reply -> {
+          failures[edge] = reply.ok() ? 0 : failures[edge] + 1;
+          if (reply.ok()) {
+            leastRoundTripNanos[edge] =
+                Math.min(leastRoundTripNanos[edge], System.nanoTime() - sentNanos);
+          }
+        });
+  }
+
+  private void publish() {
+    int[] homes = healthy(own);
+    int[] elsewhere = healthy(others);
+    if (homes.length == 0) {
+      homes =
+          Arrays.stream(elsewhere)
+              .boxed()
+              .sorted(Comparator.comparingLong(edge -> leastRoundTripNanos[edge]))
+              .limit(STAND_INS)
+              .mapToInt(Integer::intValue)
+              .toArray();
+    }
+    view =
+        new View(
+            homes.length > 0 ? homes : own, elsewhere.length > 0 ? elsewhere : others, detours());
+  }
+
+  private int[] healthy(int[] among) {
+    return Arrays.stream(among).filter(edge -> failures[edge] < FAILURES).toArray();
+  }
+
+  /** By site, the least round trip to it. */
+  private Map<String, Long> detours() {
+    return Arrays.stream(others)
+        .filter(edge -> leastRoundTripNanos[edge] != Long.MAX_VALUE)
+        .boxed()
+        .collect(
+            toMap(edge -> edges.get(edge).site(), edge -> leastRoundTripNanos[edge], Math::min));
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+}
