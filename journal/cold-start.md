@@ -57,6 +57,20 @@ was recorded at tier 3 with no profiling, and profiles it only after 50,000 call
 The first rehearsal began before the shards had leaders. Its load failed at once, and it still wrote a cache, of a fleet that had never run a query.
 Now an exception fails it.
 
+## The first create
+
+One create took 3.04 s on an edge that had just started. Its waits were each bounded, 0.7 s for the token and 2.2 s for the sequencer, but
+they added up, and neither counted the time before the node's loop took the call. On one core with no cache, a create sent as the port opened took 0.5 and 1.2 s,
+against about 0.04 s afterward. In the first, 750 classes were loaded meanwhile, and all but about 20 ms passed before the answer was known.
+
+| Option | Verdict |
+|---|---|
+| Rehearse a create before listening | Reasoned only. It lengthens every recovery, and does nothing for a loop that is late for another reason. |
+| Start the sequencer's 2.2 s at arrival | Reasoned only. A call that was 1.2 s late would be refused, though it needs a tenth of that. Its timer would still be on the busy loop. |
+| One more timer, on the connection's loop, from when the kernel received the request (`TCP_INFO`) | Chosen. It also counts the listener's queue and the loading of classes. One flag, which either loop may set, tells 503 from 504. |
+
+A timer cannot fire in a process that is not running, so a stall of over 0.4 s just then still breaks the promise.
+
 ## Searching for a leader
 
 Eight restarts of everything in three minutes still gave turns of 2 s, and elections caused by them. Each query that had no leader asked all three members

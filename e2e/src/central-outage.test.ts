@@ -9,7 +9,7 @@ import {
   FILES_TABLE,
   STORAGE_LIMIT,
 } from "./support/storage-limit.js";
-import { eventually, times } from "./support/wait.js";
+import { eventually, sleep, times } from "./support/wait.js";
 
 const cluster = await Cluster.startOnPostgres("outage");
 const control = cluster.withRole("control");
@@ -128,5 +128,19 @@ describe("when the centre is back", () => {
     }
     ok(await second.probe());
     await account.assertUsage({ databases: 4 + failedCreates.size });
+  });
+});
+
+describe("an edge that stands still", () => {
+  it("counts the time that a create lay in its socket, and does not begin it late", async () => {
+    const [edge] = cluster.withRole("edge");
+    assert.ok(edge);
+    edge.pause();
+    const reply = account.tryCreate("late", "late", cluster.edgeAt(edge));
+    await sleep(2_500);
+    edge.resume();
+    assertError(await reply, 503, /too far behind/);
+    await cluster.healthy();
+    assert.ok(!(await account.names()).includes("late"));
   });
 });

@@ -48,6 +48,7 @@ public final class EdgeRig {
 
   private final NodeContext context = world.context("edge");
   private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
+  private final Api routes;
   private final HttpServer server;
 
   public EdgeRig() {
@@ -62,7 +63,8 @@ public final class EdgeRig {
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
             _ -> false);
-    api = new Api(edge).at(Front.open(edge, List.of(context)).getFirst());
+    routes = new Api(edge);
+    api = routes.at(Front.open(edge, List.of(context)).getFirst());
     server = new HttpServer(context, api, new Headcount(context.metrics()));
   }
 
@@ -73,6 +75,13 @@ public final class EdgeRig {
   /** To a server that has another service behind it. */
   public Wire connect(Service service) {
     return new Wire(world, new HttpServer(context, service, new Headcount(context.metrics())));
+  }
+
+  /** To a front with a loop of its own, which runs on while the edge's machine is paused. */
+  public Wire connectToFront() {
+    NodeContext front = context.on(world.context("host").loop(), world.random());
+    Service service = routes.at(Front.open(edge, List.of(front)).getFirst());
+    return new Wire(world, new HttpServer(front, service, new Headcount(front.metrics())));
   }
 
   /** Closes a connection, and checks that the edge then holds no memory for any client. */

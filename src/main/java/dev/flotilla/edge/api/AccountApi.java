@@ -26,7 +26,7 @@ final class AccountApi {
     routes.addForAccount("GET", "", (account, _, _) -> get(account));
     routes.addForAccount("GET", "/usage", (account, _, _) -> usage(account));
     routes.addForAccount("GET", "/groups", (account, _, _) -> listGroups(account));
-    routes.addForAccount(
+    routes.addTimed(
         "POST",
         "/groups",
         (account, _, body) ->
@@ -35,7 +35,7 @@ final class AccountApi {
         "GET",
         "/groups/{group}",
         (account, call, _) -> view(groups.get(account, call.get("group"))));
-    routes.addForAccount(
+    routes.addTimed(
         "DELETE",
         "/groups/{group}",
         (account, call, _) -> view(groups.delete(account, call.get("group"))));

@@ -41,10 +41,10 @@ final class DatabaseApi {
   }
 
   void addTo(Routes routes) {
-    add(routes, "POST", "", this::create);
+    routes.addTimed("POST", "/databases", this::create);
     add(routes, "GET", "", (account, call, _) -> list(account, call.request()));
     add(routes, "GET", "/{name}", (account, call, _) -> get(account, call));
-    add(routes, "DELETE", "/{name}", (account, call, _) -> delete(account, call));
+    routes.addTimed("DELETE", "/databases/{name}", (account, call, _) -> delete(account, call));
     add(routes, "POST", "/{name}/auth/tokens", (account, call, _) -> mint(account, call));
     add(routes, "POST", "/{name}/auth/rotate", (account, call, _) -> rotate(account, call));
     add(routes, "GET", "/{name}/configuration", (account, call, _) -> configuration(account, call));

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The table of management calls, by method and path. */
 final class Routes {
@@ -37,7 +38,7 @@ final class Routes {
   }
 
   /** A request, with the segments that matched the placeholders of its route. */
-  record Call(Request request, Map<String, String> placeholders) {
+  record Call(Request request, Map<String, String> placeholders, Deadline deadline) {
     String get(String placeholder) {
       return requireNonNull(placeholders.get(placeholder), placeholder);
     }
@@ -75,7 +76,7 @@ final class Routes {
     CompletableFuture<?> run(Claims.Api account, Call call, Body body);
   }
 
-  private record Row(String method, List<String> pattern, Endpoint endpoint) {
+  private record Row(String method, List<String> pattern, boolean timed, Endpoint endpoint) {
     Optional<Map<String, String>> match(List<String> path) {
       if (path.size() != pattern.size()) {
         return Optional.empty();
@@ -106,12 +107,17 @@ final class Routes {
 
   /** Adds a route such as {@code GET /v1/organizations/{org}}. All but a GET are audited. */
   void add(String route, Endpoint endpoint) {
+    add(route, /* timed= */ false, endpoint);
+  }
+
+  private void add(String route, boolean timed, Endpoint endpoint) {
     List<String> parts = Splitter.on(CharMatcher.anyOf(" /")).omitEmptyStrings().splitToList(route);
     String method = parts.getFirst();
     rows.add(
         new Row(
             method,
             parts.subList(1, parts.size()),
+            timed,
             method.equals("GET") ? endpoint : auditor.watch(endpoint)));
   }
 
@@ -128,9 +134,26 @@ final class Routes {
 
   /** Adds a route below {@code /v1/organizations/{org}}, for that account's API token. */
   void addForAccount(String method, String path, AccountAction action) {
+    addForAccount(method, path, /* timed= */ false, action);
+  }
+
+  private void addForAccount(String method, String path, boolean timed, AccountAction action) {
     add(
         method + " /v1/organizations/{org}" + path,
+        timed,
         call -> ifLive(management.authorize(call.token(), call.get("org")), call, action));
+  }
+
+  /** Adds an account's create or delete, which is held to its {@link Deadline}. */
+  void addTimed(String method, String path, AccountAction action) {
+    addForAccount(
+        method,
+        path,
+        /* timed= */ true,
+        (account, call, body) -> {
+          call.deadline().begin();
+          return action.run(account, call, body);
+        });
   }
 
   /** Adds a route that takes any account's API token. */
@@ -160,17 +183,26 @@ final class Routes {
         continue;
       }
       if (row.method().equals(request.method())) {
-        var respond = row.endpoint().admit(new Call(request, match.get()));
-        return Service.Handler.whole(
-            front.budget(),
-            Budget.SMALL_BYTES,
-            body -> Bridged.response(front.bridge(), () -> respond.apply(body)));
+        return serve(
+            row, new Call(request, match.get(), new Deadline(front.context().loop())), front);
       }
       allowed.add(row.method());
     }
     return allowed.isEmpty()
         ? Service.Handler.of(Response.error(404, "NO_SUCH_ROUTE", "no call matches " + request))
         : wrongMethod(request, String.join(", ", allowed));
+  }
+
+  private static Service.Handler serve(Row row, Call call, Front front) {
+    var respond = row.endpoint().admit(call);
+    return Service.Handler.whole(
+        front.budget(),
+        Budget.SMALL_BYTES,
+        body -> {
+          Supplier<CompletableFuture<Response>> answer =
+              () -> Bridged.response(front.bridge(), () -> respond.apply(body));
+          return row.timed() ? call.deadline().keep(call.request().age(), answer) : answer.get();
+        });
   }
 
   static Service.Handler wrongMethod(Request request, String allowed) {

@@ -5,11 +5,13 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -43,6 +45,16 @@ public final class Request {
   /** False once the client has hung up. */
   public boolean isAwaited() {
     return channel.isActive();
+  }
+
+  /**
+   * How long ago the kernel received the client's latest bytes. They wait there, unseen, while the
+   * connection has not been accepted or its loop is busy.
+   */
+  public Duration age() {
+    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+        ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+        : Duration.ZERO;
   }
 
   public String method() {

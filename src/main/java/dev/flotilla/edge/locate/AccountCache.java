@@ -35,7 +35,7 @@ public final class AccountCache {
   /** An older answer is not used until it has been refreshed. */
   private static final Duration USABLE = Duration.ofSeconds(4);
 
-  /** What is left of a create's three seconds once the sequencer has had its time. */
+  /** The token's share of a create's 3 s. */
   private static final Duration MANAGEMENT_PATIENCE = Duration.ofMillis(700);
 
   private static final class Known {

@@ -1,0 +1,81 @@
+package dev.flotilla.edge.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.Wire;
+import dev.flotilla.sim.Machine;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A create or delete whose front runs, while the node's loop stands still. */
+class DeadlineTest {
+  private final EdgeRig rig = new EdgeRig();
+  private final Machine node = rig.world.machine("edge");
+  private final Wire wire = rig.connectToFront();
+
+  @ParameterizedTest
+  @CsvSource({"POST,/databases", "DELETE,/databases/app", "POST,/groups", "DELETE,/groups/app"})
+  void oneThatTheLoopNeverTakesIsRefused(String method, String path) {
+    node.pause();
+    send(method, path);
+    assertThat(statusInTime()).isEqualTo(503);
+  }
+
+  @Test
+  void oneThatWasRefusedIsNotMadeLater() {
+    node.pause();
+    send("POST", "/databases");
+    assertThat(statusInTime()).isEqualTo(503);
+
+    node.resume();
+    wire.runFor(Duration.ofSeconds(10));
+    assertThat(rig.peers.creates).isEmpty();
+    rig.hangUp(wire);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 200, 1", "2400, 503, 0"})
+  void aLateOneBeginsOnlyIfItHasTimeToEnd(int lateMillis, int status, int creates) {
+    stall(Duration.ofMillis(lateMillis));
+    send("POST", "/databases");
+    assertThat(statusInTime()).isEqualTo(status);
+    assertThat(rig.peers.creates).hasSize(creates);
+  }
+
+  @Test
+  void theWaitsForTheLoopAndForTheSequencerDoNotAddUp() {
+    rig.world.network().dropIf(message -> message.from().equals("sequencer"));
+    stall(Duration.ofSeconds(2));
+    send("POST", "/databases");
+    assertThat(statusInTime()).isEqualTo(504);
+    assertThat(rig.peers.creates).hasSize(1);
+  }
+
+  @Test
+  void oneThatHasBegunEndsUnknown() {
+    send("POST", "/databases");
+    rig.world.runUntil(() -> !rig.peers.creates.isEmpty());
+    node.pause();
+    assertThat(statusInTime()).isEqualTo(504);
+  }
+
+  private void stall(Duration duration) {
+    node.pause();
+    rig.world.after(duration, node::resume);
+  }
+
+  private void send(String method, String path) {
+    wire.send(
+        Wire.request(
+            method, "/v1/organizations/acme" + path, rig.apiToken(), "{\"name\":\"app\"}"));
+  }
+
+  private int statusInTime() {
+    int status = wire.receive().status();
+    assertThat(Duration.ofNanos(rig.world.nanos())).isLessThan(Duration.ofSeconds(3));
+    return status;
+  }
+}
