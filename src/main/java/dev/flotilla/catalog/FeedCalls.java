@@ -10,9 +10,13 @@ import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Sample;
 import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Standing;
+import java.time.Duration;
 
-/** The calls that spread the catalog's log. Routing replicas serve all but the last. */
+/** The calls that spread the catalog's log. Routing replicas serve all but the last two. */
 public final class FeedCalls {
+  /** How long a sequencer is given to {@link #RENEW} its term. */
+  public static final Duration RENEWAL = Duration.ofSeconds(2);
+
   /** A promise is on disk before it is answered. */
   public static final Method<Inquiry, Standing> INQUIRE =
       new Method<>(250, "feed.inquire", Lane.URGENT, Inquiry.parser(), Standing.parser());
@@ -34,6 +38,10 @@ public final class FeedCalls {
   /** A sequencer's published entries, for a replica that has no peer to copy. */
   public static final Method<Read, Segment> READ_SEQUENCER =
       new Method<>(150, "feed.read_sequencer", Lane.BULK, Read.parser(), Segment.parser());
+
+  /** Warns a sequencer of a fence. It answers once it has begun an epoch that is no lower. */
+  public static final Method<Inquiry, Empty> RENEW =
+      new Method<>(151, "feed.renew", Lane.URGENT, Inquiry.parser(), Empty.parser());
 
   private FeedCalls() {}
 }

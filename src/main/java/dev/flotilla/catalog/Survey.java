@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Where some routing replicas stood, all of them after the survey began. */
 public record Survey(Map<String, Standing> standings) {
@@ -64,6 +65,14 @@ public record Survey(Map<String, Standing> standings) {
         .filter(Standing::getWhole)
         .map(Standing::getLast)
         .reduce(Positions.START, Positions::later);
+  }
+
+  /** The sequencers that the replicas have heard from just now. */
+  public Stream<String> sequencers() {
+    return standings.values().stream()
+        .map(Standing::getSequencer)
+        .filter(node -> !node.isEmpty())
+        .distinct();
   }
 
   public long highestPromise() {

@@ -3,6 +3,7 @@ package dev.flotilla.control;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +28,11 @@ final class Admission {
 
   private static final int MAX_PLACES = 16_000;
 
+  /** With a takeover after it, this is about as long as an edge looks for the sequencer. */
+  private static final Duration CLOSING = Duration.ofMillis(700);
+
+  private static final Duration CLOSING_POLL = Duration.ofMillis(5);
+
   private record Open(Request<?> request, long deadlineNanos) {}
 
   private final Term term;
@@ -35,6 +41,7 @@ final class Admission {
   private final Multiset<Long> openByAccount = HashMultiset.create();
   private final ArrayDeque<Open> byDeadline = new ArrayDeque<>();
   private final Counter shed;
+  private boolean closed;
 
   Admission(Term term, Sequencer sequencer, int operationsPerSecond) {
     this.term = term;
@@ -46,6 +53,9 @@ final class Admission {
   }
 
   <A> CompletableFuture<A> admit(long account, Consumer<Request<A>> decision) {
+    if (closed) {
+      throw Code.NOT_LEADER.because("this sequencer is ending its term");
+    }
     sequencer.checkAvailable();
     if (openByAccount.count(account) >= places - openByAccount.size()) {
       shed.increment();
@@ -57,6 +67,17 @@ final class Admission {
     byDeadline.add(new Open(request, term.nanoTime() + DEADLINE.toNanos()));
     request.decide(() -> decision.accept(request));
     return request.answer();
+  }
+
+  /**
+   * Ends the term once the open calls have been answered, so that none has an unknown outcome.
+   * Edges send new ones again until there is a sequencer.
+   */
+  void endTermGently(String reason) {
+    closed = true;
+    term.after(
+        Futures.poll(term.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty),
+        _ -> term.end(Code.NOT_LEADER.because(reason)));
   }
 
   private void sweep() {

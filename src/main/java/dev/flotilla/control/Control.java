@@ -14,6 +14,7 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Group;
@@ -27,8 +28,10 @@ import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,8 @@ public final class Control {
   /** Creating an account is the operator's call, and shares a quota with no tenant. */
   private static final long OPERATOR = 0;
 
+  private static final Duration RENEWAL_POLL = Duration.ofMillis(10);
+
   private final NodeContext context;
   private final CatalogLog log;
   private final Trimmer trimmer;
@@ -57,6 +62,9 @@ public final class Control {
   private final Policy policy;
   private @Nullable Standby standby;
   private @Nullable Office office;
+
+  /** The epoch of the last term that this node was asked to follow with another. */
+  private long renewed;
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
@@ -106,8 +114,9 @@ public final class Control {
     context
         .network()
         .serve(FeedCalls.READ_SEQUENCER, (_, read) -> completedFuture(source.readPublished(read)));
+    context.network().serve(FeedCalls.RENEW, (_, inquiry) -> renew(inquiry.getFence()));
     trimmer.start();
-    standBy();
+    standBy().start();
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -123,12 +132,12 @@ public final class Control {
     }
   }
 
-  private void standBy() {
+  private Standby standBy() {
     // Callers have been told that entries which never reached the store will not be applied.
     log.dropTail();
     office = null;
     standby = new Standby(context, log, store, this::takeOver);
-    standby.start();
+    return standby;
   }
 
   private void takeOver(long epoch) {
@@ -136,7 +145,11 @@ public final class Control {
     Term term = new Term(context, log, trimmer, store, epoch);
     term.onEnd(reason -> {
       LOG.info("No longer the sequencer of epoch {}: {}", epoch, reason.getMessage());
-      standBy();
+      if (epoch == renewed) {
+        standBy().startAtOnce();
+      } else {
+        standBy().start();
+      }
     });
     new Takeover(term, storeHorizon -> open(term, storeHorizon)).start();
   }
@@ -148,6 +161,17 @@ public final class Control {
       office = new Office(term, sequencer, operationsPerSecond, policy);
       office.start(storeHorizon);
     });
+  }
+
+  /** Moves on to a later epoch by itself, which costs its callers less than being fenced. */
+  private CompletableFuture<Empty> renew(long fence) {
+    if (office != null && office.epoch() < fence) {
+      renewed = office.epoch();
+      office.admission.endTermGently("a routing replica needs a new epoch to count again");
+    }
+    BooleanSupplier isReady = () -> office != null && office.epoch() >= fence;
+    return Futures.poll(context.loop(), RENEWAL_POLL, FeedCalls.RENEWAL, isReady)
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private <Q extends MessageLite, A extends MessageLite> void serve(

@@ -7,7 +7,6 @@ import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
@@ -29,6 +28,7 @@ final class Drains {
   private final Term term;
   private final Nodes nodes;
   private final Placer placer;
+  private final Admission admission;
   private final long mayResignNanos;
 
   /** The nodes that had no duty at the last review, and where the log ended then. */
@@ -36,7 +36,8 @@ final class Drains {
 
   private long lastAtReview;
 
-  Drains(Term term, Nodes nodes, Placer placer) {
+  Drains(Term term, Nodes nodes, Placer placer, Admission admission) {
+    this.admission = admission;
     this.term = term;
     this.nodes = nodes;
     this.placer = placer;
@@ -121,7 +122,7 @@ final class Drains {
                     .call(successor.name(), FeedCalls.READ_SEQUENCER, read, TIMEOUT),
                 segment -> {
                   if (segment.getPublished() >= recent.getSequence()) {
-                    term.end(Code.NOT_LEADER.because("this node is draining"));
+                    admission.endTermGently("this node is draining");
                   }
                 },
                 _ -> {}));

@@ -28,7 +28,7 @@ final class Office {
     this.databases = new Databases(term, sequencer, chooser, moves);
     this.repairs = new Repairs(term, sequencer);
 
-    this.steward = new Steward(term, sequencer, census, policy, moves::move);
+    this.steward = new Steward(term, sequencer, census, policy, moves::move, admission);
     this.scrubber = new Scrubber(term);
   }
 
@@ -37,6 +37,10 @@ final class Office {
     steward.start();
     scrubber.start();
     new StoreTrimmer(term, sequencer.writer(), storeHorizon).start();
+  }
+
+  long epoch() {
+    return term.epoch;
   }
 
   void describe(NodeStatus.Builder status) {

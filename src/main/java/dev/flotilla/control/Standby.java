@@ -13,7 +13,6 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Quorum;
-import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -58,6 +57,12 @@ final class Standby {
     context.loop().schedule(PERIOD.plusNanos(jitterNanos), this::survey);
   }
 
+  /** For a sequencer that has ended its term only to begin the next, and waits for nobody. */
+  void startAtOnce() {
+    vacantSurveys = surveysToWait();
+    survey();
+  }
+
   /** The other node that is the sequencer now, or empty. */
   String sequencer() {
     return sequencer;
@@ -94,11 +99,7 @@ final class Standby {
 
   private void consider(Survey survey) {
     sequencer =
-        survey.standings().values().stream()
-            .map(Standing::getSequencer)
-            .filter(node -> !node.isEmpty() && !node.equals(context.name()))
-            .findFirst()
-            .orElse("");
+        survey.sequencers().filter(node -> !node.equals(context.name())).findFirst().orElse("");
     if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
       waitBecause("");

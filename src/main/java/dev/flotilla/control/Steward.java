@@ -19,7 +19,13 @@ final class Steward {
   private final Relief relief;
   private final Drains drains;
 
-  Steward(Term term, Sequencer sequencer, Census census, Policy policy, Relief.Mover mover) {
+  Steward(
+      Term term,
+      Sequencer sequencer,
+      Census census,
+      Policy policy,
+      Relief.Mover mover,
+      Admission admission) {
     this.term = term;
     this.census = census;
     this.nodes = new Nodes(term, sequencer);
@@ -27,7 +33,7 @@ final class Steward {
     this.placer = new Placer(term, sequencer, census, policy);
     this.healer = new Healer(term, sequencer, census, policy);
     this.relief = new Relief(term, census, policy, mover, this::homeSite);
-    this.drains = new Drains(term, nodes, placer);
+    this.drains = new Drains(term, nodes, placer, admission);
   }
 
   void start() {

@@ -1,13 +1,16 @@
 package dev.flotilla.routing;
 
 import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.Survey;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Quorum;
+import dev.flotilla.wire.feed.Inquiry;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -23,6 +26,9 @@ import java.util.function.Predicate;
  *   <li>The sequencer adds the old acknowledgement to a new one, and publishes an entry that fewer
  *       than W sites hold.
  * </ol>
+ *
+ * <p>A fence would end the sequencer's term with calls open. It is therefore warned first, answers
+ * those calls, and begins that epoch itself.
  *
  * <p>When too few peers count, as in a new fleet or after a power cut everywhere, it waits for all
  * of them. That is safe while fewer than W sites have really lost data. In a large fleet some
@@ -65,7 +71,21 @@ final class Recovery {
       return;
     }
     long epoch = Math.max(first.highestPromise(), voter.standing().getPromised()) + 1;
-    survey(epoch, second -> voter.recover(Math.max(epoch, second.highestPromise()), second.best()));
+    Consumer<Survey> recover =
+        second -> voter.recover(Math.max(epoch, second.highestPromise()), second.best());
+    Futures.on(context.loop(), warnSequencers(first, epoch), _ -> survey(epoch, recover));
+  }
+
+  /** Safety rests on the fence alone, so it does not matter whether they answer. */
+  private CompletableFuture<Void> warnSequencers(Survey survey, long epoch) {
+    Inquiry fence = Inquiry.newBuilder().setFence(epoch).build();
+    return Futures.all(
+            survey
+                .sequencers()
+                .map(
+                    node -> context.network().call(node, FeedCalls.RENEW, fence, FeedCalls.RENEWAL))
+                .toList())
+        .exceptionally(_ -> null);
   }
 
   private void survey(long fence, Consumer<Survey> next) {

@@ -26,6 +26,7 @@ import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -192,6 +193,29 @@ class RoutingTest {
     starved.remove("site-2-a");
 
     assertThat(world.awaitFailure(create).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aReplicaThatLostItsDiskLeavesNoCallInDoubtAndTheSequencerInOffice() {
+    String sequencer = rig.sequencer();
+    long epoch = rig.status(sequencer).getSequencerEpoch();
+    world.machine("site-2-a").disk().setSyncTime(Duration.ofMillis(20));
+    empty(world.machine("site-1-a"));
+    List<CompletableFuture<Database>> creates = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      creates.add(
+          rig.call(sequencer, ControlCalls.CREATE_DATABASE, rig.creating("app-" + i).build()));
+      world.runFor(Duration.ofMillis(2));
+    }
+    rig.awaitHealth();
+
+    assertThat(rig.status(sequencer).getSequencerEpoch()).isEqualTo(epoch + 1);
+    assertThat(creates)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .extracting(create -> world.awaitFailure(create).code())
+        .containsOnly(Code.NOT_LEADER)
+        .as("refused for a fifth of a second at most")
+        .hasSizeLessThan(100);
   }
 
   @Test
