@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
-import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
@@ -13,15 +12,12 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.feed.Horizon;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  * that it is published. The exceptions say so.
  */
 public final class CatalogMap {
-  /** The group that every account is born with. It has no entry until it is changed. */
-  public static final String DEFAULT_GROUP = "default";
-
   private final NodeContext context;
   private final Space space;
   private final Tail tail;
+  private final Subjects subjects;
+  private final AccountMap accounts;
+  private final AccountMap publishedAccounts;
   private final TreeMap<Integer, Entry> placements = new TreeMap<>();
   private final FleetMap fleet;
   private long placementsVersion;
@@ -46,11 +42,14 @@ public final class CatalogMap {
     this.context = context;
     this.space = space;
     this.tail = tail;
+    this.subjects = new Subjects(context.store(), space, tail);
+    this.accounts = new AccountMap(subjects);
+    this.publishedAccounts = new AccountMap(new Subjects(context.store(), space, new Tail()));
     this.fleet = new FleetMap(context, tail);
-    range(Keys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
-    range(Keys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
-    range(Keys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE).forEach(this::remember);
-    Entry checkpoint = stored(Keys.CHECKPOINT);
+    subjects.range(Keys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
+    subjects.range(Keys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
+    subjects.range(Keys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE).forEach(this::remember);
+    Entry checkpoint = subjects.stored(Keys.CHECKPOINT);
     if (checkpoint != null) {
       remember(checkpoint);
     }
@@ -60,53 +59,28 @@ public final class CatalogMap {
     return fleet;
   }
 
-  public @Nullable Entry account(long id) {
-    return latest(Keys.account(id));
+  public AccountMap accounts() {
+    return accounts;
   }
 
-  public @Nullable Entry account(String slug) {
-    return latest(Keys.slug(slug));
-  }
-
-  /** The last entry about a group. */
-  public @Nullable Entry groupEntry(long account, String name) {
-    return latest(Keys.group(account, name));
-  }
-
-  /** A group that is alive, given that its account is. */
-  public @Nullable Group group(long account, String name) {
-    Entry entry = groupEntry(account, name);
-    if (entry != null) {
-      return entry.hasGroupCreated() ? entry.getGroupCreated() : null;
-    }
-    return name.equals(DEFAULT_GROUP)
-        ? Group.newBuilder().setAccount(account).setName(name).build()
-        : null;
-  }
-
-  /** The default group, and then the others in order of name. */
-  public List<Group> groups(long account) {
-    byte[] prefix = Keys.group(account, "");
-    Stream<Group> others =
-        range(prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
-            .map(Entry::getGroupCreated)
-            .filter(group -> !group.getName().equals(DEFAULT_GROUP));
-    return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
+  /** The accounts and groups without the tail. */
+  public AccountMap publishedAccounts() {
+    return publishedAccounts;
   }
 
   public boolean hasDatabases(Group group) {
     byte[] prefix = Keys.inGroup(group.getId(), "");
-    return !range(prefix, Changes::isLiveDatabase, 1).isEmpty();
+    return !subjects.range(prefix, Changes::isLiveDatabase, 1).isEmpty();
   }
 
   /** The last entry about a name. */
   public @Nullable Entry database(long account, String name) {
-    return latest(Keys.database(account, name));
+    return subjects.latest(Keys.database(account, name));
   }
 
   /** Whether the published entries leave this very database alive. */
   public boolean isPublishedAlive(Database database) {
-    Entry entry = stored(Keys.database(database.getAccount(), database.getName()));
+    Entry entry = subjects.stored(Keys.database(database.getAccount(), database.getName()));
     return entry != null
         && Changes.isLiveDatabase(entry)
         && Changes.database(entry).getRoute().equals(database.getRoute());
@@ -114,10 +88,10 @@ public final class CatalogMap {
 
   /** Whether an entry is the last published one about something that is alive. */
   public boolean isCurrent(Entry entry) {
-    List<byte[]> subjects = Keys.subjects(entry);
-    return !subjects.isEmpty()
+    List<byte[]> keys = Keys.subjects(entry);
+    return !keys.isEmpty()
         && !Changes.leavesNothing(entry)
-        && entry.equals(stored(subjects.getFirst()));
+        && entry.equals(subjects.stored(keys.getFirst()));
   }
 
   /**
@@ -135,23 +109,23 @@ public final class CatalogMap {
     return context.offload(() -> {
       try (snapshot;
           View.Scan scan = snapshot.scan(space, from, until)) {
-        return merge(scan, unpublished, wanted, limit);
+        return Subjects.merge(scan, unpublished, wanted, limit);
       }
     });
   }
 
   /** The entry that a request with this key made in the last day. */
   public @Nullable Entry request(ByteString requestKey) {
-    return latest(Keys.request(requestKey));
+    return subjects.latest(Keys.request(requestKey));
   }
 
   public @Nullable Entry checkpoint() {
-    return latest(Keys.CHECKPOINT);
+    return subjects.latest(Keys.CHECKPOINT);
   }
 
   /** The last published entry about the numbers of shards. */
   public @Nullable Entry shardNumbers() {
-    return stored(Keys.SHARD_NUMBERS);
+    return subjects.stored(Keys.SHARD_NUMBERS);
   }
 
   /** The published entry that last placed each shard. */
@@ -192,18 +166,22 @@ public final class CatalogMap {
 
   /** Drops the subjects of a trimmed delete, and the request key of an expired entry. */
   void forget(Sweep sweep, Entry entry, Batch batch) {
-    List<byte[]> subjects = List.of();
+    List<byte[]> keys = List.of();
     if (sweep == Sweep.TRIM && Changes.leavesNothing(entry)) {
-      subjects = Keys.subjects(entry);
+      keys = Keys.subjects(entry);
     } else if (sweep == Sweep.EXPIRE && !entry.getRequestKey().isEmpty()) {
-      subjects = List.of(Keys.request(entry.getRequestKey()));
+      keys = List.of(Keys.request(entry.getRequestKey()));
     }
-    for (byte[] subject : subjects) {
-      Entry stored = stored(subject);
+    for (byte[] subject : keys) {
+      Entry stored = subjects.stored(subject);
       if (stored != null && stored.getSequence() == entry.getSequence()) {
         batch.delete(space, subject);
       }
     }
+  }
+
+  @Nullable Entry stored(byte[] subject) {
+    return subjects.stored(subject);
   }
 
   void clear() {
@@ -221,34 +199,5 @@ public final class CatalogMap {
     } else if (entry.hasCheckpoint()) {
       delivered = entry.getCheckpoint().getDelivered();
     }
-  }
-
-  private @Nullable Entry latest(byte[] subject) {
-    Entry unpublished = tail.subjects().get(subject);
-    return unpublished != null ? unpublished : stored(subject);
-  }
-
-  @Nullable Entry stored(byte[] subject) {
-    return Records.get(context.store(), space, subject, Entry.parser());
-  }
-
-  /** The first wanted entries whose subjects have {@code prefix}. */
-  private List<Entry> range(byte[] prefix, Predicate<Entry> wanted, int limit) {
-    try (View.Scan scan = context.store().scanPrefix(space, prefix)) {
-      return merge(scan, tail.subjects().subMap(prefix, Key.after(prefix)), wanted, limit);
-    }
-  }
-
-  private static List<Entry> merge(
-      View.Scan published, Map<byte[], Entry> unpublished, Predicate<Entry> wanted, int limit) {
-    TreeMap<byte[], Entry> found = new TreeMap<>(Arrays::compareUnsigned);
-    while (found.size() < limit && published.next()) {
-      Entry entry = Records.parse(Entry.parser(), published.value());
-      if (wanted.test(entry) && !unpublished.containsKey(published.key())) {
-        found.put(published.key(), entry);
-      }
-    }
-    found.putAll(unpublished);
-    return found.values().stream().filter(wanted).limit(limit).toList();
   }
 }

@@ -54,9 +54,14 @@ public record Survey(Map<String, Standing> standings) {
     return result;
   }
 
+  /** A replica that did not answer has the default of every field. */
+  public Standing of(String replica) {
+    return standings.getOrDefault(replica, Standing.getDefaultInstance());
+  }
+
   /** Whether a replica answered, and holds all that it ever acknowledged. */
   public boolean counts(String replica) {
-    return standings.getOrDefault(replica, Standing.getDefaultInstance()).getCounts();
+    return of(replica).getCounts();
   }
 
   /** The end of the best log that can be read. */

@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.fleet.Role;
@@ -26,12 +27,14 @@ final class Accounts {
 
   private final Term term;
   private final CatalogMap map;
+  private final AccountMap accounts;
   private final Sequencer sequencer;
   private final ShardChooser chooser;
 
   Accounts(Term term, Sequencer sequencer, ShardChooser chooser) {
     this.term = term;
     this.map = term.log.map();
+    this.accounts = map.accounts();
     this.sequencer = sequencer;
     this.chooser = chooser;
   }
@@ -42,7 +45,7 @@ final class Accounts {
 
   void create(Request<Account> request, CreateAccount create) {
     String slug = create.getSlug();
-    Entry existing = map.account(slug);
+    Entry existing = accounts.account(slug);
     if (existing != null) {
       request.refuse(
           existing, Code.CONFLICT.because("an organization named " + slug + " already exists"));
@@ -64,7 +67,7 @@ final class Accounts {
   }
 
   void update(Request<Account> request, UpdateAccount update) {
-    Entry existing = map.account(update.getAccount());
+    Entry existing = accounts.account(update.getAccount());
     if (existing == null) {
       request.refuse(null, noSuchAccount());
       return;
@@ -116,7 +119,7 @@ final class Accounts {
 
   /** {@code change} refuses by throwing. */
   private void changeTokens(Request<Account> request, long id, UnaryOperator<ApiTokens> change) {
-    Entry existing = map.account(id);
+    Entry existing = accounts.account(id);
     if (existing == null) {
       request.refuse(null, noSuchAccount());
       return;
@@ -143,12 +146,12 @@ final class Accounts {
     if (!wanted.getLocation().isEmpty() && !sites.contains(wanted.getLocation())) {
       throw Code.BAD_REQUEST.because("the location must be one of " + String.join(", ", sites));
     }
-    Entry latest = map.groupEntry(wanted.getAccount(), name);
-    if (map.account(wanted.getAccount()) == null) {
+    Entry latest = accounts.groupEntry(wanted.getAccount(), name);
+    if (accounts.account(wanted.getAccount()) == null) {
       request.refuse(null, noSuchAccount());
-    } else if (map.group(wanted.getAccount(), name) != null) {
+    } else if (accounts.group(wanted.getAccount(), name) != null) {
       request.refuse(latest, Code.CONFLICT.because("a group named " + name + " already exists"));
-    } else if (map.groups(wanted.getAccount()).size() >= MAX_GROUPS) {
+    } else if (accounts.groups(wanted.getAccount()).size() >= MAX_GROUPS) {
       request.refuse(
           null, Code.BLOCKED.because("an organization can have " + MAX_GROUPS + " groups"));
     } else {
@@ -158,9 +161,9 @@ final class Accounts {
   }
 
   void rotateGroup(Request<Group> request, RotateGroup rotate) {
-    Entry latest = map.groupEntry(rotate.getAccount(), rotate.getName());
-    Group group = map.group(rotate.getAccount(), rotate.getName());
-    if (group == null || map.account(rotate.getAccount()) == null) {
+    Entry latest = accounts.groupEntry(rotate.getAccount(), rotate.getName());
+    Group group = accounts.group(rotate.getAccount(), rotate.getName());
+    if (group == null || accounts.account(rotate.getAccount()) == null) {
       request.refuse(latest, noSuchGroup(rotate.getName()));
     } else {
       Group rotated = group.toBuilder().setTokenGeneration(group.getTokenGeneration() + 1).build();
@@ -170,10 +173,10 @@ final class Accounts {
 
   void deleteGroup(Request<Group> request, DeleteGroup delete) {
     String name = delete.getName();
-    if (name.equals(CatalogMap.DEFAULT_GROUP)) {
+    if (name.equals(AccountMap.DEFAULT_GROUP)) {
       throw Code.BAD_REQUEST.because("the default group cannot be deleted");
     }
-    Entry latest = map.groupEntry(delete.getAccount(), name);
+    Entry latest = accounts.groupEntry(delete.getAccount(), name);
     if (latest == null || latest.hasGroupDeleted()) {
       request.refuse(latest, noSuchGroup(name));
     } else if (map.hasDatabases(latest.getGroupCreated())) {

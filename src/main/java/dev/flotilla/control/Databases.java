@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.runtime.Failure;
@@ -78,14 +79,14 @@ final class Databases {
     Integer ledgerShard = ledgerShards.get(create.getAccount(), this::ledgerShardOf);
     // Nothing that a database takes from the default group ever changes, so it needs no read.
     Group group =
-        create.getGroup().equals(CatalogMap.DEFAULT_GROUP)
-            ? Group.newBuilder().setName(CatalogMap.DEFAULT_GROUP).build()
-            : map.group(create.getAccount(), create.getGroup());
+        create.getGroup().equals(AccountMap.DEFAULT_GROUP)
+            ? Group.newBuilder().setName(AccountMap.DEFAULT_GROUP).build()
+            : map.accounts().group(create.getAccount(), create.getGroup());
     if (ledgerShard == null) {
       request.refuse(null, Accounts.noSuchAccount());
     } else if (group == null) {
       request.refuse(
-          map.groupEntry(create.getAccount(), create.getGroup()),
+          map.accounts().groupEntry(create.getAccount(), create.getGroup()),
           Code.BAD_REQUEST.because("there is no group " + create.getGroup()));
     } else if (create.getOverLimit()) {
       request.refuse(null, Code.BLOCKED.because("the organization is over its storage limit"));
@@ -100,7 +101,7 @@ final class Databases {
   }
 
   private @Nullable Integer ledgerShardOf(long account) {
-    Entry entry = map.account(account);
+    Entry entry = map.accounts().account(account);
     return entry == null ? null : entry.getAccount().getLedgerShard();
   }
 

@@ -164,7 +164,7 @@ final class Moves {
     if (placed == null || Shards.isLedger(shard)) {
       throw Code.BAD_REQUEST.because("there is no data shard " + shard);
     }
-    Group group = map.group(database.getAccount(), database.getGroup());
+    Group group = map.accounts().group(database.getAccount(), database.getGroup());
     String site = group == null ? "" : group.getLocation();
     if (!site.isEmpty() && !site.equals(placed.getPlacement().getHomeSite())) {
       throw Code.BAD_REQUEST.because(

@@ -15,10 +15,6 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.routing.AccountIds;
-import dev.flotilla.wire.routing.AccountList;
-import dev.flotilla.wire.routing.AccountQuery;
-import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.routing.Placements;
@@ -28,9 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/** Answers questions about accounts, their databases, and shards. */
+/** Answers questions about accounts' databases, and shards. */
 final class Listings {
   private static final int MAX_PAGE_DATABASES = 1_000;
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofMillis(1_500);
@@ -47,47 +42,6 @@ final class Listings {
     this.rounds = rounds;
   }
 
-  CompletableFuture<AccountView> account(AccountQuery query) {
-    AccountView known = query.getAfterRound() ? null : view(query);
-    if (known != null) {
-      return completedFuture(known);
-    }
-    return rounds
-        .join()
-        .thenApply(complete -> {
-          AccountView found = view(query);
-          if (!complete && (found == null || query.getAfterRound())) {
-            throw tooFewSites();
-          }
-          if (found == null) {
-            throw Code.NOT_FOUND.because("there is no such organization");
-          }
-          return found;
-        });
-  }
-
-  AccountList accounts(AccountIds query) {
-    AccountList.Builder found = AccountList.newBuilder();
-    for (long id : query.getIdsList()) {
-      Entry entry = map.account(id);
-      if (entry != null) {
-        found.addAccounts(entry.getAccount());
-      }
-    }
-    return found.build();
-  }
-
-  private @Nullable AccountView view(AccountQuery query) {
-    Entry entry = query.hasId() ? map.account(query.getId()) : map.account(query.getSlug());
-    if (entry == null) {
-      return null;
-    }
-    return AccountView.newBuilder()
-        .setAccount(entry.getAccount())
-        .addAllGroups(map.groups(entry.getAccount().getId()))
-        .build();
-  }
-
   CompletableFuture<DatabasePage> databases(ListDatabases query) {
     int limit =
         query.getLimit() <= 0 ? MAX_PAGE_DATABASES : Math.min(query.getLimit(), MAX_PAGE_DATABASES);
@@ -95,7 +49,7 @@ final class Listings {
         .join()
         .thenCompose(complete -> {
           if (!complete) {
-            throw tooFewSites();
+            throw Rounds.tooFewSites();
           }
           return gather(
               query.getAccount(), query.getAfterName(), limit + 1, new ArrayList<>(), limit);
@@ -106,9 +60,14 @@ final class Listings {
   private CompletableFuture<DatabasePage> gather(
       long account, String afterName, int batch, List<Database> found, int limit) {
     long published = log.published().getSequence();
+    long delivered = map.delivered();
     return map.databases(account, afterName, batch)
         .thenCompose(entries -> {
-          var answers = entries.stream().map(entry -> outcome(entry, published)).toList();
+          var answers =
+              entries.stream()
+                  .map(entry ->
+                      isInDoubt(entry, published, delivered) ? askObject(entry) : believe(entry))
+                  .toList();
           return Futures.all(answers)
               .thenCompose(_ -> {
                 answers.forEach(answer -> answer.join().ifPresent(found::add));
@@ -122,14 +81,21 @@ final class Listings {
   }
 
   /**
-   * A create, change or delete in the tail may have been acknowledged, or may never be published,
-   * so its object decides. A move begins only once the entry before it has settled.
+   * A create, change or delete in the tail may have been acknowledged, or may never be published. A
+   * published branch may yet turn out unborn. A move begins only once the entry before it has
+   * settled.
    */
-  private CompletableFuture<Optional<Database>> outcome(Entry entry, long published) {
+  private static boolean isInDoubt(Entry entry, long published, long delivered) {
+    long settled = entry.getDatabaseCreated().hasSeed() ? delivered : published;
+    return entry.getSequence() > settled && !entry.hasMoveStarted() && !entry.hasMoveEnded();
+  }
+
+  private static CompletableFuture<Optional<Database>> believe(Entry entry) {
+    return completedFuture(Optional.of(Changes.database(entry)));
+  }
+
+  private CompletableFuture<Optional<Database>> askObject(Entry entry) {
     Database database = Changes.database(entry);
-    if (entry.getSequence() <= published || entry.hasMoveStarted() || entry.hasMoveEnded()) {
-      return completedFuture(Optional.of(database));
-    }
     Route route = database.getRoute();
     return shards
         .read(route.getShard(), ShardCalls.DESCRIBE, route, DESCRIBE_TIMEOUT)
@@ -169,9 +135,5 @@ final class Listings {
       placements.addNodes(node).setVersion(Math.max(placements.getVersion(), node.getSequence()));
     }
     return placements.build();
-  }
-
-  private static Failure tooFewSites() {
-    return Code.UNAVAILABLE.because("too few sites are within reach to be sure of the answer");
   }
 }

@@ -10,6 +10,8 @@ import dev.flotilla.catalog.Survey;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Position;
@@ -51,6 +53,11 @@ final class Rounds {
    */
   CompletableFuture<Boolean> join() {
     return runs.join();
+  }
+
+  /** The refusal for an answer that needed a complete round. */
+  static Failure tooFewSites() {
+    return Code.UNAVAILABLE.because("too few sites are within reach to be sure of the answer");
   }
 
   /** The other replicas, by this one's log. */

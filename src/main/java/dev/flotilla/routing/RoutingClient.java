@@ -1,6 +1,6 @@
 package dev.flotilla.routing;
 
-import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparing;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
@@ -43,6 +43,7 @@ public final class RoutingClient {
     return call.result;
   }
 
+  /** Those that are draining come last, so that no call is with one when it leaves. */
   private List<Node> nearestFirst() {
     Topology topology = context.topology();
     if (!topology.equals(sortedFor)) {
@@ -50,7 +51,9 @@ public final class RoutingClient {
       replicas = new ArrayList<>(topology.with(Role.ROUTING));
       // The sort is stable, so the rotation spreads a site's nodes over its replicas.
       Collections.rotate(replicas, context.name().hashCode());
-      replicas.sort(comparingInt(context.self()::distanceTo));
+      replicas.sort(
+          comparing((Node it) -> !topology.isActive(it.name()))
+              .thenComparingInt(context.self()::distanceTo));
     }
     return replicas;
   }

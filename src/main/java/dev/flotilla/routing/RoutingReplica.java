@@ -113,11 +113,12 @@ public final class RoutingReplica {
     Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
     Listings listings = new Listings(log, rounds, shards);
+    AccountViews accounts = new AccountViews(context, log, rounds);
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));
-    serve(RoutingCalls.ACCOUNT, (_, query) -> listings.account(query));
-    serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(listings.accounts(query)));
+    serve(RoutingCalls.ACCOUNT, (_, query) -> accounts.account(query));
+    serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(accounts.accounts(query)));
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
     serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
     Search search = new Search(context, Space.ROUTING);

@@ -135,7 +135,7 @@ public final class ReplicaBenchmark {
             .setRoute(Route.newBuilder().setId(id).setSequence(sequence + 1).setShard(shard))
             .setAccount(sequence % ACCOUNTS)
             .setName(nameOf(sequence))
-            .setGroup(CatalogMap.DEFAULT_GROUP)
+            .setGroup(AccountMap.DEFAULT_GROUP)
             .setLedgerShard(1)
             .setCreatedAtMillis(1_800_000_000_000L + sequence / 12);
     return Entry.newBuilder().setShard(shard).setDatabaseCreated(database);

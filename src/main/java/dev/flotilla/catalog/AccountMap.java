@@ -1,0 +1,63 @@
+package dev.flotilla.catalog;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Group;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the catalog's map that is about accounts and their groups. */
+public final class AccountMap {
+  /** The group that every account is born with. It has no entry until it is changed. */
+  public static final String DEFAULT_GROUP = "default";
+
+  private final Subjects subjects;
+
+  AccountMap(Subjects subjects) {
+    this.subjects = subjects;
+  }
+
+  public @Nullable Entry account(long id) {
+    return subjects.latest(Keys.account(id));
+  }
+
+  public @Nullable Entry account(String slug) {
+    return subjects.latest(Keys.slug(slug));
+  }
+
+  /** The last entry about a group. */
+  public @Nullable Entry groupEntry(long account, String name) {
+    return subjects.latest(Keys.group(account, name));
+  }
+
+  /** A group that is alive, given that its account is. */
+  public @Nullable Group group(long account, String name) {
+    Entry entry = groupEntry(account, name);
+    if (entry != null) {
+      return entry.hasGroupCreated() ? entry.getGroupCreated() : null;
+    }
+    return name.equals(DEFAULT_GROUP)
+        ? Group.newBuilder().setAccount(account).setName(name).build()
+        : null;
+  }
+
+  /** The default group, and then the others in order of name. */
+  public List<Group> groups(long account) {
+    byte[] prefix = Keys.group(account, "");
+    Stream<Group> others =
+        subjects.range(prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
+            .map(Entry::getGroupCreated)
+            .filter(group -> !group.getName().equals(DEFAULT_GROUP));
+    return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
+  }
+
+  /** The last entry in the tail about an account or any of its groups. */
+  public Optional<Entry> lastUnpublished(long account) {
+    return Stream.of(Keys.account(account), Keys.group(account, ""))
+        .flatMap(prefix -> subjects.unpublished(prefix).values().stream())
+        .max(comparingLong(Entry::getSequence));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.flotilla.catalog;
+
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Entry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The last entry about each subject: the published ones on disk, with a tail laid over them. */
+record Subjects(Store store, Space space, Tail tail) {
+  @Nullable Entry latest(byte[] subject) {
+    Entry unpublished = tail.subjects().get(subject);
+    return unpublished != null ? unpublished : stored(subject);
+  }
+
+  @Nullable Entry stored(byte[] subject) {
+    return Records.get(store, space, subject, Entry.parser());
+  }
+
+  /** The tail's entries whose subjects have {@code prefix}. */
+  SortedMap<byte[], Entry> unpublished(byte[] prefix) {
+    return tail.subjects().subMap(prefix, Key.after(prefix));
+  }
+
+  /** The first wanted entries whose subjects have {@code prefix}. */
+  List<Entry> range(byte[] prefix, Predicate<Entry> wanted, int limit) {
+    try (View.Scan scan = store.scanPrefix(space, prefix)) {
+      return merge(scan, unpublished(prefix), wanted, limit);
+    }
+  }
+
+  static List<Entry> merge(
+      View.Scan published, Map<byte[], Entry> unpublished, Predicate<Entry> wanted, int limit) {
+    TreeMap<byte[], Entry> found = new TreeMap<>(Arrays::compareUnsigned);
+    while (found.size() < limit && published.next()) {
+      Entry entry = Records.parse(Entry.parser(), published.value());
+      if (wanted.test(entry) && !unpublished.containsKey(published.key())) {
+        found.put(published.key(), entry);
+      }
+    }
+    found.putAll(unpublished);
+    return found.values().stream().filter(wanted).limit(limit).toList();
+  }
+}
