@@ -28,3 +28,27 @@ All but the chosen ones were only reasoned about.
   was about them: a recovering replica that counts at once, a recovery that fences nobody, a 404
   without confirming leadership, and a tail kept after its term. One scenario had passed only because a
   healed link delivered the entry late. Each of the four now fails a scenario of its own.
+- We took the tail to be safe to show, because "a route is a hint, and the object is the judge". Accounts and groups have no
+  object. An edge never forgets a rotation that it has seen, so one that was shown and then lost refused good tokens until
+  the edge restarted. No fault run found this; reading did, and a scenario then showed it.
+
+## A fence that comes late
+
+A replica with an empty disk fences its peers once it has caught up, which can be 15 s after the fault. That ended the sequencer's
+term with calls open, and four got 504 in `bin/soak --seed 64 --layout pairs`.
+
+| Option | Outcome |
+|---|---|
+| Recover without a new epoch | Unsafe: the replica has forgotten its promises. |
+| The edge gives every create a key, and repeats it | A row more for each create, to mend a rare case. |
+| Control holds the calls across its terms | Their decisions rest on a tail that the new term may drop. |
+| The replica warns the sequencer, which answers its open calls and then begins the next epoch by itself | Chosen (ea1e468). In the scenario it is away for 204 ms, with syncs of 20 ms, and edges look for one for 1.2 s. |
+
+The others were only reasoned about.
+
+## Accounts in the tail
+
+| Option | Outcome |
+|---|---|
+| Show only published accounts | A rotation that was acknowledged just before the centre died would stay hidden until it came back. |
+| Show the tail once a write quorum is seen to hold it, in the epoch that wrote it | Chosen (032a046). No later sequencer can drop such an entry. Until then a replica shows the published view, or, where the caller needs the latest, waits up to 2 s. |
