@@ -1,8 +1,10 @@
 package dev.flotilla.check.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One thing that a client did. A repeat is an operation of its own. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -55,8 +57,40 @@ public sealed interface Operation {
     }
   }
 
-  /** An account's databases, as ids by name. */
-  record Listing(Exchange exchange, String account, Map<String, String> ids) implements Call {}
+  /**
+   * An account's databases, or one page of them, as ids by name.
+   *
+   * @param after the last name on the pages before, or empty
+   * @param more whether another page follows
+   */
+  record Listing(
+      Exchange exchange, String account, Map<String, String> ids, String after, boolean more)
+      implements Call {
+    public Listing(Exchange exchange, String account, Map<String, String> ids) {
+      this(exchange, account, ids, "", false);
+    }
+
+    /** The last name on this page and those before. */
+    public String through() {
+      return ids.keySet().stream().max(Comparator.naturalOrder()).orElse(after);
+    }
+
+    public boolean covers(String database) {
+      return database.compareTo(after) > 0 && (!more || database.compareTo(through()) <= 0);
+    }
+  }
+
+  /** What an account has a list of, besides databases. */
+  enum Roster {
+    GROUPS,
+    API_TOKENS
+  }
+
+  /** An attempt to add an item, whose name is used only once, or to remove it. */
+  record Edit(Exchange exchange, Roster roster, String item, boolean adds) implements Call {}
+
+  /** The items that a roster was shown with. */
+  record View(Exchange exchange, Roster roster, Set<String> items) implements Call {}
 
   /**
    * A transaction on a database's log, a table that only grows.
@@ -153,8 +187,11 @@ public sealed interface Operation {
 
   /** Something that forbids a call while it is on. A run tries each on one database. */
   enum Setting {
+    BLOCK_READS,
     BLOCK_WRITES,
     DELETE_PROTECTION,
+    /** A limit of one byte on the database. */
+    SIZE_LIMIT,
     /** A limit of one byte on the account. */
     STORAGE_LIMIT
   }
@@ -191,11 +228,11 @@ public sealed interface Operation {
   /** The last answer to a restore that made no database. A {@link Create} has it too. */
   record RefusedRestore(Exchange exchange, String sourceId) implements Call {}
 
-  /** A query with a current token, or with a database's from before an acknowledged rotation. */
+  /** A call with a current token, or with one whose revocation must already hold on that edge. */
   record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
 
-  /** A query with a group's token, whose revocation was acknowledged at {@code rotated}. */
-  record OldGroupToken(Exchange exchange, Name name, long rotated) implements Call {}
+  /** A call with a group or API token, whose revocation was acknowledged at {@code rotated}. */
+  record OldToken(Exchange exchange, Name name, long rotated) implements Call {}
 
   /**
    * An operator's order to move a database, or a later question about it.

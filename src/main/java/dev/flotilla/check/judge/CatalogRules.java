@@ -113,7 +113,8 @@ final class CatalogRules {
       living.removeIf(life -> life.earliestDeath() < exchange.start());
       for (Life life : living) {
         if (life.name().account().equals(listing.account())
-            && life.surelyAliveThroughout(exchange)) {
+            && life.surelyAliveThroughout(exchange)
+            && listing.covers(life.name().database())) {
           verdict.expect(
               listing.ids().containsKey(life.name().database()),
               "%s is missing from the list of %s",
@@ -126,6 +127,7 @@ final class CatalogRules {
           .forEach((database, id) -> {
             Sighting entry = new Sighting(exchange, new Name(listing.account(), database), id);
             wasCreated(lives, entry, verdict);
+            verdict.expect(listing.covers(database), "listed out of order: %s", entry);
             verdict.expect(!isGone(lives, entry), "listed after its delete: %s", entry);
           });
     }

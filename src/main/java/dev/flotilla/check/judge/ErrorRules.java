@@ -12,7 +12,7 @@ import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
-import dev.flotilla.check.history.Operation.OldGroupToken;
+import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.TokenUse;
@@ -45,7 +45,7 @@ final class ErrorRules {
             case Audit audit -> withId(lives, audit.id());
             case Branch branch -> withId(lives, branch.id());
             case TokenUse use -> lives.named(use.name());
-            case OldGroupToken use -> lives.named(use.name());
+            case OldToken use -> lives.named(use.name());
             case Move move -> lives.named(move.name());
             case Lookup lookup -> lives.named(lookup.name());
             case LimitProbe probe -> lives.named(probe.name());
@@ -119,12 +119,12 @@ final class ErrorRules {
       }
     }
     Timeline timeline = evidence.timeline();
-    for (OldGroupToken use : evidence.all(OldGroupToken.class)) {
+    for (OldToken use : evidence.all(OldToken.class)) {
       Exchange exchange = use.exchange();
       if (use.rotated() + GROUP_ROTATION < exchange.start()
           && timeline.sitesWell(exchange, GROUP_ROTATION)
           && timeline.centreWell(exchange, GROUP_ROTATION)) {
-        verdict.expect(!exchange.answered(), "a group's revoked token still works: %s", use);
+        verdict.expect(!exchange.answered(), "a token still works after 5 s: %s", use);
       }
     }
   }
@@ -143,9 +143,9 @@ final class ErrorRules {
             switch (exchange.status()) {
               case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
               case 400 -> inDoubt.contains(exchange) || SQL_ERRORS.contains(exchange.code());
-              case 404 -> concernsOneDatabase(operation);
+              case 404 -> namesOneThing(operation);
               case 401 ->
-                  operation instanceof OldGroupToken
+                  operation instanceof OldToken
                       || (operation instanceof TokenUse use && use.revoked());
               case 403 ->
                   (operation instanceof SettingProbe probe && probe.deletes())
@@ -196,9 +196,10 @@ final class ErrorRules {
         && operation.exchanges().stream().anyMatch(Exchange::unknown);
   }
 
-  private static boolean concernsOneDatabase(Operation operation) {
+  private static boolean namesOneThing(Operation operation) {
     return switch (operation) {
-      case Create _, Operation.Listing _ -> false;
+      case Create _, Operation.Listing _, Operation.View _ -> false;
+      case Operation.Edit edit -> !edit.adds();
       case UsageReading reading -> !reading.id().isEmpty();
       default -> true;
     };

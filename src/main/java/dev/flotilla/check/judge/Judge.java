@@ -14,6 +14,7 @@ public enum Judge {
   ONE_OBJECT(CatalogRules::oneObject),
   DELETED_STAYS_DELETED(CatalogRules::deletedStaysDeleted),
   LISTS(CatalogRules::lists),
+  ROSTERS(RosterRules::rosters),
   IDEMPOTENCY(CatalogRules::idempotency),
   NOT_FOUND(ErrorRules::notFound),
   REFUSALS(ErrorRules::refusals),

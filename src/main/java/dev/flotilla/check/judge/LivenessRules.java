@@ -10,6 +10,7 @@ import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Chore;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
+import dev.flotilla.check.history.Operation.Edit;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Lookup;
@@ -18,6 +19,7 @@ import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
+import dev.flotilla.check.history.Operation.View;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -58,11 +60,13 @@ final class LivenessRules {
       if (isManagement(operation)
           || operation instanceof Chore
           || operation instanceof Move
+          || operation instanceof Edit
           || operation instanceof Change) {
         continue;
       }
       boolean reads =
           operation instanceof Lookup
+              || operation instanceof View
               || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
       for (Exchange exchange : operation.exchanges()) {
         if (timeline.sitesWell(exchange) && !timeline.centreWell(exchange)) {

@@ -25,6 +25,9 @@ final class Configuring {
   private static final Sql BEGIN = Sql.of("BEGIN");
   private static final Sql TABLE = Sql.of("CREATE TABLE IF NOT EXISTS probe (n)");
   private static final Sql ROW = Sql.of("INSERT INTO probe VALUES (0)");
+  private static final Sql READ = Sql.of("SELECT count(*) FROM probe");
+  private static final Sql EMPTY = Sql.of("DELETE FROM probe");
+  private static final Sql PAGES = Sql.of("INSERT INTO probe VALUES (zeroblob(10000))");
 
   private final Edges edges;
   private final Tenant tenant;
@@ -61,12 +64,17 @@ final class Configuring {
         Deadline.dawdle(PROBE_MILLIS);
       }
     }
+    if (setting == Setting.BLOCK_READS) { // The audit must read.
+      Deadline.after(Workload.PATIENCE).retry(() -> change(false), Exchange::ok);
+    }
   }
 
   private Exchange change(boolean on) {
     ObjectNode body = Hrana.JSON.createObjectNode();
     Exchange exchange =
         switch (setting) {
+          case BLOCK_READS -> tenant.configure(name(), body.put("block_reads", on));
+          case SIZE_LIMIT -> tenant.configure(name(), body.put("size_limit", on ? "1" : "0"));
           case BLOCK_WRITES -> tenant.configure(name(), body.put("block_writes", on));
           case DELETE_PROTECTION -> tenant.configure(name(), body.put("delete_protection", on));
           case STORAGE_LIMIT ->
@@ -75,9 +83,11 @@ final class Configuring {
     return edges.record(new Change(exchange, name(), setting, on)).exchange();
   }
 
-  /** The storage limit is judged at commit, so it cannot refuse a write that is rolled back. */
+  /** A limit is judged at commit, so it cannot refuse a write that is rolled back. */
   private Exchange probe(EdgeClient via) {
     return switch (setting) {
+      case BLOCK_READS -> query(via, List.of(READ));
+      case SIZE_LIMIT -> query(via, List.of(EMPTY, PAGES));
       case BLOCK_WRITES -> query(via, List.of(BEGIN, ROW));
       case STORAGE_LIMIT -> query(via, List.of(ROW));
       case DELETE_PROTECTION -> tenant.tryDelete(name(), Tenant.newKey());

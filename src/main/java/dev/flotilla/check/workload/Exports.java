@@ -25,6 +25,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * on record as a read of the log's end too, so the judges of reads hear it.
  */
 final class Exports {
+  /** SQLite's own default. The driver's is 1 MB, which is less than one row of a dump. */
+  private static final String SQL_LIMIT = "?limit_sql_length=1000000000";
+
   private record Contents(List<Long> log, List<String> damage) {}
 
   private Exports() {}
@@ -58,7 +61,7 @@ final class Exports {
   private static Contents open(byte[] body, boolean dump) {
     try {
       Path file = Files.write(Files.createTempFile("export", ".db"), dump ? new byte[0] : body);
-      try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite:" + file);
+      try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite:" + file + SQL_LIMIT);
           Statement statement = sqlite.createStatement()) {
         if (dump) {
           statement.executeUpdate(new String(body, UTF_8));

@@ -1,7 +1,7 @@
 package dev.flotilla.check.workload;
 
 import dev.flotilla.check.history.Exchange;
-import dev.flotilla.check.history.Operation.OldGroupToken;
+import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.client.EdgeClient;
 import java.time.Duration;
@@ -9,7 +9,7 @@ import java.time.Duration;
 /** Revokes a group's tokens again and again, and tries the old and the new on every edge. */
 final class GroupRotation {
   /** A little more than a rotation may take to reach every edge. */
-  private static final Duration SPREAD = Duration.ofMillis(5_200);
+  static final Duration SPREAD = Duration.ofMillis(5_200);
 
   private final Edges edges;
   private final Tenant tenant;
@@ -39,7 +39,7 @@ final class GroupRotation {
       Deadline.sleep(SPREAD);
       if (rotation.ok()) {
         for (EdgeClient edge : edges.all()) {
-          edges.record(new OldGroupToken(old.ping(edge), database.name(), rotation.end()));
+          edges.record(new OldToken(old.ping(edge), database.name(), rotation.end()));
         }
       }
     }

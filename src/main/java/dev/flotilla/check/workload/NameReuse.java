@@ -72,12 +72,16 @@ final class NameReuse {
       Deadline.dawdle(PAUSE_MILLIS);
       return false;
     }
+    boolean uploads = oneIn(UPLOAD_ODDS);
     boolean hasLog =
-        oneIn(UPLOAD_ODDS)
+        uploads
             ? transactions.upload(database, end)
             : end.retry(() -> transactions.migrate(database), done -> done);
     if (!hasLog) {
       return false;
+    }
+    if (uploads) {
+      Exports.export(edges, database); // No other database is too large to leave in one piece.
     }
     use(database);
     AtomicReference<String> deletedBy = new AtomicReference<>();

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The calls whose answers come in parts: sockets, cursors and exports. */
+/** The calls that the client library lacks: sockets, cursors, protobuf and exports. */
 final class Streaming implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder()
@@ -40,6 +40,17 @@ final class Streaming implements AutoCloseable {
     var body = BodyPublishers.ofString(Hrana.cursor(baton, statements).toString());
     return send(edge, database, "v3/cursor", HttpRequest.newBuilder().POST(body))
         .thenApply(reply -> reply.map(bytes -> Hrana.cursorAnswer(bytes, statements.size())));
+  }
+
+  CompletableFuture<Reply<Answer>> protobuf(
+      EdgeClient edge,
+      Database database,
+      @Nullable String baton,
+      List<Sql> statements,
+      boolean close) {
+    var body = BodyPublishers.ofByteArray(Protobuf.pipeline(baton, statements, close));
+    return send(edge, database, "v3-protobuf/pipeline", HttpRequest.newBuilder().POST(body))
+        .thenApply(reply -> reply.map(bytes -> Protobuf.answer(bytes, statements.size())));
   }
 
   CompletableFuture<Reply<byte[]>> download(EdgeClient edge, Database database, String path) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
@@ -250,6 +251,30 @@ final class Tenant {
     return edges.record(new Listing(reply.exchange(), slug, ids));
   }
 
+  /** Asks any edge for each page, and stops at the first that fails. */
+  void listInPages(int limit) {
+    String after = "";
+    for (String cursor = ""; cursor != null; ) {
+      String path =
+          path("/databases?limit=" + limit + (cursor.isEmpty() ? "" : "&cursor=" + cursor));
+      Timed<JsonNode> reply = call(edges.any(), "GET", path, null);
+      JsonNode page = reply.map(json -> json, MissingNode.getInstance());
+      Map<String, String> ids =
+          page.path("databases")
+              .valueStream()
+              .collect(
+                  toMap(each -> each.path("Name").asText(), each -> each.path("DbId").asText()));
+      cursor = page.path("next_cursor").textValue();
+      after =
+          edges.record(new Listing(reply.exchange(), slug, ids, after, cursor != null)).through();
+    }
+  }
+
+  /** Any call with the account's API token. The caller records it. */
+  Timed<JsonNode> call(EdgeClient via, String method, String path, @Nullable JsonNode body) {
+    return Edges.send(via, edge -> edge.call(method, path, apiToken, body));
+  }
+
   UsageReading readUsage(EdgeClient via) {
     return record("", Edges.send(via, edge -> at(edge).usage()));
   }
@@ -272,7 +297,7 @@ final class Tenant {
             usage.databases()));
   }
 
-  private String path(String below) {
+  String path(String below) {
     return "/v1/organizations/" + slug + below;
   }
 

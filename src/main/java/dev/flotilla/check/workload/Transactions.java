@@ -32,11 +32,25 @@ final class Transactions {
   private static final long VALUE_MASK = (1L << 40) - 1;
   private static final int THINK_MILLIS = 10;
   private static final int KEYED_ATTEMPTS = 3;
-  private static final int CURSOR_ODDS = 10;
 
   private static final Sql BEGIN = Sql.of("BEGIN");
   private static final Sql BEGIN_IMMEDIATE = Sql.of("BEGIN IMMEDIATE");
   private static final Sql COMMIT = Sql.of("COMMIT");
+
+  /** How a stream's statements travel over HTTP. */
+  private enum Wire {
+    JSON,
+    CURSOR,
+    PROTOBUF;
+
+    static Wire any() {
+      return switch (ThreadLocalRandom.current().nextInt(10)) {
+        case 0 -> CURSOR;
+        case 1 -> PROTOBUF;
+        default -> JSON;
+      };
+    }
+  }
 
   private final Edges edges;
   private final AtomicLong count = new AtomicLong();
@@ -82,7 +96,7 @@ final class Transactions {
 
   void any(Database database) {
     Draft draft = new Draft(database, edges.any());
-    draft.overCursors = ThreadLocalRandom.current().nextInt(CURSOR_ODDS) == 0;
+    draft.wire = Wire.any();
     int draw = ThreadLocalRandom.current().nextInt(100);
     if (draw < 45) {
       draft.autocommit(READ);
@@ -162,7 +176,7 @@ final class Transactions {
     private final List<Exchange> exchanges = new ArrayList<>();
     private final List<Long> appends = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
-    private boolean overCursors;
+    private Wire wire = Wire.JSON;
     private int rows;
     private @Nullable String baton;
 
@@ -246,9 +260,12 @@ final class Transactions {
           Edges.send(
               edge,
               via ->
-                  overCursors
-                      ? edges.streaming().cursor(via, database, baton, statements)
-                      : database.at(via).stream(baton, statements, close)));
+                  switch (wire) {
+                    case JSON -> database.at(via).stream(baton, statements, close);
+                    case CURSOR -> edges.streaming().cursor(via, database, baton, statements);
+                    case PROTOBUF ->
+                        edges.streaming().protobuf(via, database, baton, statements, close);
+                  }));
       return exchanges.getLast().ok();
     }
 

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.Roster;
 import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
@@ -20,9 +21,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in five accounts of its own: one whose databases last, one that reuses
- * names, one that keeps crossing its storage limit, one that rotates its group's tokens, and one
- * whose settings change.
+ * One run against a cluster, in six accounts of its own: one whose databases last, one that reuses
+ * names, one that keeps crossing its storage limit, one whose groups and tokens come and go, and
+ * two whose settings change.
  */
 public final class Workload implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
@@ -30,6 +31,7 @@ public final class Workload implements AutoCloseable {
 
   private static final int MAX_IN_FLIGHT = 2_000;
   private static final double USAGE_READINGS_PER_SECOND = 4;
+  private static final int LIST_PAUSE_MILLIS = 1_000;
   private static final int EXPORT_PAUSE_MILLIS = 2_000;
 
   /** Past the limit on an idle transaction. */
@@ -60,6 +62,7 @@ public final class Workload implements AutoCloseable {
   private final Tenant limited;
   private final Tenant rotating;
   private final Tenant configured;
+  private final Tenant sized;
   private final LimitCycle limitCycle;
   private final Rotation rotation;
   private final GroupRotation groupRotation;
@@ -77,13 +80,16 @@ public final class Workload implements AutoCloseable {
     limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
     rotating = new Tenant(edges, cluster.adminToken(), "rotating", null);
     configured = new Tenant(edges, cluster.adminToken(), "configured", null);
+    sized = new Tenant(edges, cluster.adminToken(), "sized", null);
     moving = new Moving(edges, cluster.adminToken());
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
     rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
     groupRotation = new GroupRotation(edges, rotating, rotating.mustCreate("db", setUp));
     for (Setting setting : Setting.values()) {
-      settings.add(new Configuring(edges, configured, setting, setUp));
+      // The two limits refuse the same writes, so they are kept apart.
+      Tenant tenant = setting == Setting.SIZE_LIMIT ? sized : configured;
+      settings.add(new Configuring(edges, tenant, setting, setUp));
     }
     template = withLog("template", setUp);
     for (int i = 0; i < load.databases(); i++) {
@@ -120,6 +126,14 @@ public final class Workload implements AutoCloseable {
       settings.forEach(setting -> clients.start(() -> setting.run(end)));
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));
+      clients.start(() -> new Revocation(edges, rotating).run(end));
+      for (Roster roster : Roster.values()) {
+        Editing editing = new Editing(edges, rotating, roster);
+        clients.start(() -> editing.edit(end));
+        clients.start(() -> editing.watch(end));
+      }
+      clients.start(() -> listInPages(lasting, end));
+      clients.start(() -> listInPages(reusing, end));
       clients.start(() -> moving.run(() -> anyDatabase().name(), end));
       clients.start(() -> moving.run(this::anyOddity, end));
       clients.start(() -> moving.run(limitCycle::anyDatabase, end));
@@ -134,7 +148,7 @@ public final class Workload implements AutoCloseable {
   public void audit() {
     Auditor auditor = new Auditor(edges, Deadline.after(PATIENCE));
     try (Clients clients = new Clients()) {
-      for (Tenant tenant : List.of(lasting, reusing, limited, rotating, configured)) {
+      for (Tenant tenant : List.of(lasting, reusing, limited, rotating, configured, sized)) {
         clients.start(() -> auditor.audit(tenant));
       }
     }
@@ -180,6 +194,13 @@ public final class Workload implements AutoCloseable {
       case 0 -> lasting.readUsage(edges.any(), anyDatabase());
       case 1 -> reusing.readUsage(edges.any());
       default -> lasting.readUsage(edges.any());
+    }
+  }
+
+  private static void listInPages(Tenant tenant, Deadline end) {
+    while (!end.passed()) {
+      tenant.listInPages(1 << ThreadLocalRandom.current().nextInt(1, 8));
+      Deadline.dawdle(LIST_PAUSE_MILLIS);
     }
   }
 

@@ -112,6 +112,29 @@ class CatalogRulesTest {
   }
 
   @Test
+  void aPageAnswersForItsOwnStretchOfNames() {
+    story.add(new Listing(ok(1), ACCOUNT, Map.of(), "", true));
+    story.add(new Listing(ok(2), ACCOUNT, Map.of("db", ID), "", true));
+    story.add(new Listing(ok(3), ACCOUNT, Map.of(), "db", false)).isSound();
+
+    story.add(new Listing(ok(4), ACCOUNT, Map.of(), "da", false)).breaks(Judge.LISTS, "is missing");
+  }
+
+  @Test
+  void aPageSkipsAName() {
+    story
+        .add(new Listing(ok(1), ACCOUNT, Map.of("dc", ID), "", true))
+        .breaks(Judge.LISTS, "is missing");
+  }
+
+  @Test
+  void aPageRepeatsAName() {
+    story
+        .add(new Listing(ok(1), ACCOUNT, Map.of("db", ID), "db", false))
+        .breaks(Judge.LISTS, "out of order");
+  }
+
+  @Test
   void listMissesADelete() {
     reused()
         .add(new Listing(ok(3), ACCOUNT, Map.of("db", ID)))

@@ -18,7 +18,7 @@ import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
-import dev.flotilla.check.history.Operation.OldGroupToken;
+import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.TokenUse;
 import org.junit.jupiter.api.Test;
@@ -131,10 +131,10 @@ class ErrorRulesTest {
 
   @Test
   void aGroupsOldTokenMayWorkForFiveSecondsOrDuringAFault() {
-    story.add(new OldGroupToken(ok(9), NAME, SECOND));
-    story.add(new OldGroupToken(ok(34), NAME, 30 * SECOND));
-    story.add(new OldGroupToken(status(36, 401), NAME, 30 * SECOND)).isSound();
+    story.add(new OldToken(ok(9), NAME, SECOND));
+    story.add(new OldToken(ok(34), NAME, 30 * SECOND));
+    story.add(new OldToken(status(36, 401), NAME, 30 * SECOND)).isSound();
 
-    story.add(new OldGroupToken(ok(36), NAME, 30 * SECOND)).breaks(Judge.ROTATION, "still works");
+    story.add(new OldToken(ok(36), NAME, 30 * SECOND)).breaks(Judge.ROTATION, "still works");
   }
 }
