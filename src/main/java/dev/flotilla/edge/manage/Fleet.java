@@ -1,7 +1,6 @@
 package dev.flotilla.edge.manage;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.MessageLite;
 import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
@@ -12,9 +11,7 @@ import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
-import dev.flotilla.transport.Method;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
@@ -26,7 +23,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** What can be asked about the fleet as a whole. */
@@ -44,6 +40,7 @@ public final class Fleet {
   private final NodeContext context;
   private final Reads reads;
   private final SequencerClient sequencer;
+  private final RollCall rollCall;
   private final SharedRun<FleetStatus> surveys;
   private final SharedRun<Placements> probes;
 
@@ -51,6 +48,7 @@ public final class Fleet {
     this.sequencer = sequencer;
     this.context = context;
     this.reads = reads;
+    this.rollCall = new RollCall(context.network());
     Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
     this.surveys = new SharedRun<>(context.loop(), pause, this::survey);
     PlacementsQuery nothing = PlacementsQuery.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
@@ -91,7 +89,8 @@ public final class Fleet {
         context.topology().with(Role.EDGE).stream().map(Topology.Node::name).toList();
     AuditQuery share =
         query.toBuilder().setLimit(AuditList.shareOf(query.getLimit(), edges.size())).build();
-    return askAll(edges, NodeCalls.AUDIT, share, AUDIT_TIMEOUT)
+    return rollCall
+        .ask(edges, NodeCalls.AUDIT, share, AUDIT_TIMEOUT)
         .thenApply(pages -> AuditList.merge(edges, pages, query.getLimit()));
   }
 
@@ -115,7 +114,8 @@ public final class Fleet {
   public CompletableFuture<List<String>> release(String id) {
     List<String> hosts =
         context.topology().with(Role.HOST).stream().map(Topology.Node::name).toList();
-    return askAll(hosts, NodeCalls.RELEASE, Suspect.newBuilder().setId(id).build(), TIMEOUT)
+    return rollCall
+        .ask(hosts, NodeCalls.RELEASE, Suspect.newBuilder().setId(id).build(), TIMEOUT)
         .thenApply(answers -> hosts.stream().filter(host -> !answers.containsKey(host)).toList());
   }
 
@@ -123,7 +123,8 @@ public final class Fleet {
     Topology topology = context.topology();
     List<String> nodes = topology.nodes().stream().map(Topology.Node::name).toList();
     CompletableFuture<List<Placement>> placements = placements();
-    return askAll(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
+    return rollCall
+        .ask(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
         .thenCompose(reports ->
             placements.thenCompose(
                 shards -> context.offload(() -> FleetStatus.of(topology, shards, reports))));
@@ -131,7 +132,8 @@ public final class Fleet {
 
   private CompletableFuture<List<String>> override(Placement shard) {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
-    return askAll(shard.getMembersList(), ReplicaCalls.OVERRIDE, order, TIMEOUT)
+    return rollCall
+        .ask(shard.getMembersList(), ReplicaCalls.OVERRIDE, order, TIMEOUT)
         .thenApply(answers -> {
           if (answers.isEmpty()) {
             throw Code.OUTCOME_UNKNOWN.because(
@@ -146,20 +148,5 @@ public final class Fleet {
         .fromRouting(RoutingCalls.PLACEMENTS, PlacementsQuery.getDefaultInstance())
         .thenApply(Placements::getShardsList)
         .exceptionally(_ -> reads.knownShards());
-  }
-
-  /** The answers of the nodes that gave one in time. */
-  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> askAll(
-      List<String> nodes, Method<Q, A> method, Q request, Duration timeout) {
-    Map<String, A> answers = new TreeMap<>();
-    List<CompletableFuture<Void>> calls =
-        nodes.stream()
-            .map(node ->
-                context
-                    .network()
-                    .call(node, method, request, timeout)
-                    .thenAccept(answer -> answers.put(node, answer)))
-            .toList();
-    return Futures.all(calls).handle((_, _) -> answers);
   }
 }
