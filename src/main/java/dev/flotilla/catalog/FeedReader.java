@@ -142,7 +142,7 @@ public final class FeedReader {
         Read.newBuilder()
             .setCursor(log.published())
             .setHorizon(log.horizon())
-            .setDistant(!source.node().region().equals(context.self().region()))
+            .setDistant(context.self().isFarFrom(source.node()))
             .build();
     Duration timeout = read.getDistant() && isFarBehind() ? DISTANT_TIMEOUT : TIMEOUT;
     Futures.on(

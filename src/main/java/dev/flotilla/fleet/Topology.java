@@ -48,6 +48,11 @@ public final class Topology {
       return roles.contains(role);
     }
 
+    /** Whether the other is in another region. */
+    public boolean isFarFrom(Node other) {
+      return !region.equals(other.region);
+    }
+
     /** 0 for this node, 1 within its site, 2 within its region, and 3 beyond. */
     public int distanceTo(Node other) {
       if (name.equals(other.name)) {
@@ -56,7 +61,7 @@ public final class Topology {
       if (site.equals(other.site)) {
         return 1;
       }
-      return region.equals(other.region) ? 2 : 3;
+      return isFarFrom(other) ? 3 : 2;
     }
   }
 
