@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +87,7 @@ final class Engine {
   void poke() {
     post(() -> {
       long now = node.context.loop().nanoTime();
-      List<Request> late = parked.removeAll(request -> now - request.deadlineNanos >= 0);
-      late.forEach(request -> takeTurn(request, /* wasParked= */ true));
+      resumeToFail(request -> now - request.deadlineNanos >= 0);
     });
   }
 
@@ -190,10 +190,13 @@ final class Engine {
     long head = pages.head().getVersion();
     if (head != checkedVersion && parked.size() > 0) {
       checkedVersion = head;
-      parked
-          .removeAll(request -> request.stream.snapshotVersion < head)
-          .forEach(request -> takeTurn(request, /* wasParked= */ true));
+      resumeToFail(request -> request.stream.snapshotVersion < head);
     }
+  }
+
+  /** Gives a turn, without the lock, to the parked requests that can no longer succeed. */
+  private void resumeToFail(Predicate<Request> doomed) {
+    parked.removeAll(doomed).forEach(request -> takeTurn(request, /* wasParked= */ true));
   }
 
   private boolean mayWrite() {
