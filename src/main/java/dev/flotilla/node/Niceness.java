@@ -25,11 +25,7 @@ final class Niceness {
 
   /** Of the calling thread. */
   Niceness() {
-    try {
-      threadId = (int) GET_THREAD_ID.invokeExact();
-    } catch (Throwable thrown) {
-      throw new IllegalStateException(thrown);
-    }
+    threadId = Libc.call(GET_THREAD_ID);
   }
 
   int threadId() {
@@ -52,11 +48,7 @@ final class Niceness {
       return;
     }
     level = wanted;
-    try {
-      // It fails only if the whole process already runs at a lower priority.
-      int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, wanted);
-    } catch (Throwable thrown) {
-      throw new IllegalStateException(thrown);
-    }
+    // It fails only if the whole process already runs at a lower priority.
+    Libc.call(SET_PRIORITY, PRIO_PROCESS, threadId, wanted);
   }
 }

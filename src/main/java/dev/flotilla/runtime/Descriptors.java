@@ -31,12 +31,8 @@ public final class Descriptors {
             "fcntl",
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
             Linker.Option.firstVariadicArg(2));
-    MethodHandle close = Libc.function("close", FunctionDescriptor.ofVoid(JAVA_INT));
-    try {
-      close.invokeExact((int) fcntl.invokeExact(STDERR, F_DUPFD, Math.min(RESERVED, percent(99))));
-    } catch (Throwable thrown) {
-      throw new IllegalStateException(thrown);
-    }
+    MethodHandle close = Libc.function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    Libc.call(close, Libc.call(fcntl, STDERR, F_DUPFD, Math.min(RESERVED, percent(99))));
   }
 
   public static int percent(int percent) {

@@ -13,4 +13,13 @@ public final class Libc {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
+
+  /** Calls a function that returns an {@code int}. It boxes, so it is not for hot paths. */
+  public static int call(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable thrown) {
+      throw new IllegalStateException(thrown);
+    }
+  }
 }
