@@ -49,7 +49,9 @@ record AotCache(Path file) {
       if (fits()) {
         return false;
       }
-      Path work = Files.createTempDirectory("flotilla-rehearsal");
+      // Always the same folder, so that what a killed rehearsal leaves is cleared by the next.
+      Path work = Files.createDirectories(sibling(".work")).toAbsolutePath();
+      MoreFiles.deleteDirectoryContents(work, RecursiveDeleteOption.ALLOW_INSECURE);
       try {
         record(work, niceness);
       } finally {

@@ -1,5 +1,8 @@
 package dev.flotilla.cli;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import com.google.common.collect.ObjectArrays;
 import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
@@ -10,7 +13,11 @@ import dev.flotilla.node.Authority;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.Node;
 import dev.flotilla.node.NodeEntry;
+import dev.flotilla.runtime.Libc;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -30,10 +37,14 @@ final class Rehearsal {
       "--databases 200 --rate 1000 --lifecycles 20 --missing 50 --warm-up 0 --seconds 8 --threads 1"
           + " --keep";
 
+  private static final int PR_SET_PDEATHSIG = 1;
+  private static final long SIGKILL = 9;
+
   private Rehearsal() {}
 
   /** The argument is an empty folder. */
   public static void main(String[] arguments) throws Exception {
+    dieWithParent();
     Path dir = Path.of(arguments[0]);
     FleetFile fleet = FleetFile.generate(entries()).with("node_tls", true);
     Path fleetFile = dir.resolve(FleetFile.NAME);
@@ -53,6 +64,16 @@ final class Rehearsal {
     run(new CheckCommand(), BREADTH, "--dir=" + dir, "--history=" + dir.resolve("history.jsonl"));
     run(new BenchCommand(), DEPTH, "--dir=" + dir);
     Runtime.getRuntime().halt(0);
+  }
+
+  /** An orphan would share its folder and its output with the next rehearsal. */
+  private static void dieWithParent() {
+    MethodHandle prctl =
+        Libc.function(
+            "prctl",
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    Libc.call(prctl, PR_SET_PDEATHSIG, SIGKILL);
   }
 
   /** Its verdict is ignored: a slow machine may miss a deadline, and the recording is as good. */
