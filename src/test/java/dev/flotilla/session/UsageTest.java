@@ -18,6 +18,13 @@ class UsageTest extends SessionFixture {
       INSERT INTO k VALUES (1, 'a');
       """;
 
+  private static final String KEEP_8_AND_UNDO_9 =
+      """
+      INSERT INTO log VALUES (1);
+      SELECT RAISE(FAIL, '%s') WHERE NEW.rowid = 8;
+      SELECT RAISE(ABORT, '%s') WHERE NEW.rowid = 9;
+      """;
+
   @Test
   void eachCommittedChangeIsOneWrite() {
     Client client = connect(SCHEMA);
@@ -120,34 +127,25 @@ class UsageTest extends SessionFixture {
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
 
-  @Test
-  void failedStatementCannotSmuggleRowsPastTheLimit() {
-    Client client =
-        connect(
-            SCHEMA
-                + """
-                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
-                  INSERT INTO log VALUES (zeroblob(9000)); SELECT RAISE(FAIL, 'kept');
-                END
-                """);
+  /** SQLite keeps the rows of the second trigger without counting them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO log VALUES (zeroblob(9000)); SELECT RAISE(FAIL, 'kept'); | kept",
+        "INSERT OR FAIL INTO k VALUES (2, zeroblob(9000)), (1, 0); | UNIQUE"
+      })
+  void failedStatementCannotSmuggleRowsPastTheLimit(String trigger, String error) {
+    Client client = connectWithInsertTrigger(trigger);
     database.overLimit = true;
     client.run("BEGIN");
-    assertThat(client.error("INSERT INTO t VALUES (3, 0)")).endsWith("kept");
+    assertThat(client.error("INSERT INTO t VALUES (3, 0)")).contains(error);
     assertThat(client.error("COMMIT")).startsWith("BLOCKED");
   }
 
   @Test
   void triggerRowsCountOnlyIfTheFailedStatementKeptThem() {
-    Client client =
-        connect(
-            SCHEMA
-                + """
-                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
-                  INSERT INTO log VALUES (1);
-                  SELECT RAISE(FAIL, 'kept') WHERE NEW.rowid = 8;
-                  SELECT RAISE(ABORT, 'not kept') WHERE NEW.rowid = 9;
-                END
-                """);
+    Client client = connectWithInsertTrigger(KEEP_8_AND_UNDO_9.formatted("kept", "not kept"));
     String before = client.query("SELECT count(*) FROM log");
     client.run("BEGIN");
     client.error("INSERT INTO t VALUES (8, 0)");
@@ -162,36 +160,11 @@ class UsageTest extends SessionFixture {
   @ParameterizedTest
   @CsvSource({"8, 1", "9, 0"})
   void rulesThatShareAMessageAreToldApart(int id, long keptRows) {
-    Client client =
-        connect(
-            SCHEMA
-                + """
-                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
-                  INSERT INTO log VALUES (1);
-                  SELECT RAISE(FAIL, 'no') WHERE NEW.rowid = 8;
-                  SELECT RAISE(ABORT, 'no') WHERE NEW.rowid = 9;
-                END
-                """);
+    Client client = connectWithInsertTrigger(KEEP_8_AND_UNDO_9.formatted("no", "no"));
     client.run("BEGIN", "SAVEPOINT outside", "DELETE FROM k", "SAVEPOINT inside");
     assertThat(client.error("INSERT INTO t VALUES (" + id + ", 0)")).endsWith("no");
     client.run("COMMIT");
     assertThat(database.commits).containsExactly(1 + keptRows);
-  }
-
-  @Test
-  void rowsThatSqliteKeepsWithoutCountingAreHeldToTheLimit() {
-    Client client =
-        connect(
-            SCHEMA
-                + """
-                CREATE TRIGGER early BEFORE INSERT ON t BEGIN
-                  INSERT OR FAIL INTO k VALUES (2, zeroblob(9000)), (1, 0);
-                END
-                """);
-    database.overLimit = true;
-    client.run("BEGIN");
-    assertThat(client.error("INSERT INTO t VALUES (3, 0)")).contains("UNIQUE");
-    assertThat(client.error("COMMIT")).startsWith("BLOCKED");
   }
 
   @Test
@@ -239,5 +212,9 @@ class UsageTest extends SessionFixture {
     client.run("ROLLBACK", "BEGIN IMMEDIATE", "SELECT * FROM t", "COMMIT");
     assertThat(client.error("DELETE FROM t")).startsWith("BLOCKED");
     assertThat(database.commits).hasSize(1);
+  }
+
+  private Client connectWithInsertTrigger(String body) {
+    return connect(SCHEMA + "CREATE TRIGGER early BEFORE INSERT ON t BEGIN " + body + " END");
   }
 }
