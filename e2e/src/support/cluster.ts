@@ -10,6 +10,7 @@ import { call, ok, type Call, type Reply } from "./http.js";
 import { Node, type NodeEntry } from "./node.js";
 import { reservePorts } from "./ports.js";
 import { Postgres } from "./postgres.js";
+import { runAtDeath } from "./undertaker.js";
 import { eventually, times } from "./wait.js";
 
 export const LAUNCHER = join(import.meta.dirname, "../../../bin/flotilla");
@@ -60,8 +61,10 @@ export class Cluster {
     // The space checks that no command line is split on one.
     const dir = await mkdtemp(join(tmpdir(), `flotilla ${name}-`));
     const cluster = new Cluster(dir, ports.first, new Postgres(ports.last), options);
+    const callOff = runAtDeath(LAUNCHER, "down", "--dir", dir);
     after(async () => {
       await cluster.destroy();
+      callOff();
       ports.release();
     });
     return cluster;

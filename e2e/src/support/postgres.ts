@@ -6,6 +6,7 @@ import { chown, mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
+import { runAtDeath } from "./undertaker.js";
 import { eventually } from "./wait.js";
 
 const INSTALLED = "/usr/lib/postgresql";
@@ -38,6 +39,8 @@ export class Postgres {
     const { uid, gid } = owner();
     this.dir = await mkdtemp(join(tmpdir(), "flotilla-postgres-"));
     await chown(this.dir, uid, gid);
+    const quit = 'kill -QUIT "$(head -n 1 "$0")"';
+    runAtDeath("sh", "-c", quit, join(this.dir, "postmaster.pid"));
     const args = ["-D", this.dir, "-U", "flotilla", "--auth=trust", "--no-sync"];
     await promisify(execFile)(program("initdb"), args, { uid, gid, cwd: this.dir });
     await this.start();
