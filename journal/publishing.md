@@ -44,11 +44,13 @@ term with calls open, and four got 504 in `bin/soak --seed 64 --layout pairs`.
 | Control holds the calls across its terms | Their decisions rest on a tail that the new term may drop. |
 | The replica warns the sequencer, which answers its open calls and then begins the next epoch by itself | Chosen (ea1e468). In the scenario it is away for 204 ms, with syncs of 20 ms, and edges look for one for 1.2 s. |
 
-The others were only reasoned about.
+The others were only reasoned about. The first version dropped a warning that came between two terms, so two replicas that
+restarted 160 to 220 ms apart still left about 40 calls in doubt. A review found that.
 
 ## Accounts in the tail
 
 | Option | Outcome |
 |---|---|
 | Show only published accounts | A rotation that was acknowledged just before the centre died would stay hidden until it came back. |
-| Show the tail once a write quorum is seen to hold it, in the epoch that wrote it | Chosen (032a046). No later sequencer can drop such an entry. Until then a replica shows the published view, or, where the caller needs the latest, waits up to 2 s. |
+| Show the tail once a write quorum is seen to hold it, in the epoch that wrote it | Built (032a046), and broken by a review within the hour. Any later fence without a new sequencer made the proof impossible, so the account got 503 for the whole outage. And nobody sought the proof until asked, so the first caller got a view of any age. |
+| Show only published accounts, and acknowledge once W sites know of the publication | Chosen. It is the second round trip that we had refused for creates, but these changes are rare. It is also less code, and nodes' records already worked this way. |

@@ -1,11 +1,8 @@
 package dev.flotilla.catalog;
 
-import static java.util.Comparator.comparingLong;
-
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +49,5 @@ public final class AccountMap {
             .map(Entry::getGroupCreated)
             .filter(group -> !group.getName().equals(DEFAULT_GROUP));
     return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
-  }
-
-  /** The last entry in the tail about an account or any of its groups. */
-  public Optional<Entry> lastUnpublished(long account) {
-    return Stream.of(Keys.account(account), Keys.group(account, ""))
-        .flatMap(prefix -> subjects.unpublished(prefix).values().stream())
-        .max(comparingLong(Entry::getSequence));
   }
 }

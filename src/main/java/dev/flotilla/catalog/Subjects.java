@@ -9,7 +9,6 @@ import dev.flotilla.wire.catalog.Entry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +24,10 @@ record Subjects(Store store, Space space, Tail tail) {
     return Records.get(store, space, subject, Entry.parser());
   }
 
-  /** The tail's entries whose subjects have {@code prefix}. */
-  SortedMap<byte[], Entry> unpublished(byte[] prefix) {
-    return tail.subjects().subMap(prefix, Key.after(prefix));
-  }
-
   /** The first wanted entries whose subjects have {@code prefix}. */
   List<Entry> range(byte[] prefix, Predicate<Entry> wanted, int limit) {
     try (View.Scan scan = store.scanPrefix(space, prefix)) {
-      return merge(scan, unpublished(prefix), wanted, limit);
+      return merge(scan, tail.subjects().subMap(prefix, Key.after(prefix)), wanted, limit);
     }
   }
 

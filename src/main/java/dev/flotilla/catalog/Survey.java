@@ -54,14 +54,9 @@ public record Survey(Map<String, Standing> standings) {
     return result;
   }
 
-  /** A replica that did not answer has the default of every field. */
-  public Standing of(String replica) {
-    return standings.getOrDefault(replica, Standing.getDefaultInstance());
-  }
-
   /** Whether a replica answered, and holds all that it ever acknowledged. */
   public boolean counts(String replica) {
-    return of(replica).getCounts();
+    return standings.containsKey(replica) && standings.get(replica).getCounts();
   }
 
   /** The end of the best log that can be read. */
@@ -70,6 +65,15 @@ public record Survey(Map<String, Standing> standings) {
         .filter(Standing::getWhole)
         .map(Standing::getLast)
         .reduce(Positions.START, Positions::later);
+  }
+
+  /** The last entry that any of those logs knows to be published. */
+  public long published() {
+    return standings.values().stream()
+        .filter(Standing::getWhole)
+        .mapToLong(Standing::getPublished)
+        .max()
+        .orElse(0);
   }
 
   /** The sequencers that the replicas have heard from just now. */

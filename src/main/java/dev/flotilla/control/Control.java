@@ -31,7 +31,6 @@ import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -165,13 +164,17 @@ public final class Control {
 
   /** Moves on to a later epoch by itself, which costs its callers less than being fenced. */
   private CompletableFuture<Empty> renew(long fence) {
-    if (office != null && office.epoch() < fence) {
+    return Futures.poll(context.loop(), RENEWAL_POLL, FeedCalls.RENEWAL, () -> moveOnTo(fence))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** Whether this node is in office at {@code fence} or later. If earlier, it ends that term. */
+  private boolean moveOnTo(long fence) {
+    if (office != null && office.epoch() < fence && office.epoch() != renewed) {
       renewed = office.epoch();
       office.admission.endTermGently("a routing replica needs a new epoch to count again");
     }
-    BooleanSupplier isReady = () -> office != null && office.epoch() >= fence;
-    return Futures.poll(context.loop(), RENEWAL_POLL, FeedCalls.RENEWAL, isReady)
-        .thenApply(_ -> Empty.getDefaultInstance());
+    return office != null && office.epoch() >= fence;
   }
 
   private <Q extends MessageLite, A extends MessageLite> void serve(

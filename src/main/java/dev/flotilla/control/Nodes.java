@@ -30,8 +30,8 @@ final class Nodes {
   private final Sequencer sequencer;
   private final FleetMap map;
 
-  /** Each decision waits for the one before it to be published. */
-  private CompletableFuture<Void> published = completedFuture(null);
+  /** Each decision waits for the one before it to settle. */
+  private CompletableFuture<Void> settled = completedFuture(null);
 
   Nodes(Term term, Sequencer sequencer) {
     this.term = term;
@@ -52,8 +52,8 @@ final class Nodes {
 
   /** A request that has a revision cannot undo a later one, however late it arrives. */
   void put(Request<NodeRecord> request, NodeRecord asked) {
-    if (!published.isDone()) {
-      request.decideAfter(published, () -> put(request, asked));
+    if (!settled.isDone()) {
+      request.decideAfter(settled, () -> put(request, asked));
       return;
     }
     NodeRecord known = record(asked.getName());
@@ -72,7 +72,7 @@ final class Nodes {
       request.refuse(null, Code.CONFLICT.because(objection.get()));
     } else {
       Entry entry = append(next);
-      answerOnceKnown(request, entry, entry.getNode());
+      request.onceSettled(entry, () -> request.answer().complete(entry.getNode()));
     }
   }
 
@@ -87,15 +87,8 @@ final class Nodes {
       request.refuse(latest, Code.CONFLICT.because(name + advice));
     } else {
       Entry entry = append(known.toBuilder().setState(State.REMOVED));
-      answerOnceKnown(request, entry, Empty.getDefaultInstance());
+      request.onceSettled(entry, () -> request.answer().complete(Empty.getDefaultInstance()));
     }
-  }
-
-  /** Peers admit and dismiss a node only by a record that they know to be published. */
-  private <A> void answerOnceKnown(Request<A> request, Entry entry, A answer) {
-    request.onceSettled(
-        entry,
-        () -> sequencer.publisher().announce().thenRun(() -> request.answer().complete(answer)));
   }
 
   /** It does nothing if the operator has just called the drain off. */
@@ -159,7 +152,7 @@ final class Nodes {
   private Entry append(NodeRecord.Builder node) {
     node.setSequence(sequencer.nextSequence());
     Entry entry = sequencer.append(Sequencer.replacing(map.node(node.getName())).setNode(node));
-    published = sequencer.settling(entry);
+    settled = sequencer.settling(entry);
     return entry;
   }
 }

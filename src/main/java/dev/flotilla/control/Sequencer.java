@@ -112,11 +112,19 @@ final class Sequencer {
     return log.last().getSequence() + 1;
   }
 
-  /** Completes once the entry is published and its shard, if it has one, has committed it. */
+  /** Completes once the entry is in effect, and will stay so if the centre dies. */
   CompletableFuture<Void> settling(Entry entry) {
-    return entry.getShard() == 0
-        ? published.reaching(entry.getSequence())
-        : courier.committing(entry);
+    CompletableFuture<Void> done =
+        entry.getShard() == 0 ? published.reaching(entry.getSequence()) : courier.committing(entry);
+    return isIgnoredInTail(entry) ? done.thenCompose(_ -> publisher.announce()) : done;
+  }
+
+  /** With no object to judge them, the sites act on these only once they know them published. */
+  private static boolean isIgnoredInTail(Entry entry) {
+    return entry.hasNode()
+        || entry.hasAccount()
+        || entry.hasGroupCreated()
+        || entry.hasGroupDeleted();
   }
 
   /** See {@link Publisher#confirmLeadership}. */

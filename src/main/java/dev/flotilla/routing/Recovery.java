@@ -96,7 +96,9 @@ final class Recovery {
             .thenCompose(survey -> reader.drained().thenApply(_ -> survey)),
         survey -> {
           boolean overdue = context.loop().nanoTime() - startNanos > WAIT_FOR_ALL.toNanos();
-          if (rounds.hasReached(survey.best()) && isEnough(survey, overdue)) {
+          if (rounds.hasReached(survey.best())
+              && rounds.knowsPublished(survey)
+              && isEnough(survey, overdue)) {
             next.accept(survey);
           } else {
             retry();

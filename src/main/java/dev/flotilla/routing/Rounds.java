@@ -31,11 +31,13 @@ final class Rounds {
 
   private static final Duration FEED_LAG = Duration.ofMillis(50);
 
+  private record Round(Survey survey, boolean complete) {}
+
   private final NodeContext context;
   private final CatalogLog log;
   private final Voter voter;
   private final FeedReader reader;
-  private final SharedRun<Boolean> runs;
+  private final SharedRun<Round> runs;
   private final Counter started;
 
   Rounds(NodeContext context, CatalogLog log, Voter voter, FeedReader reader) {
@@ -52,7 +54,18 @@ final class Rounds {
    * entry that had been published before the call.
    */
   CompletableFuture<Boolean> join() {
-    return runs.join();
+    return runs.join().thenApply(Round::complete);
+  }
+
+  /**
+   * As {@link #join}, but the result is true only if the log also knows to be published every entry
+   * that the sequencer had announced.
+   */
+  CompletableFuture<Boolean> joinToLearnPublished() {
+    return runs.join()
+        .thenCompose(round ->
+            readUnless(knowsPublished(round.survey()), round.survey())
+                .thenApply(_ -> round.complete() && knowsPublished(round.survey())));
   }
 
   /** The refusal for an answer that needed a complete round. */
@@ -71,7 +84,7 @@ final class Rounds {
     return PAUSE_PER_PEER.multipliedBy(context.topology().with(Role.ROUTING).size() - 1);
   }
 
-  private CompletableFuture<Boolean> run() {
+  private CompletableFuture<Round> run() {
     started.increment();
     Quorums before = quorums();
     Position own = log.last();
@@ -85,14 +98,14 @@ final class Rounds {
             this::offerUnlessFedSoon)
         .thenCompose(survey -> {
           Position best = Positions.later(own, survey.best());
-          return reach(best, survey)
+          return readUnless(hasReached(best), survey)
               .thenCompose(_ -> {
                 // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
                 boolean reached = best.getEpoch() > 0 && hasReached(best);
                 boolean enough = isEnough(quorums(), survey, counted);
                 return reached && !enough && !quorums().equals(before)
                     ? run()
-                    : completedFuture(reached && enough);
+                    : completedFuture(new Round(survey, reached && enough));
               });
         });
   }
@@ -114,9 +127,9 @@ final class Rounds {
     return log.map().fleet().quorums();
   }
 
-  private CompletableFuture<Void> reach(Position best, Survey survey) {
+  private CompletableFuture<Void> readUnless(boolean needless, Survey survey) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
-    if (hasReached(best)) {
+    if (needless) {
       reached.complete(null);
     } else {
       survey.standings().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
@@ -124,6 +137,10 @@ final class Rounds {
       reader.drained().thenRun(() -> reached.complete(null)).thenRun(timer::cancel);
     }
     return reached;
+  }
+
+  boolean knowsPublished(Survey survey) {
+    return log.published().getSequence() >= survey.published();
   }
 
   boolean hasReached(Position best) {

@@ -113,7 +113,7 @@ public final class RoutingReplica {
     Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
     Listings listings = new Listings(log, rounds, shards);
-    AccountViews accounts = new AccountViews(context, log, rounds);
+    AccountViews accounts = new AccountViews(log.map().publishedAccounts(), rounds);
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));

@@ -17,12 +17,10 @@ import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateAccount;
-import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Stretch;
@@ -30,7 +28,6 @@ import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -154,37 +151,6 @@ class RoutingTest {
   }
 
   @Test
-  void aRotationThatMayYetBeLostIsNotShown() {
-    rig.runSeconds(1);
-    world
-        .network()
-        .dropIf(message ->
-            message.body() instanceof Segment
-                || (message.body() instanceof Append it
-                    && !it.getStretch().isEmpty()
-                    && !message.to().equals("site-1-a")));
-    CompletableFuture<Group> rotation = rotate();
-    world.runFor(Duration.ofMillis(100));
-    rig.controls.forEach(control -> world.machine(control).powerLoss());
-
-    assertThat(world.awaitFailure(rotation).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
-    assertThat(world.await(generation("site-1-a", /* afterRound= */ false))).isZero();
-    assertThat(world.awaitFailure(generation("site-1-a", /* afterRound= */ true)).code())
-        .isEqualTo(Code.UNAVAILABLE);
-  }
-
-  @Test
-  void aRotationIsShownEverywhereThoughTheCentreDiesAtTheAcknowledgement() {
-    world.await(rotate());
-    rig.controls.forEach(control -> world.machine(control).powerLoss());
-
-    for (String replica : rig.replicas) {
-      assertThat(world.await(generation(replica, /* afterRound= */ true))).isOne();
-      assertThat(world.await(generation(replica, /* afterRound= */ false))).isOne();
-    }
-  }
-
-  @Test
   void aReplicaAloneGivesWhatItHasAndNeverClaimsThatANameIsFree() {
     Database app = rig.create("app");
     rig.runSeconds(1);
@@ -241,29 +207,6 @@ class RoutingTest {
     starved.remove("site-2-a");
 
     assertThat(world.awaitFailure(create).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
-  }
-
-  @Test
-  void aReplicaThatLostItsDiskLeavesNoCallInDoubtAndTheSequencerInOffice() {
-    String sequencer = rig.sequencer();
-    long epoch = rig.status(sequencer).getSequencerEpoch();
-    world.machine("site-2-a").disk().setSyncTime(Duration.ofMillis(20));
-    empty(world.machine("site-1-a"));
-    List<CompletableFuture<Database>> creates = new ArrayList<>();
-    for (int i = 0; i < 1_000; i++) {
-      creates.add(
-          rig.call(sequencer, ControlCalls.CREATE_DATABASE, rig.creating("app-" + i).build()));
-      world.runFor(Duration.ofMillis(2));
-    }
-    rig.awaitHealth();
-
-    assertThat(rig.status(sequencer).getSequencerEpoch()).isEqualTo(epoch + 1);
-    assertThat(creates)
-        .filteredOn(CompletableFuture::isCompletedExceptionally)
-        .extracting(create -> world.awaitFailure(create).code())
-        .containsOnly(Code.NOT_LEADER)
-        .as("refused for under half of the 1.2 s for which an edge sends a call again")
-        .hasSizeLessThan(300);
   }
 
   @Test
@@ -342,19 +285,6 @@ class RoutingTest {
     fresh.replicas.forEach(replica -> fresh.world.machine(replica).crash());
     fresh.runSeconds(5);
     assertThat(directory.known()).contains(placement);
-  }
-
-  private CompletableFuture<Group> rotate() {
-    RotateGroup rotate =
-        RotateGroup.newBuilder().setAccount(rig.account.getId()).setName("default").build();
-    return rig.call(rig.sequencer(), ControlCalls.ROTATE_GROUP, rotate);
-  }
-
-  private CompletableFuture<Long> generation(String replica, boolean afterRound) {
-    AccountQuery query =
-        AccountQuery.newBuilder().setId(rig.account.getId()).setAfterRound(afterRound).build();
-    return rig.call(replica, RoutingCalls.ACCOUNT, query)
-        .thenApply(view -> (long) view.getGroups(0).getTokenGeneration());
   }
 
   private static void fillLog(CatalogRig rig) {

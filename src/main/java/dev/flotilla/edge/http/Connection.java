@@ -98,6 +98,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     deadlineNanos = server.loop().nanoTime() + SENDING.toNanos();
   }
 
+  /** Gives the client back the time for which the service kept it from sending. */
+  void excuse(long nanos) {
+    deadlineNanos += nanos;
+  }
+
   void awaitTaking() {
     awaitClient(TAKING);
   }

@@ -93,9 +93,11 @@ final class Exchange {
     }
     boolean isLast = content instanceof LastHttpContent;
     writing = true;
+    long beganNanos = server.loop().nanoTime();
     write(content.content())
         .whenComplete((_, thrown) -> {
           writing = false;
+          connection.excuse(server.loop().nanoTime() - beganNanos);
           if (thrown != null) {
             refuse(Failure.of(thrown));
           }

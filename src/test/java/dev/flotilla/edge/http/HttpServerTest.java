@@ -98,7 +98,7 @@ class HttpServerTest {
 
   @Test
   void aClientIsNotBlamedForABodyThatTheServiceHoldsUp() {
-    Wire upload = rig.connect(new Stalled(rig.api.budget()));
+    Wire upload = rig.connect(new Slow(rig.api.budget(), new CompletableFuture<>()));
     upload.send(head("Content-Length: 100") + "the first piece");
     upload.runFor(Duration.ofSeconds(20));
 
@@ -107,8 +107,22 @@ class HttpServerTest {
     assertThat(refusal.head()).contains("retry-after: 1");
   }
 
-  /** Never takes a piece of a body. */
-  private record Stalled(Budget budget) implements Service, Service.Sink {
+  @Test
+  void theTimeThatTheServiceTookIsNotChargedToTheClient() {
+    CompletableFuture<Void> taken = new CompletableFuture<>();
+    Wire upload = rig.connect(new Slow(rig.api.budget(), taken));
+    upload.send(head("Content-Length: 10") + "first");
+    upload.runFor(Duration.ofSeconds(14));
+    taken.complete(null);
+    upload.runFor(Duration.ofSeconds(3));
+    upload.send("other");
+
+    assertThat(upload.receive().status()).isEqualTo(200);
+  }
+
+  /** Takes no piece of a body until {@code taken} completes. */
+  private record Slow(Budget budget, CompletableFuture<Void> taken)
+      implements Service, Service.Sink {
     @Override
     public Handler accept(Request request) {
       return new Handler(LIMIT, this);
@@ -116,12 +130,12 @@ class HttpServerTest {
 
     @Override
     public CompletableFuture<?> write(ByteString piece) {
-      return new CompletableFuture<>();
+      return taken;
     }
 
     @Override
     public CompletableFuture<Response> end() {
-      throw new AssertionError("the body has not been taken");
+      return CompletableFuture.completedFuture(Response.empty(200));
     }
   }
 

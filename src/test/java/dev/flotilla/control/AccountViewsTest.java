@@ -1,0 +1,143 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.RotateGroup;
+import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Segment;
+import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.routing.AccountIds;
+import dev.flotilla.wire.routing.AccountQuery;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The sites show every acknowledged change to an account, and none that may yet be lost. */
+class AccountViewsTest {
+  private final CatalogRig rig = CatalogRig.started();
+  private final World world = rig.world;
+
+  @Test
+  void aRotationThatMayYetBeLostIsNotShown() {
+    rig.runSeconds(1);
+    world
+        .network()
+        .dropIf(message ->
+            message.body() instanceof Segment
+                || (message.body() instanceof Append it
+                    && !it.getStretch().isEmpty()
+                    && !message.to().equals("site-1-a")));
+    CompletableFuture<Group> rotation = rotate();
+    world.runFor(Duration.ofMillis(100));
+    killCentre();
+
+    assertThat(world.awaitFailure(rotation).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(cachedGeneration("site-1-a")).isZero();
+    assertThat(latestGeneration("site-1-a")).isZero();
+  }
+
+  @Test
+  void aSiteThatMissedARotationFindsItAfterTheCentreDiesAtTheAcknowledgement() {
+    rig.controls.forEach(control -> world.network().cut(control, "site-3-a"));
+    world.await(rotate());
+    killCentre();
+    world.machine("site-1-a").powerLoss();
+
+    assertThat(latestGeneration("site-3-a")).isOne();
+  }
+
+  @Test
+  void aRotationReachesEverySiteThoughNobodyAsksForIt() {
+    rig.controls.forEach(control -> world.network().cut(control, "site-3-a"));
+    world.await(rotate());
+    killCentre();
+    rig.runSeconds(2);
+
+    assertThat(rig.replicas).map(this::cachedGeneration).containsOnly(1L);
+  }
+
+  @Test
+  void aHostIsNotGivenAShorterHistoryThanWasAcknowledged() {
+    UpdateAccount.Builder update = UpdateAccount.newBuilder().setAccount(rig.account.getId());
+    rig.manage(ControlCalls.UPDATE_ACCOUNT, update.setHistorySeconds(60).build());
+    rig.manage(ControlCalls.UPDATE_ACCOUNT, update.setHistorySeconds(86_400).build());
+    killCentre();
+    rig.runSeconds(2);
+
+    AccountIds ids = AccountIds.newBuilder().addIds(rig.account.getId()).build();
+    assertThat(world.await(rig.call("site-1-a", RoutingCalls.ACCOUNTS, ids)).getAccountsList())
+        .extracting(Account::getHistorySeconds)
+        .containsExactly(86_400L);
+  }
+
+  @Test
+  void aNewAccountIsShownThoughTheStandbyDiesInItsTakeover() {
+    String sequencer = rig.sequencer();
+    Account fresh = rig.createAccount("fresh");
+    world.machine(sequencer).powerLoss();
+    awaitFence();
+    killCentre();
+
+    AccountQuery query = AccountQuery.newBuilder().setId(fresh.getId()).build();
+    assertThat(world.await(rig.call("site-1-a", RoutingCalls.ACCOUNT, query)).getAccount())
+        .isEqualTo(fresh);
+  }
+
+  @Test
+  void aRotationOutlivesAPowerCutEverywhereWithoutTheCentre() {
+    world.await(rotate());
+    killCentre();
+    rig.replicas.stream().map(world::machine).forEach(Machine::powerLoss);
+    rig.replicas.stream().map(world::machine).forEach(Machine::restart);
+    rig.runSeconds(5);
+
+    assertThat(rig.replicas).map(this::latestGeneration).containsOnly(1L);
+  }
+
+  private void killCentre() {
+    rig.controls.stream().map(world::machine).filter(Machine::isUp).forEach(Machine::powerLoss);
+  }
+
+  private void awaitFence() {
+    Set<String> fenced = new HashSet<>();
+    world
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof Standing standing && standing.getFenced()) {
+            fenced.add(message.from());
+          }
+        });
+    world.runUntil(() -> fenced.size() >= 2);
+  }
+
+  private CompletableFuture<Group> rotate() {
+    RotateGroup rotate =
+        RotateGroup.newBuilder().setAccount(rig.account.getId()).setName("default").build();
+    return rig.call(rig.sequencer(), ControlCalls.ROTATE_GROUP, rotate);
+  }
+
+  private long cachedGeneration(String replica) {
+    return generation(replica, AccountQuery.newBuilder());
+  }
+
+  private long latestGeneration(String replica) {
+    return generation(replica, AccountQuery.newBuilder().setAfterRound(true));
+  }
+
+  private long generation(String replica, AccountQuery.Builder query) {
+    return world
+        .await(rig.call(replica, RoutingCalls.ACCOUNT, query.setId(rig.account.getId()).build()))
+        .getGroups(0)
+        .getTokenGeneration();
+  }
+}

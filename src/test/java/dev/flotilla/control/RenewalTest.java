@@ -1,0 +1,92 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.wire.catalog.Database;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A routing replica that recovers needs a new epoch, which must leave no call in doubt. */
+class RenewalTest {
+  private static final Duration SLOW_SYNC = Duration.ofMillis(20);
+  private static final Duration CALL_PERIOD = Duration.ofMillis(2);
+
+  @Test
+  void theFirstControlNodeIsSoonBackInOffice() {
+    assertRenews(CatalogRig.started());
+  }
+
+  @Test
+  void theSecondDoesNotWaitForTheFirst() {
+    CatalogRig rig = CatalogRig.started();
+    Machine first = rig.world.machine(rig.controls.getFirst());
+    first.powerLoss();
+    rig.awaitHealth();
+    first.restart();
+    rig.runSeconds(2);
+
+    assertThat(rig.sequencer()).isEqualTo(rig.controls.getLast());
+    assertRenews(rig);
+  }
+
+  @ParameterizedTest
+  @MethodSource("gapsInMillis")
+  void aSecondReplicaMayWarnBetweenTwoTerms(int gapMillis) {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 2, 2), 3_000).withAccount();
+    List<Machine> replicas = rig.replicas.stream().map(rig.world::machine).toList();
+    replicas.forEach(replica -> replica.disk().setSyncTime(SLOW_SYNC));
+    replicas.get(0).powerLoss();
+    replicas.get(1).powerLoss();
+    rig.runSeconds(12);
+    replicas.get(0).restart();
+    rig.world.after(Duration.ofMillis(gapMillis), replicas.get(1)::restart);
+
+    assertThat(failuresOfCreates(rig, 2_000)).containsOnly(Code.NOT_LEADER);
+  }
+
+  static IntStream gapsInMillis() {
+    return IntStream.rangeClosed(0, 25).map(step -> 20 * step);
+  }
+
+  private static void assertRenews(CatalogRig rig) {
+    String sequencer = rig.sequencer();
+    long epoch = rig.status(sequencer).getSequencerEpoch();
+    rig.world.machine("site-2-a").disk().setSyncTime(SLOW_SYNC);
+    Machine emptied = rig.world.machine("site-1-a");
+    emptied.powerLoss();
+    emptied.disk().wipe();
+    emptied.restart();
+
+    assertThat(failuresOfCreates(rig, 1_000))
+        .containsOnly(Code.NOT_LEADER)
+        .as("refused for under 300 ms, which is less than an ordinary takeover needs")
+        .hasSizeLessThan(150);
+    assertThat(rig.status(sequencer).getSequencerEpoch()).isEqualTo(epoch + 1);
+  }
+
+  private static List<Code> failuresOfCreates(CatalogRig rig, int count) {
+    String sequencer = rig.sequencer();
+    List<CompletableFuture<Database>> creates = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      creates.add(
+          rig.call(sequencer, ControlCalls.CREATE_DATABASE, rig.creating("app-" + i).build()));
+      rig.world.runFor(CALL_PERIOD);
+    }
+    rig.runSeconds(4);
+    rig.awaitHealth();
+    return creates.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(create -> rig.world.awaitFailure(create).code())
+        .toList();
+  }
+}
