@@ -3,11 +3,8 @@ package dev.flotilla.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.storage.PrivateFiles;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.Reader;
-import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -40,7 +37,6 @@ import picocli.CommandLine.Parameters;
       "  flotilla shell shop < migration.sql"
     })
 final class ShellCommand implements Callable<Integer> {
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   @Parameters(index = "0", paramLabel = "DB", description = "The database.")
   private String database;
@@ -54,9 +50,9 @@ final class ShellCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Shell shell = new Shell(target.database(database), target.isJson())) {
       if (sql != null) {
-        runScript(shell, new StringReader(sql));
+        runScript(shell, ScriptLines.exactly(sql));
       } else if (Prompt.terminal().isEmpty()) {
-        runScript(shell, new InputStreamReader(System.in, UTF_8.newDecoder()));
+        runScript(shell, new ScriptLines(new InputStreamReader(System.in, UTF_8.newDecoder())));
       } else {
         converse(shell);
       }
@@ -64,22 +60,20 @@ final class ShellCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void runScript(Shell shell, Reader script) throws IOException {
-    BufferedReader lines = new BufferedReader(script);
-    int number = 0;
+  private static void runScript(Shell shell, ScriptLines lines) throws IOException {
     try {
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        boolean marked = ++number == 1 && line.startsWith(BYTE_ORDER_MARK);
-        if (!shell.feed(marked ? line.substring(1) : line)) {
-          break;
-        }
+      String line = lines.next();
+      while (line != null && shell.feed(line)) {
+        line = lines.next();
       }
       shell.finish();
       shell.checkCommitted();
     } catch (Shell.FailedException e) {
-      throw new IOException((number > 1 ? "line " + number + ": " : "") + e.getMessage(), e);
+      throw new IOException(
+          (lines.count() > 1 ? "line " + lines.count() + ": " : "") + e.getMessage(), e);
     } catch (CharacterCodingException e) {
-      String ran = number == 0 ? "nothing was run" : "only its first " + number + " lines ran";
+      String ran =
+          lines.count() == 0 ? "nothing was run" : "only its first " + lines.count() + " lines ran";
       throw new IOException("the input is not UTF-8 text, so " + ran + "; save it as UTF-8", e);
     }
   }

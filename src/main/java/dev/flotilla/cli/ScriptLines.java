@@ -1,0 +1,62 @@
+package dev.flotilla.cli;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A script's lines, as they arrive. If the first ends in a lone LF, no editor has converted the
+ * line ends, so a CR is part of a value and stays. Otherwise CRLF and CR end lines too.
+ */
+final class ScriptLines {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private final BufferedReader script;
+  private boolean keepsReturns;
+  private int count;
+
+  ScriptLines(Reader script) {
+    this.script = new BufferedReader(script);
+  }
+
+  /** For text that was never a file, and so keeps every CR. */
+  static ScriptLines exactly(String text) {
+    ScriptLines lines = new ScriptLines(new StringReader(text));
+    lines.keepsReturns = true;
+    return lines;
+  }
+
+  /** How many lines have been read. */
+  int count() {
+    return count;
+  }
+
+  /** The next line without its end, or null if there is none. */
+  @Nullable String next() throws IOException {
+    StringBuilder line = new StringBuilder();
+    int next = script.read();
+    if (next < 0) {
+      return null;
+    }
+    for (; next >= 0 && next != '\n' && (next != '\r' || keepsReturns); next = script.read()) {
+      line.append((char) next);
+    }
+    if (next == '\r') {
+      skipFeed();
+    }
+    if (++count > 1) {
+      return line.toString();
+    }
+    keepsReturns |= next == '\n';
+    return line.substring(line.indexOf(BYTE_ORDER_MARK) == 0 ? 1 : 0);
+  }
+
+  private void skipFeed() throws IOException {
+    script.mark(1);
+    if (script.read() != '\n') {
+      script.reset();
+    }
+  }
+}
