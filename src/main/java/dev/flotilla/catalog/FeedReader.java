@@ -1,6 +1,7 @@
 package dev.flotilla.catalog;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
@@ -104,12 +105,8 @@ public final class FeedReader {
 
   private CompletableFuture<Void> pass() {
     target = offers.values().stream().mapToLong(Standing::getPublished).max().orElse(0);
-    CompletableFuture<Void> chosen = new CompletableFuture<>();
-    if (isFarBehind()) {
-      context.loop().schedule(CHOOSING, () -> chosen.complete(null));
-    } else {
-      chosen.complete(null);
-    }
+    CompletableFuture<Void> chosen =
+        isFarBehind() ? Futures.delay(context.loop(), CHOOSING) : completedFuture(null);
     return chosen.thenCompose(_ -> readOffers()).thenRun(() -> target = 0);
   }
 
@@ -120,7 +117,7 @@ public final class FeedReader {
             .sorted(comparingInt(offer -> distanceTo(offer.getKey())))
             .toList();
     offers.clear();
-    CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> pass = completedFuture(null);
     for (Map.Entry<Source, Standing> offer : nearestFirst) {
       pass = pass.thenCompose(_ -> readIfAhead(offer.getKey(), offer.getValue()));
     }

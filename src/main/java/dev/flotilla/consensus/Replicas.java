@@ -179,11 +179,9 @@ public final class Replicas {
    */
   public CompletableFuture<Void> handOver() {
     members.values().forEach(member -> member.raft.leave());
-    CompletableFuture<Void> done = new CompletableFuture<>();
     // One tick more, because the successors may still need this node's votes.
-    Futures.poll(context.loop(), Timing.TICK, HANDOVER_WAIT, () -> !leadsOthers())
-        .thenRun(() -> context.loop().schedule(Timing.TICK, () -> done.complete(null)));
-    return done;
+    return Futures.poll(context.loop(), Timing.TICK, HANDOVER_WAIT, () -> !leadsOthers())
+        .thenCompose(_ -> Futures.delay(context.loop(), Timing.TICK));
   }
 
   public void describe(NodeStatus.Builder status) {

@@ -1,5 +1,8 @@
 package dev.flotilla.runtime;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +17,22 @@ public final class Futures {
   /** Completes once all have, and fails if any did. */
   public static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Completes after {@code time}. */
+  public static CompletableFuture<Void> delay(Loop loop, Duration time) {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    loop.schedule(time, () -> over.complete(null));
+    return over;
+  }
+
+  /** For a call that changes nothing, so that a lost answer is only a refusal. */
+  public static <T> CompletableFuture<T> unavailableIfLost(CompletableFuture<T> call) {
+    return call.exceptionallyCompose(thrown -> {
+      Failure failure = Failure.of(thrown);
+      boolean lost = failure.code() == Code.OUTCOME_UNKNOWN;
+      return failedFuture(lost ? Code.UNAVAILABLE.because(failure.getMessage()) : failure);
+    });
   }
 
   /** Continues in a task of the loop, where a broken invariant is not swallowed. */

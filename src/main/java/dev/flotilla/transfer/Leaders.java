@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Method;
@@ -28,14 +29,7 @@ record Leaders(Loop loop, ShardClient shards) {
   /** For a call that changes nothing. */
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
       Route route, Method<Q, A> method, Q request) {
-    return persist(() -> call(route, method, request).exceptionallyCompose(Leaders::harmless));
-  }
-
-  /** The failure of a call whose outcome does not matter. */
-  static <A> CompletableFuture<A> harmless(Throwable thrown) {
-    Failure failure = Failure.of(thrown);
-    boolean lost = failure.code() == Code.OUTCOME_UNKNOWN;
-    return failedFuture(lost ? Code.UNAVAILABLE.because(failure.getMessage()) : failure);
+    return persist(() -> Futures.unavailableIfLost(call(route, method, request)));
   }
 
   /** Makes a few attempts, for as long as they are refused with nothing applied. */
@@ -51,9 +45,7 @@ record Leaders(Loop loop, ShardClient shards) {
           if (!passing || left == 1) {
             return failedFuture(failure);
           }
-          CompletableFuture<Void> pause = new CompletableFuture<>();
-          loop.schedule(PAUSE, () -> pause.complete(null));
-          return pause.thenCompose(_ -> persist(attempt, left - 1));
+          return Futures.delay(loop, PAUSE).thenCompose(_ -> persist(attempt, left - 1));
         };
     return attempt.get().exceptionallyCompose(retry);
   }

@@ -100,7 +100,7 @@ public final class Upload {
       var sent =
           database.call(
               route -> leaders.call(route, CopyCalls.UPLOAD, part.setRoute(route).build()));
-      return hasMore() ? sent.exceptionallyCompose(Leaders::harmless) : sent;
+      return hasMore() ? Futures.unavailableIfLost(sent) : sent;
     }
   }
 }

@@ -63,9 +63,7 @@ public final class HttpServer {
    */
   public CompletableFuture<Void> finish() {
     stopping = true;
-    CompletableFuture<Void> noticed = new CompletableFuture<>();
-    loop().schedule(NOTICE, () -> noticed.complete(null));
-    return noticed
+    return Futures.delay(loop(), NOTICE)
         .thenCompose(_ -> Futures.poll(loop(), STOP_POLL, LAST_REQUEST.minus(NOTICE), this::isIdle))
         .thenRun(() -> {});
   }

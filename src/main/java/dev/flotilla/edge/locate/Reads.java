@@ -1,11 +1,9 @@
 package dev.flotilla.edge.locate;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static dev.flotilla.runtime.Futures.unavailableIfLost;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.routing.RoutingClient;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Placement;
@@ -48,15 +46,5 @@ public final class Reads {
   /** The shards that this node has heard of. */
   public List<Placement> knownShards() {
     return shards.directory().known();
-  }
-
-  private static <A> CompletableFuture<A> unavailableIfLost(CompletableFuture<A> call) {
-    return call.exceptionallyCompose(thrown -> {
-      Failure failure = Failure.of(thrown);
-      return failedFuture(
-          failure.code() == Code.OUTCOME_UNKNOWN
-              ? Code.UNAVAILABLE.because(failure.getMessage())
-              : failure);
-    });
   }
 }
