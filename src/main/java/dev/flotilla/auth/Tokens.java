@@ -9,8 +9,8 @@ import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -52,8 +52,7 @@ public final class Tokens {
   private final Map<String, Key> keys = new LinkedHashMap<>();
   private final String signingKeyId;
   private final LongSupplier wallMillis;
-  private final Cache<String, Verified> verified =
-      Caffeine.newBuilder().maximumSize(CACHED_TOKENS).executor(Runnable::run).build();
+  private final Cache<String, Verified> verified = Caches.bounded(CACHED_TOKENS).build();
 
   /** The first secret signs. Tokens that the others signed are still accepted. */
   public Tokens(List<String> secrets, LongSupplier wallMillis) {

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
@@ -37,7 +37,7 @@ final class Databases {
 
   /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
-      Caffeine.newBuilder().maximumSize(CACHED_ACCOUNTS).executor(Runnable::run).build();
+      Caches.bounded(CACHED_ACCOUNTS).build();
 
   Databases(Term term, Sequencer sequencer, ShardChooser chooser, Moves moves) {
     this.term = term;

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -34,11 +34,9 @@ final class Retention {
   Retention(Loop clock, RoutingClient routing) {
     this.routing = routing;
     this.remembered =
-        Caffeine.newBuilder()
-            .maximumSize(REMEMBERED_ACCOUNTS)
+        Caches.bounded(REMEMBERED_ACCOUNTS)
             .expireAfterWrite(REMEMBERED_FOR)
             .ticker(clock::nanoTime)
-            .executor(Runnable::run)
             .build();
   }
 

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -94,8 +94,7 @@ public final class AccountCache {
 
   private final Loop loop;
   private final Reads reads;
-  private final Cache<Long, Known> accounts =
-      Caffeine.newBuilder().maximumSize(CACHED_ACCOUNTS).executor(Runnable::run).build();
+  private final Cache<Long, Known> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
 
   public AccountCache(Loop loop, Reads reads) {
     this.loop = loop;

@@ -3,8 +3,8 @@ package dev.flotilla.edge.locate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
@@ -24,8 +24,7 @@ public final class Locator {
   private static final int CACHED_ROUTES = 200_000;
 
   /** Only routes whose create is known to be committed. */
-  private final Cache<DatabaseName, Route> routes =
-      Caffeine.newBuilder().maximumSize(CACHED_ROUTES).executor(Runnable::run).build();
+  private final Cache<DatabaseName, Route> routes = Caches.bounded(CACHED_ROUTES).build();
 
   final Reads reads;
   final Lookups map;

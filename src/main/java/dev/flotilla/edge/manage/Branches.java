@@ -3,13 +3,13 @@ package dev.flotilla.edge.manage;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
@@ -39,7 +39,7 @@ final class Branches {
    * them.
    */
   private final Cache<Wanted, SharedRun<Snapshot>> snapshots =
-      Caffeine.newBuilder().maximumSize(TRACKED_SOURCES).executor(Runnable::run).build();
+      Caches.bounded(TRACKED_SOURCES).build();
 
   private final Loop loop;
   private final Reads reads;

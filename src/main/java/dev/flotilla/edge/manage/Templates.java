@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
@@ -64,8 +64,7 @@ final class Templates {
   private final NodeContext context;
   private final Reads reads;
   private final AccountCache accounts;
-  private final Cache<Key, Template> templates =
-      Caffeine.newBuilder().maximumSize(TRACKED_SNAPSHOTS).executor(Runnable::run).build();
+  private final Cache<Key, Template> templates = Caches.bounded(TRACKED_SNAPSHOTS).build();
 
   Templates(NodeContext context, Reads reads, AccountCache accounts) {
     this.context = context;

@@ -1,0 +1,13 @@
+package dev.flotilla.runtime;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+
+/** Caches for protocol code. */
+public final class Caches {
+  private Caches() {}
+
+  /** It evicts on its callers' threads, and not on a pool, so that a simulation can be replayed. */
+  public static Caffeine<Object, Object> bounded(int entries) {
+    return Caffeine.newBuilder().maximumSize(entries).executor(Runnable::run);
+  }
+}
