@@ -8,7 +8,6 @@ import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 
 /** Writes {@code cluster.json}, which is a fleet as its tools see it. */
 final class ClusterFiles {
@@ -21,7 +20,7 @@ final class ClusterFiles {
   }
 
   static List<String> roles(NodeEntry node) {
-    return node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
+    return node.roles().stream().map(Role::label).toList();
   }
 
   static ClusterFile write(Path folder, FleetFile fleet, List<ClusterFile.Node> nodes)

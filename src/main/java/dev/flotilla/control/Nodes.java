@@ -2,7 +2,6 @@ package dev.flotilla.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.FleetMap;
 import dev.flotilla.fleet.Role;
@@ -131,7 +130,7 @@ final class Nodes {
       if (staying < needed) {
         return Optional.of(
             "draining %s would leave %d active with the role %s, and %d must stay; add one first"
-                .formatted(leaver.name(), staying, Ascii.toLowerCase(role.name()), needed));
+                .formatted(leaver.name(), staying, role.label(), needed));
       }
     }
     return Optional.empty();

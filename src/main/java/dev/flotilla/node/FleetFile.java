@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -205,8 +204,8 @@ public record FleetFile(
   private static void checkNodes(List<NodeEntry> nodes, boolean embeddedCatalog) {
     Topology topology = topologyOf(nodes, 0);
     for (Role role : Role.values()) {
-      String name = role.name().toLowerCase(Locale.ROOT);
-      checkArgument(!topology.with(role).isEmpty(), "no node has the role %s", name);
+
+      checkArgument(!topology.with(role).isEmpty(), "no node has the role %s", role.label());
     }
     Map<String, String> regions = new TreeMap<>();
     Map<String, String> listeners = new TreeMap<>();

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Databases;
-import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.runtime.Failure.Code;
@@ -62,7 +62,7 @@ final class DatabaseApi {
     NewDatabase wanted =
         new NewDatabase(
             body.string("name"),
-            body.string("group", Groups.DEFAULT),
+            body.string("group", AccountMap.DEFAULT_GROUP),
             call.request().idempotencyKey(),
             Configuration.newBuilder()
                 .setSizeLimitBytes(body.size("size_limit").orElse(0L))

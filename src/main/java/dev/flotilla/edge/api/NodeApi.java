@@ -71,7 +71,7 @@ final class NodeApi {
   private static Set<Role> roles(Body body) {
     List<String> asked = body.strings("roles");
     Set<Role> roles = EnumSet.allOf(Role.class);
-    roles.removeIf(role -> !asked.contains(Ascii.toLowerCase(role.name())));
+    roles.removeIf(role -> !asked.contains(role.label()));
     if (roles.isEmpty() || roles.size() < Set.copyOf(asked).size()) {
       throw Code.BAD_REQUEST.because("\"roles\" must list some of edge, routing, host and control");
     }

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.manage;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.wire.catalog.NodeRecord;
@@ -198,7 +199,7 @@ public record FleetStatus(
         node.name(),
         node.site(),
         node.region(),
-        node.roles().stream().sorted().map(role -> Ascii.toLowerCase(role.name())).toList(),
+        node.roles().stream().sorted().map(Role::label).toList(),
         Ascii.toLowerCase(topology.state(node.name()).name()),
         report != null,
         sequence,

@@ -19,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** An account's groups. A group scopes tokens, and can pin its databases to a site. */
 public final class Groups {
-  /** Every account has this group, from birth and for good. */
-  public static final String DEFAULT = "default";
 
   private final SequencerClient sequencer;
   private final Reads reads;

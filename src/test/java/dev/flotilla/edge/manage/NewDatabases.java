@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.wire.catalog.Configuration;
 import java.time.Instant;
 import java.util.Optional;
@@ -25,6 +26,7 @@ public final class NewDatabases {
   }
 
   private static NewDatabase of(String name, String key, Optional<NewDatabase.Source> source) {
-    return new NewDatabase(name, Groups.DEFAULT, key, Configuration.getDefaultInstance(), source);
+    return new NewDatabase(
+        name, AccountMap.DEFAULT_GROUP, key, Configuration.getDefaultInstance(), source);
   }
 }
