@@ -14,18 +14,12 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
-/** The folder of a local cluster, and the processes that run from it. */
+/** The folder of a local cluster, and the commands that run nodes from it. */
 record ClusterFolder(Path path) {
-  private static final Duration CLEAN_STOP = Duration.ofSeconds(15);
-  private static final Duration REAPING = Duration.ofSeconds(1);
-  private static final Duration POLL = Duration.ofMillis(20);
 
   /** Processes are known by the path in their arguments, so it has one spelling. */
   static ClusterFolder at(Path path) throws IOException {
@@ -104,40 +98,7 @@ record ClusterFolder(Path path) {
     return command;
   }
 
-  /** Every node that runs from this folder, whoever started it. */
-  List<ProcessHandle> runningNodes() {
-    return ProcessHandle.allProcesses().filter(this::isNode).toList();
-  }
-
-  /** Stops the nodes, by force if they have not stopped cleanly in time, and counts them. */
-  int stopNodes() {
-    List<ProcessHandle> nodes = runningNodes();
-    nodes.forEach(ProcessHandle::destroy);
-    await(CLEAN_STOP, () -> nodes.stream().noneMatch(this::isNode));
-    nodes.stream().filter(this::isNode).forEach(ProcessHandle::destroyForcibly);
-    // A dying process loses its arguments before its ports. One that nobody reaps never goes.
-    await(REAPING, () -> nodes.stream().noneMatch(ProcessHandle::isAlive));
-    return nodes.size();
-  }
-
-  private boolean isNode(ProcessHandle process) {
-    List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
-    int flag = arguments.indexOf("--fleet");
-    if (!arguments.contains(Main.class.getName()) || flag < 0 || flag + 1 == arguments.size()) {
-      return false;
-    }
-    Path workingDir = Path.of("/proc", Long.toString(process.pid()), "cwd");
-    try {
-      return workingDir.resolve(arguments.get(flag + 1)).toRealPath().equals(fleetFile());
-    } catch (IOException _) {
-      return arguments.get(flag + 1).equals(fleetFile().toString());
-    }
-  }
-
-  private static void await(Duration limit, BooleanSupplier condition) {
-    long deadline = System.nanoTime() + limit.toNanos();
-    while (!condition.getAsBoolean() && System.nanoTime() - deadline < 0) {
-      LockSupport.parkNanos(POLL.toNanos());
-    }
+  RunningNodes runningNodes() {
+    return new RunningNodes(fleetFile());
   }
 }

@@ -17,7 +17,7 @@ final class DownCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterFolder folder = ClusterFolder.at(dir.path());
-    int stopped = folder.stopNodes();
+    int stopped = folder.runningNodes().stop();
     if (stopped == 0 && Files.notExists(folder.fleetFile())) {
       throw new IOException(folder.path() + " holds no cluster");
     }

@@ -104,7 +104,7 @@ final class LocalCluster {
 
   /** Reports each node that crashes. Returns once no node runs, not even one started by hand. */
   void watch() throws IOException, InterruptedException {
-    while (!processes.isEmpty() || !folder.runningNodes().isEmpty()) {
+    while (!processes.isEmpty() || folder.runningNodes().any()) {
       Optional<String> dead = firstDead();
       if (dead.isPresent() && exitValue(dead.get()) != 0) {
         System.err.println(obituary(dead.get()));

@@ -82,9 +82,9 @@ final class UpCommand implements Callable<Integer> {
     ClusterFolder folder = ClusterFolder.at(PrivateFiles.createFolder(dir.path()));
     LocalCluster nodes;
     ClusterFile cluster;
-    Thread stopper = new Thread(folder::stopNodes, "stop");
+    Thread stopper = new Thread(folder.runningNodes()::stop, "stop");
     try (FileChannel lock = FileChannel.open(folder.path().resolve("up.lock"), CREATE, WRITE)) {
-      if (lock.tryLock() == null || !folder.runningNodes().isEmpty()) {
+      if (lock.tryLock() == null || folder.runningNodes().any()) {
         throw new IOException(
             "a cluster is already running in %s; stop it with `flotilla down --dir %s`"
                 .formatted(folder.path(), dir.path()));
