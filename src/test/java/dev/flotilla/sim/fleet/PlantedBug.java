@@ -3,6 +3,7 @@ package dev.flotilla.sim.fleet;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -51,12 +52,12 @@ enum PlantedBug {
   EDGE_RESENDS_BLINDLY("edge/Deliveries", "settle(failure);", "attempt();"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/Sequencer",
-      "return entry.getShard() == 0",
-      "return entry.getShard() == 0 || entry.hasDatabaseDeleted()"),
+      "entry.getShard() == 0",
+      "entry.getShard() == 0 || entry.hasDatabaseDeleted()"),
   EARLY_CREATE_ACKNOWLEDGEMENT(
       "control/Sequencer",
-      "return entry.getShard() == 0",
-      "return entry.getShard() == 0 || entry.hasDatabaseCreated()"),
+      "entry.getShard() == 0",
+      "entry.getShard() == 0 || entry.hasDatabaseCreated()"),
   REPEATED_DELETE_HITS_NEW_DATABASE("control/Databases", "if (first != null) {", "if (false) {"),
   PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
   ROUTING_SKIPS_FSYNC(
@@ -118,7 +119,7 @@ enum PlantedBug {
       "schedule(PERIOD.multipliedBy(20), this::ask)");
 
   /** The class to change, under dev/flotilla. */
-  final String file;
+  private final String file;
 
   /** Pairs of a text that the file holds exactly once, and its replacement. */
   private final List<String> edits;
@@ -126,6 +127,10 @@ enum PlantedBug {
   PlantedBug(String file, String... edits) {
     this.file = file;
     this.edits = List.of(edits);
+  }
+
+  Path source() {
+    return Path.of("src/main/java/dev/flotilla", file + ".java");
   }
 
   /** Throws if the source no longer fits. Line breaks and indents do not matter. */

@@ -77,7 +77,7 @@ final class Planter implements Callable<Integer> {
   }
 
   private static void compile(PlantedBug bug, Path scratch) throws IOException {
-    Path original = Path.of("src/main/java/dev/flotilla", bug.file + ".java");
+    Path original = bug.source();
     checkState(Files.exists(original), "%s has moved", original);
     Path copy = scratch.resolve(original.getFileName());
     Files.writeString(copy, bug.plantIn(Files.readString(original)));
