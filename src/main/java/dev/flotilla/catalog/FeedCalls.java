@@ -12,7 +12,7 @@ import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
 
-/** The calls that spread the catalog's log. Routing replicas serve all but the last two. */
+/** The calls that spread the catalog's log. Routing replicas serve all but the last three. */
 public final class FeedCalls {
   /** How long a sequencer is given to {@link #RENEW} its term. */
   public static final Duration RENEWAL = Duration.ofSeconds(2);
@@ -42,6 +42,10 @@ public final class FeedCalls {
   /** Warns a sequencer of a fence. It answers once it has begun an epoch that is no lower. */
   public static final Method<Inquiry, Empty> RENEW =
       new Method<>(151, "feed.renew", Lane.URGENT, Inquiry.parser(), Empty.parser());
+
+  /** Tells a standby that the caller has ended its term, and that it is to begin the next. */
+  public static final Method<Empty, Empty> SUCCEED =
+      new Method<>(152, "feed.succeed", Lane.URGENT, Empty.parser(), Empty.parser());
 
   private FeedCalls() {}
 }

@@ -69,15 +69,10 @@ final class Admission {
     return request.answer();
   }
 
-  /**
-   * Ends the term once the open calls have been answered, so that none has an unknown outcome.
-   * Edges send new ones again until there is a sequencer.
-   */
-  void endTermGently(String reason) {
+  /** Refuses new calls, and completes once the open ones are answered or have had their time. */
+  CompletableFuture<?> close() {
     closed = true;
-    term.after(
-        Futures.poll(term.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty),
-        _ -> term.end(Code.NOT_LEADER.because(reason)));
+    return Futures.poll(term.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty);
   }
 
   private void sweep() {

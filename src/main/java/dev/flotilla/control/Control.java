@@ -9,6 +9,8 @@ import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedSource;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
@@ -29,6 +31,7 @@ import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -61,9 +64,7 @@ public final class Control {
   private final Policy policy;
   private @Nullable Standby standby;
   private @Nullable Office office;
-
-  /** The epoch of the last term that this node was asked to follow with another. */
-  private long renewed;
+  private boolean stopping;
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
@@ -114,8 +115,22 @@ public final class Control {
         .network()
         .serve(FeedCalls.READ_SEQUENCER, (_, read) -> completedFuture(source.readPublished(read)));
     context.network().serve(FeedCalls.RENEW, (_, inquiry) -> renew(inquiry.getFence()));
+    context.network().serve(FeedCalls.SUCCEED, (predecessor, _) -> succeed(predecessor));
     trimmer.start();
-    standBy().start();
+    standBy();
+  }
+
+  /** Makes way for a standby, so that a planned stop goes unseen, and never takes over again. */
+  public CompletableFuture<Void> handOver() {
+    stopping = true;
+    List<String> others =
+        context.topology().active(Role.CONTROL).stream()
+            .map(Node::name)
+            .filter(node -> !node.equals(context.name()))
+            .toList();
+    return office == null
+        ? completedFuture(null)
+        : office.succession.handOver(others, "this node is stopping");
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -131,24 +146,33 @@ public final class Control {
     }
   }
 
-  private Standby standBy() {
+  private void standBy() {
     // Callers have been told that entries which never reached the store will not be applied.
     log.dropTail();
     office = null;
     standby = new Standby(context, log, store, this::takeOver);
-    return standby;
+    standby.start();
+  }
+
+  private CompletableFuture<Empty> succeed(String predecessor) {
+    if (stopping) {
+      throw Code.UNAVAILABLE.because("this node is stopping");
+    }
+    if (standby != null) {
+      standby.succeed(predecessor);
+    }
+    return completedFuture(Empty.getDefaultInstance());
   }
 
   private void takeOver(long epoch) {
+    if (stopping) {
+      return;
+    }
     standby = null;
     Term term = new Term(context, log, trimmer, store, epoch);
     term.onEnd(reason -> {
       LOG.info("No longer the sequencer of epoch {}: {}", epoch, reason.getMessage());
-      if (epoch == renewed) {
-        standBy().startAtOnce();
-      } else {
-        standBy().start();
-      }
+      standBy();
     });
     new Takeover(term, storeHorizon -> open(term, storeHorizon)).start();
   }
@@ -170,9 +194,9 @@ public final class Control {
 
   /** Whether this node is in office at {@code fence} or later. If earlier, it ends that term. */
   private boolean moveOnTo(long fence) {
-    if (office != null && office.epoch() < fence && office.epoch() != renewed) {
-      renewed = office.epoch();
-      office.admission.endTermGently("a routing replica needs a new epoch to count again");
+    if (office != null && office.epoch() < fence) {
+      office.succession.handOver(
+          List.of(context.name()), "a routing replica needs a new epoch to count again");
     }
     return office != null && office.epoch() >= fence;
   }

@@ -28,7 +28,7 @@ final class Drains {
   private final Term term;
   private final Nodes nodes;
   private final Placer placer;
-  private final Admission admission;
+  private final Succession succession;
   private final long mayResignNanos;
 
   /** The nodes that had no duty at the last review, and where the log ended then. */
@@ -36,8 +36,8 @@ final class Drains {
 
   private long lastAtReview;
 
-  Drains(Term term, Nodes nodes, Placer placer, Admission admission) {
-    this.admission = admission;
+  Drains(Term term, Nodes nodes, Placer placer, Succession succession) {
+    this.succession = succession;
     this.term = term;
     this.nodes = nodes;
     this.placer = placer;
@@ -122,7 +122,7 @@ final class Drains {
                     .call(successor.name(), FeedCalls.READ_SEQUENCER, read, TIMEOUT),
                 segment -> {
                   if (segment.getPublished() >= recent.getSequence()) {
-                    admission.endTermGently("this node is draining");
+                    succession.handOver(List.of(successor.name()), "this node is draining");
                   }
                 },
                 _ -> {}));

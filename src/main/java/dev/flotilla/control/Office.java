@@ -6,6 +6,7 @@ import dev.flotilla.wire.status.NodeStatus;
 /** What a node runs while it is the active sequencer. */
 final class Office {
   final Admission admission;
+  final Succession succession;
   final Accounts accounts;
   final Databases databases;
   final Moves moves;
@@ -23,12 +24,13 @@ final class Office {
     this.term = term;
     this.sequencer = sequencer;
     this.admission = new Admission(term, sequencer, operationsPerSecond);
+    this.succession = new Succession(term, admission);
     this.accounts = new Accounts(term, sequencer, chooser);
     this.moves = new Moves(term, sequencer);
     this.databases = new Databases(term, sequencer, chooser, moves);
     this.repairs = new Repairs(term, sequencer);
 
-    this.steward = new Steward(term, sequencer, census, policy, moves::move, admission);
+    this.steward = new Steward(term, sequencer, census, policy, moves::move, succession);
     this.scrubber = new Scrubber(term);
   }
 

@@ -11,12 +11,14 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Quorum;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A control node that waits for its turn. It keeps its log up to date from the sites, and they are
@@ -38,7 +40,11 @@ final class Standby {
   private final StoreQueue store;
   private final LongConsumer onTurn;
 
+  /** Null while a survey, or the step into office, is under way. */
+  private Loop.@Nullable Timer pause;
+
   private int vacantSurveys;
+  private String resigned = "";
   private String sequencer = "";
   private String obstacle = "";
 
@@ -54,13 +60,17 @@ final class Standby {
 
   void start() {
     long jitterNanos = context.random().nextLong(PERIOD.toNanos() / 4);
-    context.loop().schedule(PERIOD.plusNanos(jitterNanos), this::survey);
+    pause = context.loop().schedule(PERIOD.plusNanos(jitterNanos), this::survey);
   }
 
-  /** For a sequencer that has ended its term only to begin the next, and waits for nobody. */
-  void startAtOnce() {
+  /** Waits neither for its rank, nor for the sites to miss a sequencer that has just resigned. */
+  void succeed(String predecessor) {
+    resigned = predecessor;
     vacantSurveys = surveysToWait();
-    survey();
+    if (pause != null) {
+      pause.cancel();
+      survey();
+    }
   }
 
   /** The other node that is the sequencer now, or empty. */
@@ -74,6 +84,7 @@ final class Standby {
   }
 
   private void survey() {
+    pause = null;
     List<Node> replicas = quorums().replicas(context.topology());
     Futures.on(
         context.loop(),
@@ -99,7 +110,12 @@ final class Standby {
 
   private void consider(Survey survey) {
     sequencer =
-        survey.sequencers().filter(node -> !node.equals(context.name())).findFirst().orElse("");
+        survey
+            .sequencers()
+            .filter(node -> !node.equals(context.name()) && !node.equals(resigned))
+            .findFirst()
+            .orElse("");
+    resigned = "";
     if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
       waitBecause("");

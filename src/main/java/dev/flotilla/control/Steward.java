@@ -25,7 +25,7 @@ final class Steward {
       Census census,
       Policy policy,
       Relief.Mover mover,
-      Admission admission) {
+      Succession succession) {
     this.term = term;
     this.census = census;
     this.nodes = new Nodes(term, sequencer);
@@ -33,7 +33,7 @@ final class Steward {
     this.placer = new Placer(term, sequencer, census, policy);
     this.healer = new Healer(term, sequencer, census, policy);
     this.relief = new Relief(term, census, policy, mover, this::homeSite);
-    this.drains = new Drains(term, nodes, placer, admission);
+    this.drains = new Drains(term, nodes, placer, succession);
   }
 
   void start() {

@@ -15,6 +15,7 @@ import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.routing.ShardDirectory;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.session.Session;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.QuotaWatcher;
@@ -46,8 +47,8 @@ public final class Roles {
   private final NodeContext context;
   private final Services services;
   private final List<Consumer<NodeStatus.Builder>> describers = new ArrayList<>();
+  private final List<Supplier<CompletableFuture<Void>>> handOvers = new ArrayList<>();
   private @Nullable Edge edge;
-  private @Nullable Host host;
 
   private Roles(NodeContext context, Services services) {
     this.context = context;
@@ -87,9 +88,9 @@ public final class Roles {
     return status.build();
   }
 
-  /** Passes the leadership of this node's shards to others, so that a planned stop goes unseen. */
+  /** Passes whatever this node leads to others, so that a planned stop goes unseen. */
   public CompletableFuture<Void> handOver() {
-    return host == null ? CompletableFuture.completedFuture(null) : host.replicas().handOver();
+    return Futures.all(handOvers.stream().map(Supplier::get).toList());
   }
 
   private void startRouting() {
@@ -107,6 +108,7 @@ public final class Roles {
             services.catalogOperationsPerSecond(),
             services.placement());
     control.start();
+    handOvers.add(control::handOver);
     describers.add(control::describe);
   }
 
@@ -123,7 +125,7 @@ public final class Roles {
     }
     if (context.self().has(Role.HOST)) {
       Reporter reporter = new Reporter(context);
-      host =
+      Host host =
           new Host(
               context,
               services.sessions().get(),
@@ -135,6 +137,7 @@ public final class Roles {
               reporter,
               quotas);
       host.start();
+      handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
       describers.add(reporter::describe);
     }

@@ -9,6 +9,7 @@ import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingReplica;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.transport.Method;
@@ -51,6 +52,7 @@ final class CatalogRig {
   Account account;
 
   private final Map<String, Consumer<NodeStatus.Builder>> describers = new HashMap<>();
+  private final Map<String, Control> controlRoles = new HashMap<>();
   private final int operationsPerSecond;
 
   CatalogRig(long seed, Topology fleet, int operationsPerSecond) {
@@ -79,6 +81,7 @@ final class CatalogRig {
     if (context.self().has(Role.CONTROL)) {
       Control control = new Control(context, store, operationsPerSecond, POLICY);
       control.start();
+      controlRoles.put(context.name(), control);
       describers.put(context.name(), control::describe);
     }
     if (context.self().has(Role.ROUTING)) {
@@ -90,6 +93,19 @@ final class CatalogRig {
     if (context.self().has(Role.HOST)) {
       shards.serve(context);
     }
+  }
+
+  /** Stops a control node as SIGTERM does. */
+  void stop(String node) {
+    Machine machine = world.machine(node);
+    machine
+        .context()
+        .loop()
+        .execute(() ->
+            controlRoles
+                .get(node)
+                .handOver()
+                .thenRun(() -> world.after(Duration.ZERO, machine::crash)));
   }
 
   NodeStatus status(String node) {

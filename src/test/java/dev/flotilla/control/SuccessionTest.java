@@ -16,18 +16,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A routing replica that recovers needs a new epoch, which must leave no call in doubt. */
-class RenewalTest {
+/** A term that ends by plan leaves no call in doubt, and the next one begins at once. */
+class SuccessionTest {
   private static final Duration SLOW_SYNC = Duration.ofMillis(20);
   private static final Duration CALL_PERIOD = Duration.ofMillis(2);
 
   @Test
-  void theFirstControlNodeIsSoonBackInOffice() {
+  void theSequencerRenewsItsTermForAReplicaThatLostItsDisk() {
     assertRenews(CatalogRig.started());
   }
 
   @Test
-  void theSecondDoesNotWaitForTheFirst() {
+  void inThatTheSecondControlNodeDoesNotWaitForTheFirst() {
     CatalogRig rig = CatalogRig.started();
     Machine first = rig.world.machine(rig.controls.getFirst());
     first.powerLoss();
@@ -54,6 +54,22 @@ class RenewalTest {
     assertThat(failuresOfCreates(rig, 2_000)).containsOnly(Code.NOT_LEADER);
   }
 
+  @Test
+  void aSequencerThatStopsHandsOverToTheFirstStandbyThatIsUp() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 1, 3), 3_000).withAccount();
+    rig.replicas.forEach(replica -> rig.world.machine(replica).disk().setSyncTime(SLOW_SYNC));
+    assertThat(rig.sequencer()).isEqualTo(rig.controls.getFirst());
+    rig.world.machine(rig.controls.get(1)).crash();
+    rig.world.after(Duration.ofMillis(100), () -> rig.stop(rig.controls.getFirst()));
+    List<CompletableFuture<Database>> open = sendCreates(rig, 50);
+    rig.world.runFor(Duration.ofMillis(500));
+
+    assertThat(rig.findSequencer()).contains(rig.controls.getLast());
+    assertThat(rig.world.machine(rig.controls.getFirst()).isUp()).isFalse();
+    assertThat(open).allMatch(CompletableFuture::isDone);
+    assertThat(failures(rig, open)).isSubsetOf(Code.NOT_LEADER);
+  }
+
   static IntStream gapsInMillis() {
     return IntStream.rangeClosed(0, 25).map(step -> 20 * step);
   }
@@ -75,6 +91,13 @@ class RenewalTest {
   }
 
   private static List<Code> failuresOfCreates(CatalogRig rig, int count) {
+    List<CompletableFuture<Database>> creates = sendCreates(rig, count);
+    rig.runSeconds(4);
+    rig.awaitHealth();
+    return failures(rig, creates);
+  }
+
+  private static List<CompletableFuture<Database>> sendCreates(CatalogRig rig, int count) {
     String sequencer = rig.sequencer();
     List<CompletableFuture<Database>> creates = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -82,8 +105,10 @@ class RenewalTest {
           rig.call(sequencer, ControlCalls.CREATE_DATABASE, rig.creating("app-" + i).build()));
       rig.world.runFor(CALL_PERIOD);
     }
-    rig.runSeconds(4);
-    rig.awaitHealth();
+    return creates;
+  }
+
+  private static List<Code> failures(CatalogRig rig, List<CompletableFuture<Database>> creates) {
     return creates.stream()
         .filter(CompletableFuture::isCompletedExceptionally)
         .map(create -> rig.world.awaitFailure(create).code())
