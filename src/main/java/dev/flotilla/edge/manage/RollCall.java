@@ -1,12 +1,13 @@
 package dev.flotilla.edge.manage;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,19 +15,21 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Asks many nodes one question. Use it on the loop only.
  *
  * <p>A node that has yet to answer this edge must first be dialled, and hundreds of handshakes at
- * once would each take so long that healthy nodes counted as down. So those nodes take turns.
+ * once would each take so long that healthy nodes counted as down. So those nodes take turns. Only
+ * then are all asked, at once, because their answers are compared.
  */
 final class RollCall {
   private static final int DIALS_AT_ONCE = 64;
 
   /** TCP, TLS and the nodes' handshake. The transport gives up much sooner on a silent node. */
-  private static final Duration DIAL_TIME = Duration.ofSeconds(2);
+  private static final Duration DIAL_TIME = Duration.ofSeconds(3);
 
   private final Caller network;
   private final Set<String> answeredLast = new HashSet<>();
@@ -38,28 +41,42 @@ final class RollCall {
   /** The answers of the nodes that gave one in time. It does not fail. */
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> ask(
       List<String> nodes, Method<Q, A> method, Q request, Duration timeout) {
-    Map<String, A> answers = new TreeMap<>();
-    BiFunction<String, Duration, CompletableFuture<?>> call =
-        (node, patience) ->
-            network
-                .call(node, method, request, patience)
-                .thenAccept(answer -> answers.put(node, answer))
-                .handle((_, thrown) ->
-                    thrown == null ? answeredLast.add(node) : answeredLast.remove(node));
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    Queue<String> toDial = new ArrayDeque<>();
-    for (String node : nodes) {
-      if (answeredLast.contains(node)) {
-        calls.add(call.apply(node, timeout));
-      } else {
-        toDial.add(node);
-      }
-    }
-    for (int i = 0; i < DIALS_AT_ONCE; i++) {
-      calls.add(
-          Futures.whileTrue(
-              () -> !toDial.isEmpty(), () -> call.apply(toDial.remove(), timeout.plus(DIAL_TIME))));
-    }
-    return Futures.all(calls).thenApply(_ -> answers);
+    return dial(nodes)
+        .thenCompose(_ -> {
+          Map<String, A> answers = new TreeMap<>();
+          List<CompletableFuture<Void>> calls =
+              nodes.stream()
+                  .map(node ->
+                      call(node, method, request, timeout)
+                          .thenAccept(answer -> answers.put(node, answer)))
+                  .toList();
+          return Futures.all(calls).handle((_, _) -> answers);
+        });
+  }
+
+  private CompletableFuture<Void> dial(List<String> nodes) {
+    Queue<String> strangers = new ArrayDeque<>(nodes);
+    strangers.removeIf(answeredLast::contains);
+    Supplier<CompletableFuture<?>> dialNext =
+        () ->
+            call(strangers.remove(), NodeCalls.STATUS, Empty.getDefaultInstance(), DIAL_TIME)
+                .exceptionally(_ -> null);
+    return Futures.all(
+        Stream.generate(() -> Futures.whileTrue(() -> !strangers.isEmpty(), dialNext))
+            .limit(DIALS_AT_ONCE)
+            .toList());
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, Method<Q, A> method, Q request, Duration timeout) {
+    return network
+        .call(node, method, request, timeout)
+        .whenComplete((_, thrown) -> {
+          if (thrown == null) {
+            answeredLast.add(node);
+          } else {
+            answeredLast.remove(node);
+          }
+        });
   }
 }

@@ -13,8 +13,10 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Method;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -30,11 +32,18 @@ class RollCallTest {
   private final World world =
       new World(1, new Topology(List.of(new Topology.Node("e", "s", "r", Set.of(Role.EDGE)))));
   private final Set<String> dead = new HashSet<>();
+  private final Map<String, Long> lastAskedNanos = new HashMap<>();
   private final RollCall rollCall = new RollCall(new DistantNodes());
 
   @Test
   void firstCallReachesEveryNodeOfALargeFleet() {
     assertThat(ask()).containsExactlyInAnyOrderElementsOf(NODES);
+  }
+
+  @Test
+  void evenTheFirstAnswersAreOfOneMoment() {
+    ask();
+    assertThat(Set.copyOf(lastAskedNanos.values())).hasSize(1);
   }
 
   @Test
@@ -69,6 +78,7 @@ class RollCallTest {
     @Override
     public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
         String node, Method<Q, A> method, Q request, Duration timeout) {
+      lastAskedNanos.put(node, world.nanos());
       CompletableFuture<A> result = new CompletableFuture<>();
       world.after(timeout, () -> result.completeExceptionally(Code.UNREACHABLE.because("late")));
       if (!dead.contains(node)) {
