@@ -127,7 +127,7 @@ public final class Fleet {
         .ask(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
         .thenCompose(reports ->
             placements.thenCompose(
-                shards -> context.offload(() -> FleetStatus.of(topology, shards, reports))));
+                shards -> context.offload(() -> new Reports(topology, reports).status(shards))));
   }
 
   private CompletableFuture<List<String>> override(Placement shard) {

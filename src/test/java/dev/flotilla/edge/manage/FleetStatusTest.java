@@ -20,8 +20,7 @@ class FleetStatusTest {
   @Test
   void aFleetIsReadyWithASequencerAndLeadersEvenIfANodeIsDown() {
     FleetStatus status =
-        FleetStatus.of(
-            TOPOLOGY,
+        status(
             SHARDS,
             Map.of(
                 "a", leading(3, 1, 1000).setSequencerEpoch(1).setFeedSequence(9).build(),
@@ -37,8 +36,7 @@ class FleetStatusTest {
   @Test
   void eachReasonForNotBeingReadyIsGiven() {
     NodeStatus idle = NodeStatus.getDefaultInstance();
-    FleetStatus status =
-        FleetStatus.of(TOPOLOGY, SHARDS.subList(0, 1), Map.of("a", idle, "b", idle, "c", idle));
+    FleetStatus status = status(SHARDS.subList(0, 1), Map.of("a", idle, "b", idle, "c", idle));
     assertThat(status.ready()).isFalse();
     assertThat(status.stuck())
         .containsExactly(
@@ -53,5 +51,9 @@ class FleetStatusTest {
         .forEach(
             shard -> status.addReplicasBuilder().setShard(shard).setRole("leader").setTerm(term));
     return status;
+  }
+
+  private static FleetStatus status(List<Placement> shards, Map<String, NodeStatus> reports) {
+    return new Reports(TOPOLOGY, reports).status(shards);
   }
 }

@@ -1,0 +1,209 @@
+package dev.flotilla.edge.manage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.edge.manage.FleetStatus.NodeState;
+import dev.flotilla.edge.manage.FleetStatus.ReplicaState;
+import dev.flotilla.edge.manage.FleetStatus.ShardState;
+import dev.flotilla.edge.manage.FleetStatus.SiteState;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Puts the nodes' own reports together. */
+final class Reports {
+  private final Topology topology;
+  private final Map<String, NodeStatus> reports;
+  private final long head;
+
+  /** {@code reports} lacks the nodes that did not answer. */
+  Reports(Topology topology, Map<String, NodeStatus> reports) {
+    this.topology = topology;
+    this.reports = reports;
+    this.head = reports.values().stream().mapToLong(NodeStatus::getFeedSequence).max().orElse(0);
+  }
+
+  FleetStatus status(List<Placement> placements) {
+    Optional<String> sequencer = sequencer();
+    List<NodeState> nodes = nodes();
+    List<ShardState> shards = shards(placements);
+    List<String> obstacles = obstacles(sequencer.isPresent(), shards);
+    long lag =
+        nodes.stream()
+            .mapToLong(node -> Objects.requireNonNullElse(node.feedLag(), 0L))
+            .max()
+            .orElse(0);
+    return new FleetStatus(
+        obstacles.isEmpty(),
+        sequencer.orElse(null),
+        head,
+        lag,
+        stuck(obstacles),
+        sequencer.map(reports::get).<List<String>>map(NodeStatus::getChangesList).orElse(List.of()),
+        quarantined(),
+        LoadSummary.of(reports.values()),
+        sites(),
+        nodes,
+        shards);
+  }
+
+  /** The reports by node, in the topology's order. */
+  private Stream<Map.Entry<String, NodeStatus>> inOrder() {
+    return topology.nodes().stream()
+        .map(Topology.Node::name)
+        .filter(reports::containsKey)
+        .map(name -> Map.entry(name, requireNonNull(reports.get(name))));
+  }
+
+  private Optional<String> sequencer() {
+    return inOrder()
+        .filter(report -> report.getValue().hasSequencerEpoch())
+        .max(Comparator.comparingLong(report -> report.getValue().getSequencerEpoch()))
+        .map(Map.Entry::getKey);
+  }
+
+  private List<String> stuck(List<String> obstacles) {
+    List<String> stuck = new ArrayList<>(Reasons.fold(obstacles));
+    topology.nodes().stream()
+        .filter(node -> !reports.containsKey(node.name()))
+        .forEach(node -> stuck.add(node.name() + ": does not answer"));
+    inOrder()
+        .forEach(report ->
+            Reasons.fold(report.getValue().getStuckList())
+                .forEach(reason -> stuck.add(report.getKey() + ": " + reason)));
+    return stuck;
+  }
+
+  private List<NodeState> nodes() {
+    Stream<Topology.Node> drained =
+        topology.records().stream()
+            .filter(record -> record.getState() == NodeRecord.State.DRAINED)
+            .map(Topology.Node::of);
+    return Stream.concat(topology.nodes().stream(), drained).map(this::nodeState).toList();
+  }
+
+  private List<ShardState> shards(List<Placement> placements) {
+    Map<Integer, Map<String, ReplicaStatus>> replicas = new HashMap<>();
+    inOrder()
+        .forEach(report -> {
+          for (ReplicaStatus replica : report.getValue().getReplicasList()) {
+            replicas
+                .computeIfAbsent(replica.getShard(), _ -> new LinkedHashMap<>())
+                .put(report.getKey(), replica);
+          }
+        });
+    return placements.stream()
+        .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), Map.of())))
+        .toList();
+  }
+
+  private List<String> quarantined() {
+    return reports.values().stream()
+        .flatMap(report -> report.getQuarantinedList().stream())
+        .map(it ->
+            "%s (%s) crashed %s at %s"
+                .formatted(
+                    it.getId(),
+                    it.getName(),
+                    it.getCrashedNode(),
+                    Instant.ofEpochMilli(it.getCrashedAtMillis())))
+        .distinct()
+        .toList();
+  }
+
+  private List<SiteState> sites() {
+    return topology.nodes().stream()
+        .collect(
+            Collectors.groupingBy(Topology.Node::site, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(nodes ->
+            new SiteState(
+                nodes.getFirst().site(),
+                nodes.getFirst().region(),
+                LoadSummary.of(
+                    nodes.stream()
+                        .map(node -> reports.get(node.name()))
+                        .filter(Objects::nonNull)
+                        .toList())))
+        .toList();
+  }
+
+  /** What keeps the fleet from being ready. */
+  private static List<String> obstacles(boolean hasSequencer, List<ShardState> shards) {
+    List<String> obstacles = new ArrayList<>();
+    if (!hasSequencer) {
+      obstacles.add("no sequencer is active, so creates and deletes are refused");
+    }
+    for (String kind : List.of("ledger", "data")) {
+      if (shards.stream().noneMatch(shard -> shard.kind().equals(kind))) {
+        obstacles.add("no " + kind + " shard has been placed yet");
+      }
+    }
+    shards.stream()
+        .filter(shard -> shard.leader() == null)
+        .forEach(shard -> obstacles.add("shard " + shard.shard() + " has no leader within reach"));
+    return obstacles;
+  }
+
+  private NodeState nodeState(Topology.Node node) {
+    NodeStatus report = reports.get(node.name());
+    Long sequence = report != null && report.hasFeedSequence() ? report.getFeedSequence() : null;
+    return new NodeState(
+        node.name(),
+        node.site(),
+        node.region(),
+        node.roles().stream().sorted().map(Role::label).toList(),
+        Ascii.toLowerCase(topology.state(node.name()).name()),
+        report != null,
+        sequence,
+        sequence == null ? null : head - sequence,
+        report == null ? null : LoadSummary.of(List.of(report)));
+  }
+
+  /** A deposed leader may not know it yet, so the one of the highest term counts. */
+  private static ShardState shardState(Placement placement, Map<String, ReplicaStatus> replicas) {
+    Optional<Map.Entry<String, ReplicaStatus>> leader =
+        replicas.entrySet().stream()
+            .filter(replica -> replica.getValue().getRole().equals("leader"))
+            .max(Comparator.comparingLong(replica -> replica.getValue().getTerm()));
+    ReplicaStatus lead = leader.map(Map.Entry::getValue).orElse(ReplicaStatus.getDefaultInstance());
+    return new ShardState(
+        placement.getShard(),
+        Shards.isLedger(placement.getShard()) ? "ledger" : "data",
+        placement.getHomeSite(),
+        placement.getMembersList(),
+        leader.map(Map.Entry::getKey).orElse(null),
+        lead.getDatabases(),
+        lead.getBytes(),
+        Math.rint(lead.getRequestsPerSecond()),
+        replicas.entrySet().stream().map(it -> replicaState(it.getKey(), it.getValue())).toList());
+  }
+
+  private static ReplicaState replicaState(String node, ReplicaStatus replica) {
+    return new ReplicaState(
+        node,
+        replica.getRole(),
+        replica.getTerm(),
+        replica.getAppliedIndex(),
+        replica.getLogEntries(),
+        replica.getFeedCursor(),
+        replica.getDatabases());
+  }
+}
