@@ -56,6 +56,9 @@ public final class Control {
 
   private static final Duration RENEWAL_POLL = Duration.ofMillis(10);
 
+  /** Edges try this node until they find its heir, and a call cut off by the exit is in doubt. */
+  private static final Duration LINGER = Duration.ofSeconds(1);
+
   private final NodeContext context;
   private final CatalogLog log;
   private final Trimmer trimmer;
@@ -130,7 +133,10 @@ public final class Control {
             .toList();
     return office == null
         ? completedFuture(null)
-        : office.succession.handOver(others, "this node is stopping");
+        : office
+            .succession
+            .handOver(others, "this node is stopping")
+            .thenCompose(_ -> Futures.delay(context.loop(), LINGER));
   }
 
   public void describe(NodeStatus.Builder status) {

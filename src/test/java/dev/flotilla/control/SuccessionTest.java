@@ -65,9 +65,12 @@ class SuccessionTest {
     rig.world.runFor(Duration.ofMillis(500));
 
     assertThat(rig.findSequencer()).contains(rig.controls.getLast());
-    assertThat(rig.world.machine(rig.controls.getFirst()).isUp()).isFalse();
     assertThat(open).allMatch(CompletableFuture::isDone);
     assertThat(failures(rig, open)).isSubsetOf(Code.NOT_LEADER);
+    Machine stopping = rig.world.machine(rig.controls.getFirst());
+    assertThat(stopping.isUp()).as("it outlasts the edges' search for its heir").isTrue();
+    rig.runSeconds(1);
+    assertThat(stopping.isUp()).isFalse();
   }
 
   static IntStream gapsInMillis() {
