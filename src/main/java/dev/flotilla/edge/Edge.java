@@ -16,6 +16,7 @@ public final class Edge {
   private final NodeContext context;
   private final EdgeSettings settings;
   private final ShardClient shards;
+  private final DistantCalls distantCalls;
   private final Queries queries;
   private final Management management;
 
@@ -33,7 +34,8 @@ public final class Edge {
     this.context = context;
     this.settings = settings;
     this.shards = shards;
-    this.queries = new Queries(context, tokens, locator, accounts, shards);
+    this.distantCalls = new DistantCalls(context);
+    this.queries = new Queries(context, tokens, locator, accounts, shards.through(distantCalls));
     this.management =
         new Management(
             context,
@@ -55,6 +57,10 @@ public final class Edge {
 
   public ShardClient shards() {
     return shards;
+  }
+
+  DistantCalls distantCalls() {
+    return distantCalls;
   }
 
   public Queries queries() {

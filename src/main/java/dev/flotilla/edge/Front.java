@@ -25,7 +25,7 @@ public final class Front {
   public static List<Front> open(Edge edge, List<NodeContext> contexts) {
     Loop own = edge.context().loop();
     Shedder shedder =
-        new Shedder(own, contexts.getFirst().loop().equals(own), edge.shards()::distantCalls);
+        new Shedder(own, contexts.getFirst().loop().equals(own), edge.distantCalls()::count);
     Budget.Pool pool = new Budget.Pool(edge.context());
     return contexts.stream().map(context -> new Front(context, edge, shedder, pool)).toList();
   }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -48,30 +47,39 @@ public final class ShardClient {
   private final NodeContext context;
   private final Caller caller;
   private final Directory directory;
-  private final Map<Integer, String> leaders = new HashMap<>();
+  private final Map<Integer, String> leaders;
 
   /** By shard, the calls that have asked every member in vain. */
-  private final Map<Integer, Deque<Call<?, ?>>> waiting = new HashMap<>();
-
-  private final AtomicInteger distantCalls = new AtomicInteger();
+  private final Map<Integer, Deque<Call<?, ?>>> waiting;
 
   public ShardClient(NodeContext context, Directory directory) {
     this(context, context.network(), directory);
   }
 
   public ShardClient(NodeContext context, Caller caller, Directory directory) {
+    this(context, caller, directory, new HashMap<>(), new HashMap<>());
+  }
+
+  private ShardClient(
+      NodeContext context,
+      Caller caller,
+      Directory directory,
+      Map<Integer, String> leaders,
+      Map<Integer, Deque<Call<?, ?>>> waiting) {
     this.context = context;
     this.caller = caller;
     this.directory = directory;
+    this.leaders = leaders;
+    this.waiting = waiting;
   }
 
   public Directory directory() {
     return directory;
   }
 
-  /** How many calls are out in another region. Any thread may ask. */
-  public int distantCalls() {
-    return distantCalls.get();
+  /** A client that shares what this one learns, and sends through {@code other}. */
+  public ShardClient through(Caller other) {
+    return new ShardClient(context, other, directory, leaders, waiting);
   }
 
   /**
@@ -126,11 +134,6 @@ public final class ShardClient {
     Call<?, ?> scout = calls.remove();
     resume(shard, call -> call.isOutOfTime() || leaders.containsKey(shard));
     scout.resume();
-  }
-
-  private boolean isDistant(String node) {
-    return context.topology().isInService(node)
-        && !context.topology().node(node).region().equals(context.self().region());
   }
 
   private void onLeaderFound(int shard, String node) {
@@ -215,16 +218,10 @@ public final class ShardClient {
     private void send(String node) {
       sentNanos = context.loop().nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
-      boolean distant = isDistant(node);
-      if (distant) {
-        distantCalls.incrementAndGet();
-      }
+
       caller
           .call(node, method, request.apply(left), left)
           .whenComplete((answer, thrown) -> {
-            if (distant) {
-              distantCalls.decrementAndGet();
-            }
             if (thrown == null) {
               onLeaderFound(shard, node);
               result.complete(answer);
