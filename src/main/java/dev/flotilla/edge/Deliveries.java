@@ -11,6 +11,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
@@ -175,7 +176,7 @@ final class Deliveries {
     private void onSettled(Settlement settlement, Failure unknown) {
       long elapsed = loop.nanoTime() - sentNanos;
       if (settlement.getApplied().hasAnswer()) {
-        result.complete(settlement.getApplied().getAnswer());
+        result.complete(Records.parse(Answer.parser(), settlement.getApplied().getAnswer()));
       } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
         result.completeExceptionally(unknown);
       } else if (heavy) {

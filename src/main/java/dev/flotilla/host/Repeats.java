@@ -6,6 +6,7 @@ import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
@@ -77,7 +78,9 @@ final class Repeats {
   }
 
   private static Settlement answered(Answer answer) {
-    return Settlement.newBuilder().setApplied(Receipt.newBuilder().setAnswer(answer)).build();
+    return Settlement.newBuilder()
+        .setApplied(Receipt.newBuilder().setAnswer(answer.toByteString()))
+        .build();
   }
 
   private Settlement failed(Settle settle, Throwable thrown) {
@@ -94,6 +97,6 @@ final class Repeats {
           "a request with this Idempotency-Key has written, but was cut short or had an answer too"
               + " large to keep");
     }
-    return receipt.getAnswer();
+    return Records.parse(Answer.parser(), receipt.getAnswer());
   }
 }

@@ -30,7 +30,7 @@ public record Proposal(Commit commit, @Nullable Receipt receipt) {
       if (last && turn.outcome() instanceof Turn.Finished finished) {
         Answer answer = answerOf(finished);
         if (answer.getSerializedSize() <= MAX_ANSWER_BYTES) {
-          receipt.setAnswer(answer);
+          receipt.setAnswer(answer.toByteString());
         }
       }
       proposals.add(new Proposal(commit, commit.getMore() ? null : receipt.build()));

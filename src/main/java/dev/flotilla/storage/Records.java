@@ -1,6 +1,7 @@
 package dev.flotilla.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,12 @@ public final class Records {
     }
   }
 
+  /** The result's fields of bytes are views of {@code bytes}, and not copies. */
   public static <T> T parse(Parser<T> parser, ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
     try {
-      return parser.parseFrom(bytes);
+      return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a logged record does not parse", e);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Settle;
@@ -20,7 +21,7 @@ class RepeatsTest extends OneDatabase {
     world.machine("a").crash();
     world.runFor(Duration.ofSeconds(3));
 
-    assertThat(settle(write).getApplied().getAnswer()).isEqualTo(first);
+    assertThat(settle(write).getApplied().getAnswer()).isEqualTo(first.toByteString());
   }
 
   @Test
@@ -63,7 +64,8 @@ class RepeatsTest extends OneDatabase {
     Query.Builder write = rig.open(database, INSERT, "BEGIN");
     rig.run(write);
 
-    String baton = settle(write).getApplied().getAnswer().getBaton();
+    String baton =
+        Records.parse(Answer.parser(), settle(write).getApplied().getAnswer()).getBaton();
     var next = rig.send(rig.query(database, INSERT).setBaton(baton));
     assertThat(world.awaitFailure(next).code()).isEqualTo(Code.STREAM_EXPIRED);
   }
