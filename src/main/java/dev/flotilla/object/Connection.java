@@ -4,6 +4,7 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.session.Backing;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.pages.Revision;
+import java.lang.foreign.MemorySegment;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +41,9 @@ final class Connection implements Backing {
   }
 
   @Override
-  public byte[] read(int page) {
+  public void read(int page, MemorySegment into) {
     try {
-      return pages.read(page, snapshot.getVersion());
+      pages.read(page, snapshot.getVersion(), into);
     } catch (DamagedPageException damage) {
       throw engine.noteDamage(damage);
     }

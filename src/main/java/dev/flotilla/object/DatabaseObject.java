@@ -31,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseObject {
   private static final int MAX_REQUESTS = 1_024;
 
-  /**
-   * A turn that changed more pages than this has the engine free them as soon as they are stored.
-   */
-  private static final int FEW_PAGES = 8;
-
   /** Left for replicating a commit, and for the answer's way back. */
   private static final long REPLY_MILLIS = 2_000;
 
@@ -59,9 +54,11 @@ public final class DatabaseObject {
     this.node = node;
     this.home = home;
     this.database = database;
-    this.gate = new OutputGate(home, head.getVersion(), node.backlogBytes);
+    UnstoredPages unstored = new UnstoredPages(head.getVersion());
+    this.gate = new OutputGate(home, unstored, node.backlogBytes);
     this.engine =
-        new Engine(node, this, new WorkingCopy(reader, head, node.cache), gate.progress());
+        new Engine(
+            node, this, new WorkingCopy(reader, head, node.cache, unstored), gate.progress());
     this.parked = new ParkedRequests(node.context, engine);
     this.idleStreams = new IdleStreams(node);
   }
@@ -214,9 +211,6 @@ public final class DatabaseObject {
       long first = turn.commits().getFirst().getRevision().getVersion();
       request.firstCommit = Math.min(request.firstCommit, first);
       gate.submit(Proposal.of(turn));
-      if (turn.commits().size() > 1 || turn.commits().getFirst().getPagesCount() > FEW_PAGES) {
-        gate.hold(turn.headVersion(), engine::poke);
-      }
     }
     parked.remove(request);
     switch (turn.outcome()) {

@@ -83,7 +83,7 @@ final class Engine {
     });
   }
 
-  /** Lets go of stored commits, and looks at the parked requests again. */
+  /** Looks at the parked requests again. */
   void poke() {
     post(() -> {
       long now = node.context.loop().nanoTime();
@@ -165,7 +165,7 @@ final class Engine {
         return;
       }
       try {
-        pages.markStored(progress.storedVersion());
+
         task.run();
         resumeParked();
         resumeStale();

@@ -25,15 +25,9 @@ final class OutputGate {
   static final class Progress {
     private final AtomicLong backlog = new AtomicLong();
     private final AtomicLong nodeBacklog;
-    private volatile long storedVersion;
 
-    private Progress(long storedVersion, AtomicLong nodeBacklog) {
-      this.storedVersion = storedVersion;
+    private Progress(AtomicLong nodeBacklog) {
       this.nodeBacklog = nodeBacklog;
-    }
-
-    long storedVersion() {
-      return storedVersion;
     }
 
     /** Whether to take another write. */
@@ -55,6 +49,7 @@ final class OutputGate {
   private record Held(long version, Runnable release) {}
 
   private final Home home;
+  private final UnstoredPages unstored;
   private final Progress progress;
   private final Deque<Proposal> unsent = new ArrayDeque<>(1);
   private final Deque<Held> held = new ArrayDeque<>(1);
@@ -62,9 +57,10 @@ final class OutputGate {
   private boolean closed;
   private Runnable whenDrained = () -> {};
 
-  OutputGate(Home home, long storedVersion, AtomicLong nodeBacklog) {
+  OutputGate(Home home, UnstoredPages unstored, AtomicLong nodeBacklog) {
     this.home = home;
-    this.progress = new Progress(storedVersion, nodeBacklog);
+    this.unstored = unstored;
+    this.progress = new Progress(nodeBacklog);
   }
 
   Progress progress() {
@@ -81,7 +77,7 @@ final class OutputGate {
 
   /** Runs {@code release} once {@code version} is stored. Versions must come in rising order. */
   void hold(long version, Runnable release) {
-    if (version <= progress.storedVersion) {
+    if (version <= unstored.storedVersion()) {
       release.run();
     } else {
       held.addLast(new Held(version, release));
@@ -122,9 +118,9 @@ final class OutputGate {
       }
     } else if (stored) {
       if (!commit.getMore()) {
-        progress.storedVersion = commit.getRevision().getVersion();
+        unstored.markStored(commit.getRevision().getVersion());
       }
-      while (!held.isEmpty() && held.getFirst().version() <= progress.storedVersion) {
+      while (!held.isEmpty() && held.getFirst().version() <= unstored.storedVersion()) {
         held.removeFirst().release().run();
       }
       send();

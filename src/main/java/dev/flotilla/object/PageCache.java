@@ -38,6 +38,11 @@ final class PageCache {
     return setOf(owner, number).get(owner, number);
   }
 
+  /** Copies the page out, unless it is missing or newer than {@code version}. */
+  boolean copy(long owner, int number, long version, MemorySegment into) {
+    return setOf(owner, number).copy(owner, number, version, into);
+  }
+
   void put(long owner, int number, Page page) {
     setOf(owner, number).put(owner, number, page);
   }
@@ -66,6 +71,16 @@ final class PageCache {
       usedWays |= 1 << way;
       byte[] bytes = slot(way).toArray(JAVA_BYTE);
       return new Page(versions[way], bytes, chainCosts[way], inherited[way]);
+    }
+
+    synchronized boolean copy(long owner, int number, long version, MemorySegment into) {
+      int way = find(owner, number);
+      if (way < 0 || versions[way] > version) {
+        return false;
+      }
+      usedWays |= 1 << way;
+      into.copyFrom(slot(way));
+      return true;
     }
 
     synchronized void put(long owner, int number, Page page) {

@@ -1,5 +1,7 @@
 package dev.flotilla.object;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -8,10 +10,9 @@ import dev.flotilla.pages.Volumes;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Revision;
-import java.util.ArrayDeque;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,27 +29,23 @@ final class WorkingCopy {
 
   private static final byte[] UNKNOWN = {};
 
-  private record Unstored(long version, Map<Integer, Page> pages) {}
-
   private final PageReader reader;
   private final PageCache cache;
   private final long owner;
 
-  /** Oldest first. */
-  private final Deque<Unstored> unstored = new ArrayDeque<>(2);
+  private final UnstoredPages unstored;
 
   private Revision head;
-  private long storedVersion;
 
   /** The head's. SQLite looks at it in every transaction. */
   private byte[] header = UNKNOWN;
 
-  WorkingCopy(PageReader reader, Revision head, PageCache cache) {
+  WorkingCopy(PageReader reader, Revision head, PageCache cache, UnstoredPages unstored) {
     this.reader = reader;
     this.cache = cache;
     this.owner = cache.newOwner();
     this.head = head;
-    this.storedVersion = head.getVersion();
+    this.unstored = unstored;
   }
 
   Revision head() {
@@ -56,15 +53,16 @@ final class WorkingCopy {
   }
 
   /** A page as SQLite must see it. */
-  byte[] read(int number, long version) {
-    if (number != 1) {
-      return stored(number, version).bytes();
+  void read(int number, long version, MemorySegment into) {
+    if (!cache.copy(owner, number, version, into)) {
+      into.copyFrom(MemorySegment.ofArray(load(number, version).bytes()));
     }
-    byte[] first = Header.addToCounters(stored(1, version).bytes(), version);
-    if (version == head.getVersion()) {
-      header = Arrays.copyOf(first, Header.END);
+    if (number == 1) {
+      Header.addToCounters(into, version);
+      if (version == head.getVersion() && header.length == 0) {
+        header = into.asSlice(0, Header.END).toArray(JAVA_BYTE);
+      }
     }
-    return first;
   }
 
   /** The start of page 1, or nothing if the page would have to be read. */
@@ -74,14 +72,7 @@ final class WorkingCopy {
 
   private Page stored(int number, long version) {
     Page cached = cache.get(owner, number);
-    if (cached != null && cached.version() <= version) {
-      return cached;
-    }
-    Page page = load(number, version);
-    if (version == head.getVersion()) {
-      cache.put(owner, number, page);
-    }
-    return page;
+    return cached != null && cached.version() <= version ? cached : load(number, version);
   }
 
   /** Moves the head on, and gives the log entries that do the same on every replica. */
@@ -105,7 +96,7 @@ final class WorkingCopy {
       changes.add(rewrite(number, null, bytes, pages));
     }
     byte[] first = pageCount == 0 ? ZEROS : written.get(1);
-    int freePages = Header.freePages(first != null ? first : read(1, head.getVersion()));
+    int freePages = Header.freePages(first != null ? first : stored(1, head.getVersion()).bytes());
 
     // Nothing has changed up to here, so a damaged page has left the copy as it was.
     Commit.Builder commit = Commit.newBuilder().setLayer(reader.layer()).setFamily(reader.family());
@@ -116,28 +107,21 @@ final class WorkingCopy {
         .setPagesInUse(pageCount - freePages);
     head = Volumes.stamp(commit, head, nowMillis).getRevision();
     header = written.containsKey(1) ? Arrays.copyOf(written.get(1), Header.END) : UNKNOWN;
-    unstored.addLast(new Unstored(version, pages));
+    unstored.add(version, pages);
     pages.forEach((number, page) -> cache.put(owner, number, page));
     return split(commit, changes, rows);
   }
 
-  /** The store now holds every commit up to {@code version}. */
-  void markStored(long version) {
-    storedVersion = version;
-    while (!unstored.isEmpty() && unstored.getFirst().version() <= version) {
-      unstored.removeFirst();
-    }
-  }
-
   private Page load(int number, long version) {
-    for (Unstored commit : unstored.reversed()) {
-      Page page = commit.version() <= version ? commit.pages().get(number) : null;
-      if (page != null) {
-        return page;
-      }
+    Page page = unstored.find(number, version);
+    if (page == null) {
+      // Above the stored version there may be parts of an earlier leader's unfinished commit.
+      page = reader.read(number, Math.min(version, unstored.storedVersion()));
     }
-    // Above the stored version there may be parts of an earlier leader's unfinished commit.
-    return reader.read(number, Math.min(version, storedVersion));
+    if (version == head.getVersion()) {
+      cache.put(owner, number, page);
+    }
+    return page;
   }
 
   /**

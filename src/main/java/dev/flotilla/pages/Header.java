@@ -1,7 +1,10 @@
 package dev.flotilla.pages;
 
 import com.google.protobuf.ByteString;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** The fields that matter here of the header with which SQLite begins page 1. */
@@ -16,6 +19,9 @@ public final class Header {
   private static final int LAST_WRITER = 92;
   private static final int WRITER_VERSION = 96;
   public static final int END = 100;
+
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   private Header() {}
 
@@ -37,9 +43,15 @@ public final class Header {
 
   /** A copy of page 1, with both counts of its commits raised by {@code amount}. */
   public static byte[] addToCounters(byte[] page, long amount) {
-    ByteBuffer copy = ByteBuffer.wrap(page.clone());
-    copy.putInt(CHANGE_COUNTER, copy.getInt(CHANGE_COUNTER) + (int) amount);
-    return copy.putInt(LAST_WRITER, copy.getInt(LAST_WRITER) + (int) amount).array();
+    byte[] copy = page.clone();
+    addToCounters(MemorySegment.ofArray(copy), amount);
+    return copy;
+  }
+
+  /** The same, in place. */
+  public static void addToCounters(MemorySegment page, long amount) {
+    page.set(INT, CHANGE_COUNTER, page.get(INT, CHANGE_COUNTER) + (int) amount);
+    page.set(INT, LAST_WRITER, page.get(INT, LAST_WRITER) + (int) amount);
   }
 
   /** All of the header but what changes with the data. It changes with the schema. */

@@ -24,6 +24,12 @@ final class PageCodec {
   private static final int RUN_HEADER_BYTES = 2 * Short.BYTES;
   private static final byte[] ZEROS = new byte[Page.BYTES];
 
+  /**
+   * A run ends only at a gap as long as a run's header, so no record is longer than a single run.
+   */
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[HEADER_BYTES + RUN_HEADER_BYTES + Page.BYTES]);
+
   private PageCodec() {}
 
   static byte[] image(int number, byte[] page) {
@@ -66,8 +72,7 @@ final class PageCodec {
   }
 
   private static byte[] encode(byte format, int number, byte[] before, byte[] after) {
-    // A run ends only at a gap as long as a run's header, so no record is longer than a single run.
-    ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + RUN_HEADER_BYTES + Page.BYTES);
+    ByteBuffer record = ByteBuffer.wrap(SCRATCH.get());
     record.position(FORMAT_OFFSET).put(format).putInt(checksum(number, after));
     int end = 0;
     int skipped;

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.pages.Page;
+import java.lang.foreign.MemorySegment;
 import java.util.SortedMap;
 
 /**
@@ -25,8 +26,16 @@ public interface Backing {
   /** The length of the snapshot; 0 for a database that has never been written. */
   int pageCount();
 
-  /** A page of the snapshot. An unchecked exception fails the statement with an I/O error. */
-  byte[] read(int page);
+  /**
+   * Copies a page of the snapshot. An unchecked exception fails the statement with an I/O error.
+   */
+  void read(int page, MemorySegment into);
+
+  default byte[] read(int page) {
+    byte[] bytes = new byte[PAGE_BYTES];
+    read(page, MemorySegment.ofArray(bytes));
+    return bytes;
+  }
 
   /** The snapshot's page 1, at least as far as the end of SQLite's header. */
   default byte[] header() {

@@ -58,8 +58,6 @@ final class DatabaseFile implements VfsFile {
    */
   private boolean cacheIsSuspect;
 
-  private long pagesTransferred;
-
   DatabaseFile(Backing backing, Gate gate, Allowance allowance, long databaseBytes) {
     this.backing = backing;
     this.gate = gate;
@@ -138,7 +136,10 @@ final class DatabaseFile implements VfsFile {
     }
     if (bytes == PAGE_BYTES) {
       gate.beforeRead();
-      pagesTransferred++;
+      if (number <= backing.pageCount() && !staged.containsKey(number)) {
+        backing.read(number, into);
+        return bytes;
+      }
     }
     byte[] page = offset + bytes <= Header.END ? header() : page(number);
     MemorySegment.copy(page, (int) (offset % PAGE_BYTES), into, JAVA_BYTE, 0, bytes);
@@ -171,7 +172,6 @@ final class DatabaseFile implements VfsFile {
     }
     staged.put(number, from.toArray(JAVA_BYTE));
     pageCount = Math.max(pageCount, number);
-    pagesTransferred++;
   }
 
   @Override
@@ -292,11 +292,6 @@ final class DatabaseFile implements VfsFile {
   /** Whether the write lock was last refused because of a newer commit, not another writer. */
   boolean snapshotWasStale() {
     return snapshotIsStale;
-  }
-
-  /** The pages read and written so far, which bounds what SQLite has added to its cache. */
-  long pagesTransferred() {
-    return pagesTransferred;
   }
 
   @Override

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * client's own ROLLBACK.
  */
 final class Runner {
-  /** An idle connection drops its cached pages once it may hold more than this many. */
-  private static final int IDLE_PAGES = 8;
+  /** An idle connection drops its cached pages once it has grown by this much. */
+  private static final int IDLE_BYTES = 9 * Backing.PAGE_BYTES;
 
   private final Limits limits;
   private final Sandbox sandbox;
@@ -35,7 +35,9 @@ final class Runner {
   private final Compiler compiler;
   private final Tally tally = new Tally();
   private @Nullable SqlFailure lost;
-  private long pagesAtLastRelease;
+
+  /** The least memory that it has had since it last dropped its pages. */
+  private long leanBytes;
 
   Runner(Sessions.Shared shared, Sandbox sandbox) {
     this.limits = shared.limits();
@@ -217,9 +219,9 @@ final class Runner {
 
   /** Sheds memory at the end of a pipeline. The Backing has the pages cached anyway. */
   void rest() {
-    if (file.pagesTransferred() - pagesAtLastRelease > IDLE_PAGES && connection.isAutocommit()) {
-      connection.releaseMemory();
-      pagesAtLastRelease = file.pagesTransferred();
+    leanBytes = Math.min(leanBytes, sandbox.memoryBytes());
+    if (sandbox.memoryBytes() - leanBytes > IDLE_BYTES && connection.isAutocommit()) {
+      dropCachedPages();
     }
   }
 
@@ -262,6 +264,7 @@ final class Runner {
 
   void dropCachedPages() {
     connection.releaseMemory();
+    leanBytes = sandbox.memoryBytes();
   }
 
   long heapBytes() {

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.pages.Page;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,19 @@ class PageCacheTest {
       cache.put(owner, number, last.get(name));
     }
     assertThat(hits).isBetween(1_500, 3_000);
+  }
+
+  @Test
+  void copiesAPageOnlyForASnapshotThatSeesIt() {
+    long owner = cache.newOwner();
+    Page page = page(7);
+    cache.put(owner, 2, page);
+    byte[] copy = new byte[Page.BYTES];
+
+    assertThat(cache.copy(owner, 2, 6, MemorySegment.ofArray(copy))).isFalse();
+    assertThat(cache.copy(owner, 3, 7, MemorySegment.ofArray(copy))).isFalse();
+    assertThat(cache.copy(owner, 2, 7, MemorySegment.ofArray(copy))).isTrue();
+    assertThat(copy).isEqualTo(page.bytes());
   }
 
   @Test

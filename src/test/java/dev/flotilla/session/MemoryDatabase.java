@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -55,11 +56,11 @@ final class MemoryDatabase {
     }
 
     @Override
-    public byte[] read(int page) {
+    public void read(int page, MemorySegment into) {
       if (unreadable && page > 1) {
         throw new IllegalStateException("page " + page + " is damaged on purpose");
       }
-      return snapshot.get(page - 1);
+      into.copyFrom(MemorySegment.ofArray(snapshot.get(page - 1)));
     }
 
     @Override

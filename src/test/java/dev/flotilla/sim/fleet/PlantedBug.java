@@ -38,7 +38,7 @@ enum PlantedBug {
       "getSentNanos() + 4 * Timing.LEASE_NANOS"),
   RESTART_FORGETS_LEASE(
       "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
-  OUTPUT_GATE_IS_OPEN("object/OutputGate", "if (version <= progress.storedVersion)", "if (true)"),
+  OUTPUT_GATE_IS_OPEN("object/OutputGate", "if (version <= unstored.storedVersion())", "if (true)"),
   READS_PASS_THE_GATE(
       "object/DatabaseObject",
       "gate.hold(turn.headVersion(), () -> confirm(",
