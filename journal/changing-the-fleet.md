@@ -28,3 +28,16 @@ All but the chosen ones were only reasoned about.
   removed, and added it again. Requests now carry the file's revision.
 - The healer sent shards its wishes with no version, and forgot the newcomer of a change that it had redirected. Neither
   mattered while nodes stayed. With drains, either could leave a vote on a node that is declared safe to stop. Both were found by reading.
+
+## Upgrades under systemd
+
+The manual's steps were followed in a Debian 12 container that ran systemd and PostgreSQL: five nodes from the archive, with TLS, each restarted in turn
+under `flotilla check` at 100 transactions a second. Each run made about 75,000 operations.
+
+| From; to | Verdict | What it showed |
+|---|---|---|
+| def9ed3; e2266b8 | Failed: six 401s for a new group token | The new replicas show a rotation only once it is announced, and the old sequencer acknowledged it sooner. No message had changed, only its meaning. Between releases, such a change needs a new version of the protocol, or two steps. |
+| e2266b8; 556dfc7 | Passed | Stopping an old sequencer gave 503 for over a second, and six 504s. |
+| 556dfc7, restarted | Passed | It now handed over in 0.25 s, but exited while edges were still trying it: one 504. |
+| 556dfc7; 5db5ca9 | Passed | |
+| 5db5ca9, restarted | Passed | It stays a second longer, and no call got 5xx. |
