@@ -2,6 +2,7 @@
 import "./hostile/sql.js";
 import "./hostile/files.js";
 import "./hostile/requests.js";
+import "./hostile/large.js";
 import "./hostile/connections.js";
 import "./hostile/stranger.js";
 import "./hostile/afterward.js";

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { describe, it } from "node:test";
+import type { Database } from "../support/account.js";
 import { assertError, call } from "../support/http.js";
 import { frame, Raw } from "../support/raw.js";
 import { eventually, times } from "../support/wait.js";
@@ -98,23 +99,23 @@ describe("a slow client", () => {
   });
 
   const blob = { sql: "SELECT zeroblob(8000000), zeroblob(8000000)" };
-  const hoarders: Record<string, () => Promise<Raw>> = {
-    "half-sent bodies": async () => {
-      const raw = await Raw.pipeline(database, 15 * MIB);
+  const hoarders: Record<string, (own: Database) => Promise<Raw>> = {
+    "half-sent bodies": async (own) => {
+      const raw = await Raw.pipeline(own, 15 * MIB);
       await raw.send(" ".repeat(14 * MIB));
       return raw;
     },
-    "unread answers": async () => {
+    "unread answers": async (own) => {
       const body = JSON.stringify({
         requests: [{ type: "execute", stmt: blob }, { type: "close" }],
       });
-      const raw = await Raw.pipeline(database, body.length);
+      const raw = await Raw.pipeline(own, body.length);
       raw.socket.pause();
       await raw.send(body);
       return raw;
     },
-    "SQL stored on WebSockets": async () => {
-      const raw = await Raw.webSocket(database);
+    "SQL stored on WebSockets": async (own) => {
+      const raw = await Raw.webSocket(own);
       const request = { type: "store_sql", sql_id: 1, sql: " ".repeat(14 * MIB) };
       await raw.send(frame(JSON.stringify({ type: "request", request_id: 1, request })));
       return raw;
@@ -128,7 +129,8 @@ describe("a slow client", () => {
       const raws: Raw[] = [];
       await besideNeighbour(async () => {
         await eventually(async () => {
-          raws.push(await hoard());
+          // Each has an account of its own, since one account's ration would slow it down.
+          raws.push(await hoard(await cluster.newDatabase()));
           assert.ok((await node.metric("flotilla_edge_held_bytes")) >= 112 * MIB);
         });
         const large = Array<Uint8Array>(2).fill(new Uint8Array(5 * MIB));

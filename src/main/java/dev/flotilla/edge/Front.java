@@ -1,9 +1,11 @@
 package dev.flotilla.edge;
 
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Ration;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,7 @@ public final class Front {
   private final Budget budget;
   private final Queries queries;
   private final Shedder shedder;
+  private final Ration ration;
   private final QueryMeter meter;
 
   /** One for each of {@code contexts}, whose loops serve clients. They share all limits. */
@@ -26,11 +29,15 @@ public final class Front {
     Loop own = edge.context().loop();
     Shedder shedder =
         new Shedder(own, contexts.getFirst().loop().equals(own), edge.distantCalls()::count);
+    Ration ration = new Ration(own::nanoTime, Runtime.getRuntime().availableProcessors());
     Budget.Pool pool = new Budget.Pool(edge.context());
-    return contexts.stream().map(context -> new Front(context, edge, shedder, pool)).toList();
+    return contexts.stream()
+        .map(context -> new Front(context, edge, shedder, pool, ration))
+        .toList();
   }
 
-  private Front(NodeContext context, Edge edge, Shedder shedder, Budget.Pool pool) {
+  private Front(NodeContext context, Edge edge, Shedder shedder, Budget.Pool pool, Ration ration) {
+    this.ration = ration;
     this.context = context;
     this.bridge = new Bridge(context.loop(), edge.context().loop());
     this.budget = new Budget(context, pool);
@@ -57,9 +64,15 @@ public final class Front {
     return queries.authorize(token, address);
   }
 
+  /** For one request, before it is read. */
+  public Intake intake(long account) {
+    return new Intake(ration, account);
+  }
+
   /** As {@link Queries#run}, unless the node has no time for it. */
   public CompletableFuture<Queries.Result> run(
       Queries.Access access, String baton, List<StreamRequest> requests, Queries.Caller caller) {
+    ration.onQuery(access.grant().getAccount(), context.loop().nanoTime());
     Supplier<CompletableFuture<Queries.Result>> query =
         () -> bridge.call(() -> queries.run(access, baton, requests, caller));
     // A stream that is open may hold a lock, so it is let through to finish.

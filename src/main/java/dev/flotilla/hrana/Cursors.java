@@ -55,7 +55,7 @@ public final class Cursors {
     return Iterators.concat(
         only(CursorEntry.newBuilder().setStepBegin(begin)),
         Iterators.transform(
-            result.getRowsList().iterator(), row -> CursorEntry.newBuilder().setRow(row).build()),
+            ResultRows.of(result).iterator(), row -> CursorEntry.newBuilder().setRow(row).build()),
         only(CursorEntry.newBuilder().setStepEnd(end)));
   }
 

@@ -6,6 +6,7 @@ import dev.flotilla.wire.hrana.CursorRequest;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 
@@ -26,9 +27,10 @@ public interface Encoding {
   /**
    * Spells the {@code results} of {@code requests}. An empty baton says that the stream is over.
    */
-  byte[] writePipeline(String baton, List<StreamRequest> requests, List<StreamResult> results);
+  void writePipeline(
+      OutputStream body, String baton, List<StreamRequest> requests, List<StreamResult> results);
 
-  byte[] writeCursor(String baton, Iterator<CursorEntry> entries);
+  void writeCursor(OutputStream body, String baton, Iterator<CursorEntry> entries);
 
   ClientMessage readMessage(ByteString frame);
 

@@ -9,8 +9,8 @@ import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
@@ -45,39 +45,43 @@ public final class JsonEncoding implements Encoding {
   }
 
   @Override
-  public byte[] writePipeline(
-      String baton, List<StreamRequest> requests, List<StreamResult> results) {
-    return write((out, json) -> {
-      beginBody(out, baton);
-      out.writeArrayFieldStart("results");
-      for (int i = 0; i < results.size(); i++) {
-        StreamResult result = results.get(i);
-        if (result.hasOk()) {
-          json.begin("ok");
-          out.writeFieldName("response");
-          json.response(requests.get(i), result.getOk());
-        } else {
-          json.begin("error");
-          json.errorField(result.getError());
-        }
-        out.writeEndObject();
-      }
-      out.writeEndArray();
-      out.writeEndObject();
-    });
+  public void writePipeline(
+      OutputStream body, String baton, List<StreamRequest> requests, List<StreamResult> results) {
+    write(
+        body,
+        (out, json) -> {
+          beginBody(out, baton);
+          out.writeArrayFieldStart("results");
+          for (int i = 0; i < results.size(); i++) {
+            StreamResult result = results.get(i);
+            if (result.hasOk()) {
+              json.begin("ok");
+              out.writeFieldName("response");
+              json.response(requests.get(i), result.getOk());
+            } else {
+              json.begin("error");
+              json.errorField(result.getError());
+            }
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+          out.writeEndObject();
+        });
   }
 
   @Override
-  public byte[] writeCursor(String baton, Iterator<CursorEntry> entries) {
-    return write((out, json) -> {
-      beginBody(out, baton);
-      out.writeEndObject();
-      out.writeRaw('\n');
-      while (entries.hasNext()) {
-        json.entry(entries.next());
-        out.writeRaw('\n');
-      }
-    });
+  public void writeCursor(OutputStream body, String baton, Iterator<CursorEntry> entries) {
+    write(
+        body,
+        (out, json) -> {
+          beginBody(out, baton);
+          out.writeEndObject();
+          out.writeRaw('\n');
+          while (entries.hasNext()) {
+            json.entry(entries.next());
+            out.writeRaw('\n');
+          }
+        });
   }
 
   @Override
@@ -87,7 +91,10 @@ public final class JsonEncoding implements Encoding {
 
   @Override
   public byte[] writeMessage(ServerMessage message) {
-    return write((out, json) -> JsonMessages.write(out, json, message));
+    // It grows without copying what it has.
+    ByteString.Output frame = ByteString.newOutput();
+    write(frame, (out, json) -> JsonMessages.write(out, json, message));
+    return frame.toByteString().toByteArray();
   }
 
   private static PipelineRequest pipeline(JsonInput in) throws IOException {
@@ -122,13 +129,11 @@ public final class JsonEncoding implements Encoding {
     out.writeNullField("base_url");
   }
 
-  private static byte[] write(Text text) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private static void write(OutputStream bytes, Text text) {
     try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
       text.write(out, new JsonResults(out));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
   }
 }

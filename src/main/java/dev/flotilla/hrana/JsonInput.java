@@ -1,5 +1,7 @@
 package dev.flotilla.hrana;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -9,9 +11,11 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +38,10 @@ final class JsonInput {
   }
 
   private final JsonParser parser;
+  private final @Nullable LongStrings longStrings;
 
-  private JsonInput(JsonParser parser) {
+  private JsonInput(JsonParser parser, @Nullable LongStrings longStrings) {
+    this.longStrings = longStrings;
     this.parser = parser;
   }
 
@@ -44,7 +50,7 @@ final class JsonInput {
       if (parser.nextToken() == null) {
         throw Code.BAD_REQUEST.because("the request is empty; expected a JSON object");
       }
-      T value = reader.read(new JsonInput(parser));
+      T value = reader.read(new JsonInput(parser, LongStrings.in(text)));
       if (parser.nextToken() != null) {
         throw Code.BAD_REQUEST.because("the request goes on after its JSON object");
       }
@@ -84,6 +90,10 @@ final class JsonInput {
 
   String string() throws IOException {
     expect(parser.hasToken(JsonToken.VALUE_STRING), "a string");
+    ByteBuffer utf8 = longString();
+    if (utf8 != null) {
+      return UnsafeByteOperations.unsafeWrap(utf8).toStringUtf8();
+    }
     String text = parser.getText();
     try {
       var _ = Utf8.encodedLength(text);
@@ -91,6 +101,19 @@ final class JsonInput {
       throw invalid("the string has an unpaired surrogate, which UTF-8 cannot hold");
     }
     return text;
+  }
+
+  /** The value as UTF-8 if it is a long string, or else null. */
+  @Nullable ByteBuffer longString() {
+    return longStrings != null && parser.hasToken(JsonToken.VALUE_STRING)
+        ? longStrings.at(parser.currentTokenLocation().getByteOffset())
+        : null;
+  }
+
+  /** A string, as UTF-8. */
+  ByteBuffer utf8() throws IOException {
+    ByteBuffer utf8 = longString();
+    return utf8 != null ? utf8 : ByteBuffer.wrap(string().getBytes(UTF_8));
   }
 
   boolean isNumber() {

@@ -107,7 +107,7 @@ final class JsonResults {
     out.writeStartObject();
     columns(result.getColsList());
     out.writeArrayFieldStart("rows");
-    for (Row row : result.getRowsList()) {
+    for (Row row : ResultRows.of(result)) {
       row(row);
     }
     out.writeEndArray();

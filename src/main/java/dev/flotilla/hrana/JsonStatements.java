@@ -12,6 +12,7 @@ import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.Value;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 
@@ -111,19 +112,28 @@ final class JsonStatements {
     String type = null;
     String scalar = null;
     boolean isNumber = false;
-    String base64 = null;
+    ByteString longText = null;
+    ByteBuffer base64 = null;
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
         case "type" -> type = in.string();
         case "value" -> {
           isNumber = in.isNumber();
-          scalar = in.scalar();
+          ByteBuffer utf8 = in.longString();
+          longText = utf8 == null ? null : UnsafeByteOperations.unsafeWrap(utf8);
+          scalar = longText == null ? in.scalar() : null;
         }
-        case "base64" -> base64 = in.string();
+        case "base64" -> base64 = in.utf8();
         default -> in.skip();
       }
     }
     type = in.required(type, "type");
+    if (longText != null) {
+      if (type.equals("text")) {
+        return Value.newBuilder().setText(longText).build();
+      }
+      scalar = longText.toStringUtf8();
+    }
     return switch (type) {
       case "null" -> NULL;
       case "integer" -> integer(in, in.required(scalar, "value"));
@@ -156,9 +166,9 @@ final class JsonStatements {
     return Value.newBuilder().setText(ByteString.copyFromUtf8(text)).build();
   }
 
-  private static Value blob(JsonInput in, String base64) {
+  private static Value blob(JsonInput in, ByteBuffer base64) {
     try {
-      byte[] bytes = Base64.getDecoder().decode(base64);
+      ByteBuffer bytes = Base64.getDecoder().decode(base64);
       return Value.newBuilder().setBlob(UnsafeByteOperations.unsafeWrap(bytes)).build();
     } catch (IllegalArgumentException e) {
       throw in.invalid("the blob is not base64: " + e.getMessage());

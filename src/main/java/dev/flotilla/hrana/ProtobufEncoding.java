@@ -8,8 +8,8 @@ import dev.flotilla.wire.hrana.PipelineResponse;
 import dev.flotilla.wire.hrana.SocketWire;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
@@ -37,25 +37,27 @@ public final class ProtobufEncoding implements Encoding {
   }
 
   @Override
-  public byte[] writePipeline(
-      String baton, List<StreamRequest> requests, List<StreamResult> results) {
+  public void writePipeline(
+      OutputStream body, String baton, List<StreamRequest> requests, List<StreamResult> results) {
     PipelineResponse.Builder response = PipelineResponse.newBuilder().setBaton(baton);
     results.forEach(result -> response.addResults(ValidText.in(result)));
-    return response.build().toByteArray();
+    try {
+      response.build().writeTo(body);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
-  public byte[] writeCursor(String baton, Iterator<CursorEntry> entries) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
+  public void writeCursor(OutputStream body, String baton, Iterator<CursorEntry> entries) {
     try {
-      PipelineResponse.newBuilder().setBaton(baton).build().writeDelimitedTo(out);
+      PipelineResponse.newBuilder().setBaton(baton).build().writeDelimitedTo(body);
       while (entries.hasNext()) {
-        ValidText.in(entries.next()).writeDelimitedTo(out);
+        ValidText.in(entries.next()).writeDelimitedTo(body);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return out.toByteArray();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.flotilla.hrana;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.CursorEntry;
 import dev.flotilla.wire.hrana.Row;
@@ -8,7 +9,6 @@ import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamResponse;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
-import java.util.List;
 
 /**
  * SQLite can store text that is not UTF-8, and a protobuf client would refuse the whole answer for
@@ -40,12 +40,24 @@ final class ValidText {
     return isValid(entry.getRow()) ? entry : entry.toBuilder().setRow(in(entry.getRow())).build();
   }
 
+  /** The result is only for writing: its rows may be encoded already, to keep the heap small. */
   private static StmtResult in(StmtResult result) {
-    if (result.getRowsList().stream().allMatch(ValidText::isValid)) {
+    if (result.getMoreRows().isEmpty()
+        && result.getRowsList().stream().allMatch(ValidText::isValid)) {
       return result;
     }
-    List<Row> rows = result.getRowsList().stream().map(ValidText::in).toList();
-    return result.toBuilder().clearRows().addAllRows(rows).build();
+    UnknownFieldSet.Field.Builder rows = UnknownFieldSet.Field.newBuilder();
+    for (Row row : ResultRows.of(result)) {
+      rows.addLengthDelimited((isValid(row) ? row : in(row)).toByteString());
+    }
+    return result.toBuilder()
+        .clearRows()
+        .clearMoreRows()
+        .setUnknownFields(
+            UnknownFieldSet.newBuilder()
+                .addField(StmtResult.ROWS_FIELD_NUMBER, rows.build())
+                .build())
+        .build();
   }
 
   private static Row in(Row row) {

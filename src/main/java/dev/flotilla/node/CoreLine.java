@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -14,18 +16,65 @@ import java.util.concurrent.locks.ReentrantLock;
  * requests each has. Thread-safe.
  */
 final class CoreLine {
+  /** Leave to run, until it is closed. */
+  final class Turn implements AutoCloseable {
+    private final Share share;
+    private boolean hasCore;
+
+    private Turn(Share share) {
+      this.share = share;
+    }
+
+    /** False if the line's patience ran out first. */
+    boolean hasCore() {
+      return hasCore;
+    }
+
+    @Override
+    public void close() {
+      if (hasCore) {
+        cores.release();
+      }
+      share.leave(this);
+    }
+  }
+
+  /** One account's turns, of which it has one for each core. */
+  private static final class Share {
+    /** Held by the one request of the account that stands in the line. */
+    final Lock place = new ReentrantLock(/* fair= */ true);
+
+    private final Semaphore free;
+    private final Queue<Turn> running = new ConcurrentLinkedQueue<>();
+
+    Share(int cores) {
+      this.free = new Semaphore(cores);
+    }
+
+    /** A turn that outlasts the patience stops counting, so it holds the others up only once. */
+    void enter(Turn turn, Duration patience) {
+      if (!Uninterruptibles.tryAcquireUninterruptibly(free, patience) && running.poll() == null) {
+        free.acquireUninterruptibly();
+      }
+      running.add(turn);
+    }
+
+    void leave(Turn turn) {
+      if (running.remove(turn)) {
+        free.release();
+      }
+    }
+  }
+
+  /** An account is this much more patient with its own requests, or their turns would overlap. */
+  private static final int OWN_PATIENCE = 10;
+
   private final Semaphore cores;
   private final Duration patience;
+  private final LoadingCache<Long, Share> accounts;
 
   /** Held by the request that is next. */
   private final Lock front = new ReentrantLock(/* fair= */ true);
-
-  /** Each is held by the one request of its account that stands in the line. */
-  private final LoadingCache<Long, Lock> accounts =
-      Caffeine.newBuilder()
-          .weakValues()
-          .executor(Runnable::run)
-          .build(_ -> new ReentrantLock(/* fair= */ true));
 
   /**
    * @param patience how long the next request waits for those that have the cores, which may be
@@ -34,25 +83,26 @@ final class CoreLine {
   CoreLine(int cores, Duration patience) {
     this.cores = new Semaphore(cores, /* fair= */ true);
     this.patience = patience;
+    this.accounts =
+        Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new Share(cores));
   }
 
-  /** Waits until the caller may run. True if it took a core, which it must then give back. */
-  boolean await(long account) {
-    Lock place = accounts.get(account);
-    place.lock();
+  /** Waits until the caller may run. */
+  Turn await(long account) {
+    Share share = accounts.get(account);
+    Turn turn = new Turn(share);
+    share.place.lock();
     try {
+      share.enter(turn, patience.multipliedBy(OWN_PATIENCE));
       front.lock();
       try {
-        return Uninterruptibles.tryAcquireUninterruptibly(cores, patience);
+        turn.hasCore = Uninterruptibles.tryAcquireUninterruptibly(cores, patience);
+        return turn;
       } finally {
         front.unlock();
       }
     } finally {
-      place.unlock();
+      share.place.unlock();
     }
-  }
-
-  void giveBack() {
-    cores.release();
   }
 }

@@ -1,9 +1,13 @@
 package dev.flotilla.node;
 
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.object.Workers;
+import dev.flotilla.runtime.Ration;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one worker's long requests give way. After each slice of CPU time a request goes to the
@@ -19,15 +23,20 @@ final class Pacer implements Workers.Pace {
   /** A turn stops yielding once it has lasted this long, or a busy core would starve it. */
   private static final Duration YIELDING = SLICE.multipliedBy(2);
 
+  /** A request that waits for its ration must still notice its deadline. */
+  private static final Duration LONGEST_SLEEP = Duration.ofMillis(100);
+
   private static final long NOT_READ = -1;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final CoreLine line;
+  private final Ration ration;
   private final Runnable onLong;
   private long account;
   private long sliceStartCpuNanos;
   private long yieldsUntilNanos;
-  private boolean hasCore;
+  private CoreLine.@Nullable Turn turn;
+  private boolean hasRation;
 
   /** The loop's. */
   private long lastSeenNanos;
@@ -37,13 +46,15 @@ final class Pacer implements Workers.Pace {
   private volatile boolean inLine;
 
   /** {@code onLong} runs each time that a request joins the line. */
-  Pacer(CoreLine line, Runnable onLong) {
+  Pacer(CoreLine line, Ration ration, Runnable onLong) {
+    this.ration = ration;
     this.line = line;
     this.onLong = onLong;
   }
 
   Pacer start(long account) {
     this.account = account;
+    hasRation = false;
     sliceStartCpuNanos = NOT_READ;
     nextLookNanos = System.nanoTime() + LOOK_NANOS;
     return this;
@@ -66,23 +77,49 @@ final class Pacer implements Workers.Pace {
     } else if (nowNanos - yieldsUntilNanos < 0) {
       Thread.yield();
     }
+    goOn();
+  }
+
+  /**
+   * Those that wait look again when they wake. The first to pass then runs up a new debt, so an
+   * account's large answers are built one after another, and do not all hold memory at once.
+   */
+  @Override
+  public boolean takeRation(long answerBytes) {
+    Duration delay = hasRation ? Duration.ZERO : ration.delay(account);
+    hasRation = delay.isZero();
+    if (hasRation) {
+      ration.charge(account, answerBytes);
+    } else {
+      standAside();
+      Uninterruptibles.sleepUninterruptibly(Comparators.min(delay, LONGEST_SLEEP));
+      goOn();
+    }
+    return hasRation;
+  }
+
+  private void standAside() {
+    close();
+    onLong.run();
+    inLine = true;
+  }
+
+  private void goOn() {
     nextLookNanos = System.nanoTime() + LOOK_NANOS;
     inLine = false;
   }
 
   private void awaitTurn() {
-    close();
-    onLong.run();
-    inLine = true;
-    hasCore = line.await(account);
+    standAside();
+    turn = line.await(account);
     yieldsUntilNanos = System.nanoTime() + YIELDING.toNanos();
   }
 
   @Override
   public void close() {
-    if (hasCore) {
-      hasCore = false;
-      line.giveBack();
+    if (turn != null) {
+      turn.close();
+      turn = null;
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import dev.flotilla.object.Workers;
 import dev.flotilla.runtime.FairShares;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Ration;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ final class SqlWorkers implements Workers {
   private final NettyLoop loop;
   private final ThreadFactory threads;
   private final int maxThreads;
+  private final Ration ration;
 
   /** With this patience, long requests are offered a quarter of a core however busy it is. */
   private final CoreLine line = new CoreLine(CORES, Pacer.SLICE.multipliedBy(4));
@@ -68,6 +70,7 @@ final class SqlWorkers implements Workers {
 
   SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
     this.loop = loop;
+    this.ration = new Ration(loop::nanoTime, CORES);
     this.threads = Thread.ofPlatform().name("sql-", 1).daemon().stackSize(stackBytes).factory();
     this.maxThreads = maxThreads;
   }
@@ -95,7 +98,9 @@ final class SqlWorkers implements Workers {
   @Override
   public Pace pace() {
     Worker worker = requireNonNull(SELF.get());
-    return worker.pacer.start(requireNonNull(worker.current).account());
+    Queued task = requireNonNull(worker.current);
+    ration.onQuery(task.account(), task.nanos());
+    return worker.pacer.start(task.account());
   }
 
   @Override
@@ -205,7 +210,7 @@ final class SqlWorkers implements Workers {
 
   private final class Worker {
     final Thread thread = threads.newThread(this::work);
-    final Pacer pacer = new Pacer(line, this::stepAside);
+    final Pacer pacer = new Pacer(line, ration, this::stepAside);
     private final Condition bed = lock.newCondition();
 
     // Guarded by the lock.

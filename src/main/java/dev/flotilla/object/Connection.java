@@ -89,6 +89,11 @@ final class Connection implements Backing {
   }
 
   @Override
+  public boolean takeRation(long answerBytes) {
+    return engine.takeRation(answerBytes);
+  }
+
+  @Override
   public boolean isOverLimit() {
     return engine.isOverLimit();
   }

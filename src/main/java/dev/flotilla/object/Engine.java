@@ -117,6 +117,10 @@ final class Engine {
     pace.onProgress();
   }
 
+  boolean takeRation(long answerBytes) {
+    return pace.takeRation(answerBytes);
+  }
+
   boolean tryLock(Connection connection) {
     if (!mayWrite()) {
       return false;

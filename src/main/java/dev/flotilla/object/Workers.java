@@ -11,6 +11,11 @@ public interface Workers {
     /** Call it often. It makes a long request wait while others have their turns. */
     void onProgress();
 
+    /** See {@link dev.flotilla.session.Backing#takeRation}. */
+    default boolean takeRation(long answerBytes) {
+      return true;
+    }
+
     @Override
     default void close() {}
   }

@@ -4,6 +4,7 @@ import static dev.flotilla.session.SqlFailure.Code.RESPONSE_TOO_LARGE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.runtime.Ration;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.Nothing;
@@ -11,6 +12,7 @@ import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.Value;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows out of SQLite, and keeps one pipeline's answer within its limit. */
@@ -26,7 +28,11 @@ final class Answer {
 
   private final long limitBytes;
   private final Allowance.Pool pool;
+  private final LongConsumer ration;
   private long bytes;
+
+  /** What has been built since the ration last heard, even if it was then dropped. */
+  private long unrationedBytes;
 
   /** What it may grow to without asking the pool. */
   private long grantedBytes;
@@ -36,7 +42,9 @@ final class Answer {
 
   private boolean released;
 
-  Answer(long limitBytes, Allowance.Pool pool) {
+  /** {@code ration} hears of a large answer's bytes, and may wait or throw. */
+  Answer(long limitBytes, Allowance.Pool pool, LongConsumer ration) {
+    this.ration = ration;
     this.pool = pool;
     this.grantedBytes = pool.modestBytes();
     this.limitBytes = limitBytes;
@@ -54,6 +62,12 @@ final class Answer {
   void charge(long more) {
     if (bytes + more > limitBytes) {
       throw tooLarge();
+    }
+    unrationedBytes += more;
+    if (unrationedBytes > Ration.FREE_BYTES) {
+      long builtBytes = unrationedBytes;
+      unrationedBytes = 0;
+      ration.accept(builtBytes);
     }
     if (bytes + more > grantedBytes) {
       grow(bytes + more);

@@ -73,4 +73,9 @@ public interface Backing {
 
   /** Called every few microseconds while SQLite works. It may wait, to give others the core. */
   default void onProgress() {}
+
+  /** A large answer grows by this much. False, after a short wait, if it may not do so yet. */
+  default boolean takeRation(long answerBytes) {
+    return true;
+  }
 }

@@ -115,11 +115,12 @@ final class Execution {
     Step step = watch() ? statement.step() : Step.BUSY;
     List<Col> columns = step == Step.BUSY ? List.of() : prepared.columns();
     StmtResult.Builder result = StmtResult.newBuilder().addAllCols(columns);
+    Rows kept = new Rows(result, terms.answer());
     long rows = 0;
     for (; step == Step.ROW; step = statement.step()) {
       rows++;
       if (wantRows) {
-        addRow(result, columns.size());
+        addRow(kept, columns.size());
       }
     }
     if (step == Step.BUSY) {
@@ -128,6 +129,7 @@ final class Execution {
       }
       return null;
     }
+    kept.flush();
     long affected = prepared.kind().changesRows() ? connection.changes() : 0;
     return result
         .setAffectedRowCount(affected)
@@ -160,9 +162,9 @@ final class Execution {
     return file.isSealed() || (watched && !connection.witness().sawUndo());
   }
 
-  private void addRow(StmtResult.Builder result, int columns) {
+  private void addRow(Rows kept, int columns) {
     try {
-      result.addRows(terms.answer().readRow(prepared.statement(), columns));
+      kept.add(terms.answer().readRow(prepared.statement(), columns));
     } catch (RuntimeException | Error e) {
       if (prepared.writes()) {
         prepared.statement().abort();

@@ -40,7 +40,7 @@ final class SqlSession implements Session {
   @Override
   public Run start(List<StreamRequest> requests, boolean readOnly, long deadlineNanos) {
     checkState(!closed && unfinished == null, "the session is closed, or has an unfinished run");
-    Terms terms = new Terms(readOnly, deadlineNanos, shared);
+    Terms terms = new Terms(readOnly, deadlineNanos, shared, backing);
     unfinished = new Pipeline(this, requests, terms);
     return unfinished;
   }

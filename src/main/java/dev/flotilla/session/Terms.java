@@ -10,17 +10,19 @@ final class Terms {
   private final long deadlineNanos;
   private final long requestMillis;
   private final LongSupplier nanoClock;
+  private final Backing backing;
   private final Answer answer;
   private final Allowance.Debt committedPages;
   private volatile boolean interrupted;
   private long rowsRead;
 
-  Terms(boolean readOnly, long deadlineNanos, Sessions.Shared shared) {
+  Terms(boolean readOnly, long deadlineNanos, Sessions.Shared shared, Backing backing) {
+    this.backing = backing;
     this.readOnly = readOnly;
     this.deadlineNanos = deadlineNanos;
     this.requestMillis = shared.limits().requestMillis();
     this.nanoClock = shared.nanoClock();
-    this.answer = new Answer(shared.limits().answerBytes(), shared.answers());
+    this.answer = new Answer(shared.limits().answerBytes(), shared.answers(), this::awaitRation);
     this.committedPages = new Allowance.Debt(shared.stagedPages());
   }
 
@@ -52,13 +54,29 @@ final class Terms {
 
   /** Throws if the pipeline has to stop. */
   void check() {
-    if (interrupted) {
-      throw SQLITE_INTERRUPT.because("interrupted");
-    }
+    checkInterrupt();
     if (isOutOfTime()) {
       throw SQLITE_INTERRUPT.because(
           "interrupted: out of time; the limit on a request's running time is %d ms"
               .formatted(requestMillis));
+    }
+  }
+
+  private void checkInterrupt() {
+    if (interrupted) {
+      throw SQLITE_INTERRUPT.because("interrupted");
+    }
+  }
+
+  private void awaitRation(long answerBytes) {
+    while (!backing.takeRation(answerBytes)) {
+      if (isOutOfTime()) {
+        throw SQLITE_INTERRUPT.because(
+            ("interrupted: out of time behind the account's other large answers; the limit on a"
+                    + " request's running time is %d ms")
+                .formatted(requestMillis));
+      }
+      checkInterrupt();
     }
   }
 

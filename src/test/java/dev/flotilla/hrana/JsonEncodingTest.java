@@ -15,6 +15,7 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
 import dev.flotilla.wire.shard.Query;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
@@ -168,10 +169,10 @@ class JsonEncodingTest {
 
   @Test
   void aCursorIsOneLineForEachEntry() {
-    assertThat(
-            json.writeCursor(
-                "b", Cursors.entries(THREE_STEPS.getBatch().getBatch(), RAN_SKIPPED_FAILED)))
-        .asString(UTF_8)
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    json.writeCursor(
+        body, "b", Cursors.entries(THREE_STEPS.getBatch().getBatch(), RAN_SKIPPED_FAILED));
+    assertThat(body.toString(UTF_8))
         .isEqualTo(
             """
             {"baton":"b","base_url":null}
@@ -195,6 +196,8 @@ class JsonEncodingTest {
   }
 
   private String write(StreamRequest request, StreamResult result) {
-    return new String(json.writePipeline("", List.of(request), List.of(result)), UTF_8);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    json.writePipeline(body, "", List.of(request), List.of(result));
+    return body.toString(UTF_8);
   }
 }

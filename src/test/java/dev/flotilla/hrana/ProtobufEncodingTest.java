@@ -11,6 +11,7 @@ import dev.flotilla.wire.hrana.PipelineResponse;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
@@ -81,9 +82,8 @@ class ProtobufEncodingTest {
   }
 
   private StreamResult write(List<Value> row) throws IOException {
-    return PipelineResponse.parseFrom(
-            protobuf.writePipeline(
-                "", List.of(Samples.execute(row)), List.of(Samples.executed(row))))
-        .getResults(0);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    protobuf.writePipeline(body, "", List.of(Samples.execute(row)), List.of(Samples.executed(row)));
+    return PipelineResponse.parseFrom(body.toByteArray()).getResults(0);
   }
 }

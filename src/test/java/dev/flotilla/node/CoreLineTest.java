@@ -3,11 +3,13 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.object.Workers;
+import dev.flotilla.runtime.Ration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -16,35 +18,35 @@ class CoreLineTest {
   @Test
   void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas() throws InterruptedException {
     CoreLine line = new CoreLine(1, Duration.ofDays(1));
-    assertThat(line.await(1)).isTrue();
+    CoreLine.Turn first = line.await(1);
     List<Long> served = new CopyOnWriteArrayList<>();
     List<Thread> requests = new ArrayList<>();
     for (long account : new long[] {1, 1, 1, 1, 2}) {
       Thread request =
           Thread.ofPlatform()
               .start(() -> {
-                line.await(account);
-                served.add(account);
-                line.giveBack();
+                try (var _ = line.await(account)) {
+                  served.add(account);
+                }
               });
       awaitInLine(request);
       requests.add(request);
     }
     assertThat(served).isEmpty();
 
-    line.giveBack();
+    first.close();
     for (Thread request : requests) {
       request.join();
     }
-    assertThat(served).containsExactly(1L, 2L, 1L, 1L, 1L);
+    assertThat(served).containsExactly(2L, 1L, 1L, 1L, 1L);
   }
 
   @Test
   void aLongRequestWaitsForACoreAndIsNotTakenForSilent() throws InterruptedException {
     CoreLine line = new CoreLine(1, Duration.ofDays(1));
-    assertThat(line.await(1)).isTrue();
+    CoreLine.Turn first = line.await(1);
     AtomicBoolean isLong = new AtomicBoolean();
-    Pacer pacer = new Pacer(line, () -> isLong.set(true));
+    Pacer pacer = new Pacer(line, new Ration(() -> 0, 1), () -> isLong.set(true));
     Thread request =
         Thread.ofPlatform()
             .start(() -> {
@@ -57,16 +59,34 @@ class CoreLineTest {
     awaitInLine(request);
     assertThat(List.of(pacer.hasBeenSilent(), pacer.hasBeenSilent())).containsOnly(false);
 
-    line.giveBack();
+    first.close();
     request.join();
-    assertThat(line.await(1)).isTrue();
+    assertThat(line.await(1).hasCore()).isTrue();
   }
 
   @Test
   void aCoreThatIsNeverGivenBackStopsNobody() {
     CoreLine line = new CoreLine(1, Duration.ofMillis(1));
-    assertThat(line.await(1)).isTrue();
-    assertThat(line.await(2)).isFalse();
+    assertThat(line.await(1).hasCore()).isTrue();
+    assertThat(line.await(2).hasCore()).isFalse();
+    assertThat(line.await(1).hasCore()).isFalse();
+  }
+
+  @Test
+  void anAnswerThatHasBegunGoesOnAndTheAccountsNextWaitsForItsDebt() {
+    AtomicLong nowNanos = new AtomicLong();
+    Ration ration = new Ration(nowNanos::get, 1);
+    ration.onQuery(2, 0);
+    Pacer pacer = new Pacer(new CoreLine(1, Duration.ofDays(1)), ration, () -> {});
+    pacer.start(1);
+    for (int second = 0; second < 3; second++) {
+      assertThat(pacer.takeRation(Ration.BYTES_PER_CORE_SECOND)).isTrue();
+    }
+
+    assertThat(pacer.start(1).takeRation(1)).isFalse();
+    assertThat(pacer.start(2).takeRation(1)).isTrue();
+    nowNanos.set(Duration.ofSeconds(2).toNanos());
+    assertThat(pacer.start(1).takeRation(1)).isTrue();
   }
 
   private static void awaitInLine(Thread request) throws InterruptedException {

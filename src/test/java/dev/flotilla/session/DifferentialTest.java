@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.hrana.ResultRows;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.nio.file.Path;
@@ -114,7 +115,7 @@ class DifferentialTest extends SessionFixture {
         List<Row> expected = runOnReference();
         assertThat(actual).as(sql).isNotNull();
         assertThat(actual.getError().getMessage()).as(sql).isEmpty();
-        assertThat(actual.getOk().getExecute().getResult().getRowsList())
+        assertThat(ResultRows.of(actual.getOk().getExecute().getResult()))
             .as(sql)
             .isEqualTo(expected);
       } catch (SQLiteException expected) {

@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.Requests.execute;
 import static dev.flotilla.session.Requests.sequence;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
@@ -234,5 +235,24 @@ class LimitsTest extends SessionFixture {
     FutureTask<Void> task = new FutureTask<>(deep, null);
     Thread.ofPlatform().stackSize(Sqlite.STACK_BYTES).start(task);
     task.get();
+  }
+
+  @Test
+  void aLargeAnswerKeepsItsRowsInOrder() {
+    assertThat(connect().query(NUMBERS.formatted(20_000) + "SELECT i, 'row' FROM n"))
+        .isEqualTo(
+            IntStream.rangeClosed(1, 20_000).mapToObj(i -> i + "|row").collect(joining(",")));
+  }
+
+  @Test
+  void onlyALargeAnswerWaitsForItsRationAndItWritesNothingIfItsTimeRunsOut() {
+    Client client = connect("CREATE TABLE t (x)");
+    database.rationed = true;
+    nanosPerClockReading = 1_000_000;
+    assertThat(client.query("SELECT length(zeroblob(1000000))")).isEqualTo("1000000");
+    assertThat(client.error("INSERT INTO t VALUES (1) RETURNING zeroblob(1000000)"))
+        .startsWith("SQLITE_INTERRUPT")
+        .contains("large answers");
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("0");
   }
 }

@@ -22,6 +22,7 @@ final class MemoryDatabase {
   Runnable beforeNextWrite;
 
   private List<byte[]> head = List.of();
+  boolean rationed;
   private Backing writer;
   private int readers;
 
@@ -42,6 +43,11 @@ final class MemoryDatabase {
   }
 
   private final class View implements Backing {
+    @Override
+    public boolean takeRation(long answerBytes) {
+      return !rationed;
+    }
+
     private List<byte[]> snapshot;
 
     @Override

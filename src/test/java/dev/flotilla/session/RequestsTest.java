@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
 import static dev.flotilla.session.Requests.CLOSE;
 import static dev.flotilla.session.Requests.NOTHING;
 import static dev.flotilla.session.Requests.batch;
@@ -14,6 +15,7 @@ import static dev.flotilla.session.Requests.text;
 import static dev.flotilla.session.Requests.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.hrana.ResultRows;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.Condition;
@@ -41,7 +43,8 @@ class RequestsTest extends SessionFixture {
       new byte[] {0, -1}
     };
     for (Object value : values) {
-      assertThat(client.execute("SELECT ?", value).getRows(0).getValues(0)).isEqualTo(value(value));
+      assertThat(getOnlyElement(ResultRows.of(client.execute("SELECT ?", value))).getValues(0))
+          .isEqualTo(value(value));
     }
   }
 

@@ -17,11 +17,13 @@ import dev.flotilla.hrana.ProtobufEncoding;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Answer;
 import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 
 /**
  * Hrana's URLs. A database's own opens a WebSocket. Below it, each version over HTTP has a probe, a
@@ -87,6 +89,7 @@ final class HranaEndpoints {
         Service.Handler.whole(
             budget,
             maxBodyBytes,
+            front.intake(access.grant().getAccount()),
             body ->
                 isCursor
                     ? cursor(access, caller, encoding, body)
@@ -102,8 +105,9 @@ final class HranaEndpoints {
           return respond(
               run(access, pipeline.getBaton(), requests, caller),
               encoding,
-              answer ->
-                  encoding.writePipeline(answer.getBaton(), requests, answer.getResultsList()));
+              (answer, out) ->
+                  encoding.writePipeline(
+                      out, answer.getBaton(), requests, answer.getResultsList()));
         });
   }
 
@@ -115,8 +119,9 @@ final class HranaEndpoints {
             respond(
                 run(access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), caller),
                 encoding,
-                answer ->
+                (answer, out) ->
                     encoding.writeCursor(
+                        out,
                         answer.getBaton(),
                         Cursors.entries(cursor.getBatch(), answer.getResults(0)))));
   }
@@ -127,12 +132,22 @@ final class HranaEndpoints {
   }
 
   private CompletableFuture<Response> respond(
-      CompletableFuture<Queries.Result> query, Encoding encoding, Function<Answer, byte[]> write) {
+      CompletableFuture<Queries.Result> query,
+      Encoding encoding,
+      BiConsumer<Answer, OutputStream> write) {
     return query.thenCompose(result ->
         budget.encode(
             result.answer().getSerializedSize(),
-            () ->
-                Response.ok(encoding.contentType(), write.apply(result.answer()))
-                    .with(DATABASE_ID, result.databaseId())));
+            () -> encode(result.answer(), encoding, write).with(DATABASE_ID, result.databaseId())));
+  }
+
+  private static Response encode(
+      Answer answer, Encoding encoding, BiConsumer<Answer, OutputStream> write) {
+    if (answer.getSerializedSize() > Budget.SMALL_BYTES) {
+      return Response.large(encoding.contentType(), out -> write.accept(answer, out));
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    write.accept(answer, out);
+    return Response.ok(encoding.contentType(), out.toByteArray());
   }
 }

@@ -198,6 +198,7 @@ final class Routes {
     return Service.Handler.whole(
         front.budget(),
         Budget.SMALL_BYTES,
+        /* intake= */ null,
         body -> {
           Supplier<CompletableFuture<Response>> answer =
               () -> Bridged.response(front.bridge(), () -> respond.apply(body));

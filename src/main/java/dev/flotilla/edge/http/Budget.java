@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -98,6 +99,10 @@ public final class Budget {
           hold(bytes);
           return result.whenComplete((_, _) -> release(bytes));
         });
+  }
+
+  CompletableFuture<Void> after(Duration pause) {
+    return Futures.delay(context.loop(), pause);
   }
 
   /** Decodes a request whose bytes are already held. */

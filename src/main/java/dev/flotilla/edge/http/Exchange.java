@@ -220,7 +220,7 @@ final class Exchange {
     }
     Cors.allow(head, response);
     if (response.rest() == null) {
-      HttpUtil.setContentLength(response.head(), response.body().length);
+      HttpUtil.setContentLength(response.head(), response.lengthBytes());
     } else if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
       keepAlive = false;
     } else {

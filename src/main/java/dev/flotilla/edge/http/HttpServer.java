@@ -5,6 +5,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.time.Duration;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves the connections of one loop, and holds what they share. Use it on that loop only. */
 public final class HttpServer {
+  /** Each is up to 64 KiB. With Netty's sixteen, a few uploads would make every turn long. */
+  private static final int READS_PER_TURN = 2;
+
   /** Past its capacity, the server takes this share more connections, only to refuse them. */
   static final int REFUSAL_DIVISOR = 4;
 
@@ -50,6 +54,10 @@ public final class HttpServer {
     }
     Connection connection = new Connection(this, channel, admitted);
     crowd.add(connection);
+    channel
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(READS_PER_TURN);
     channel
         .pipeline()
         .addLast(

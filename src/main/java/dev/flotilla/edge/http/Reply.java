@@ -28,8 +28,45 @@ final class Reply {
     Response.Pieces rest = response.rest();
     Reply reply = new Reply(budget, connection, rest);
     connection.channel().write(response.head(), connection.channel().voidPromise());
-    reply.write(response.body());
+    Blocks blocks = response.blocks();
+    if (blocks == null) {
+      reply.write(response.body());
+    } else {
+      reply.write(blocks);
+    }
     return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
+  }
+
+  private void write(Blocks blocks) {
+    int length = blocks.size();
+    budget.hold(length);
+    connection.awaitTaking();
+    writeBlock(
+        blocks,
+        () -> {
+          blocks.release();
+          budget.release(length);
+        });
+  }
+
+  /** One in each task, since the loop may have to encrypt it. */
+  private void writeBlock(Blocks blocks, Runnable release) {
+    ByteBuf block = blocks.take();
+    boolean isLast = blocks.isEmpty();
+    connection
+        .channel()
+        .writeAndFlush(isLast ? new DefaultLastHttpContent(block) : new DefaultHttpContent(block))
+        .addListener(write -> {
+          if (!write.isSuccess()) {
+            release.run();
+            sent.completeExceptionally(write.cause());
+          } else if (isLast) {
+            release.run();
+            sent.complete(null);
+          } else {
+            connection.channel().eventLoop().execute(() -> writeBlock(blocks, release));
+          }
+        });
   }
 
   private void write(byte[] piece) {

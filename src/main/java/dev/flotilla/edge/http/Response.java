@@ -12,8 +12,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ public final class Response {
 
   private final HttpResponse head;
   private final byte[] body;
+
+  /** A large body is here instead. */
+  private @Nullable Blocks blocks;
+
   private @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
   private String errorMessage = "";
@@ -54,6 +60,20 @@ public final class Response {
 
   public static Response ok(String contentType, byte[] body) {
     return new Response(200, body, null).with(HttpHeaderNames.CONTENT_TYPE, contentType);
+  }
+
+  /** Its body is kept off the heap, and is freed only by sending it. */
+  public static Response large(String contentType, Consumer<OutputStream> writeBody) {
+    Blocks blocks = new Blocks();
+    try {
+      writeBody.accept(blocks);
+    } catch (RuntimeException | Error e) {
+      blocks.release();
+      throw e;
+    }
+    Response response = ok(contentType, new byte[0]);
+    response.blocks = blocks.isEmpty() ? null : blocks;
+    return response;
   }
 
   public static Response json(Object value) {
@@ -115,6 +135,14 @@ public final class Response {
 
   String errorMessage() {
     return errorMessage;
+  }
+
+  @Nullable Blocks blocks() {
+    return blocks;
+  }
+
+  int lengthBytes() {
+    return blocks == null ? body.length : blocks.size();
   }
 
   HttpResponse head() {

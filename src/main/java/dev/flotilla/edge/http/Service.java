@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What the server serves. It is called on the loop, and its futures complete there. */
 public interface Service {
@@ -43,12 +44,17 @@ public interface Service {
       return new Handler(Budget.SMALL_BYTES, () -> completedFuture(response));
     }
 
-    /** For answers that take the whole body, which is held in memory until they are ready. */
+    /**
+     * For answers that take the whole body, which is held in memory until they are ready. Of a
+     * large one, {@code respond} must copy what it keeps for longer. A body that can only be small
+     * needs no intake.
+     */
     public static Handler whole(
         Budget budget,
         int maxBodyBytes,
+        @Nullable Intake intake,
         Function<ByteString, CompletableFuture<Response>> respond) {
-      return new Handler(maxBodyBytes, new WholeBody(budget, respond));
+      return new Handler(maxBodyBytes, new WholeBody(budget, intake, respond));
     }
   }
 }

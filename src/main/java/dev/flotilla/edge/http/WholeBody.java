@@ -3,35 +3,62 @@ package dev.flotilla.edge.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers a body in memory. Bytes are charged as they arrive, so a mere claim reserves nothing. */
 final class WholeBody implements Service.Sink {
   private final Budget budget;
   private final Function<ByteString, CompletableFuture<Response>> respond;
-  private ByteString body = ByteString.EMPTY;
+  private final @Nullable Intake intake;
+  private long declaredBytes;
+  private long heldBytes;
+  private ByteString start = ByteString.EMPTY;
 
-  WholeBody(Budget budget, Function<ByteString, CompletableFuture<Response>> respond) {
+  /** What follows the start of a body that is not small. */
+  private @Nullable Blocks rest;
+
+  WholeBody(
+      Budget budget,
+      @Nullable Intake intake,
+      Function<ByteString, CompletableFuture<Response>> respond) {
     this.budget = budget;
+    this.intake = intake;
     this.respond = respond;
   }
 
   @Override
   public void expect(long lengthBytes) {
     budget.checkRoom(lengthBytes, lengthBytes);
+    declaredBytes = lengthBytes;
   }
 
   @Override
   public CompletableFuture<?> write(ByteString piece) {
-    budget.checkRoom((long) body.size() + piece.size(), piece.size());
+    budget.checkRoom(heldBytes + piece.size(), piece.size());
     budget.hold(piece.size());
-    body = body.concat(piece);
-    return completedFuture(null);
+    heldBytes += piece.size();
+    keep(piece);
+    Duration pause = intake == null ? Duration.ZERO : intake.pauseAt(heldBytes, declaredBytes);
+    return pause.isZero() ? completedFuture(null) : budget.after(pause);
+  }
+
+  private void keep(ByteString piece) {
+    if (heldBytes <= Budget.SMALL_BYTES) {
+      start = start.concat(piece);
+      return;
+    }
+    if (rest == null) {
+      rest = new Blocks();
+    }
+    rest.add(piece.asReadOnlyByteBuffer());
   }
 
   @Override
   public CompletableFuture<Response> end() {
+    ByteString body = rest == null ? start : start.concat(rest.view());
     return completedFuture(body).thenCompose(respond).whenComplete((_, _) -> release());
   }
 
@@ -41,7 +68,11 @@ final class WholeBody implements Service.Sink {
   }
 
   private void release() {
-    budget.release(body.size());
-    body = ByteString.EMPTY;
+    budget.release(heldBytes);
+    heldBytes = 0;
+    start = ByteString.EMPTY;
+    if (rest != null) {
+      rest.release();
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Cursors;
@@ -51,6 +52,7 @@ final class Conversation {
   private final Set<SocketStream> touched = new LinkedHashSet<>();
 
   private String token = "";
+  private long account;
 
   Conversation(Limits limits, Front front, Budget budget, Address address, Queries.Caller caller) {
     this.caller = caller;
@@ -82,6 +84,11 @@ final class Conversation {
     };
   }
 
+  /** For one message after the hello. */
+  Intake intake() {
+    return front.intake(account);
+  }
+
   /** What stays held until the client closes it. */
   long keptBytes() {
     return storedSql.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
@@ -105,7 +112,7 @@ final class Conversation {
 
   private ServerMessage greet(String offered) {
     try {
-      front.authorize(offered, address);
+      account = front.authorize(offered, address).grant().getAccount();
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }

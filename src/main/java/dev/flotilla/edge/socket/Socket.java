@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Intake;
 import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
@@ -15,14 +16,15 @@ import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Ration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.TooLongFrameException;
@@ -73,6 +75,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** Bytes read since the last whole message. */
   private long partialBytes;
 
+  /** Of the message that is arriving, once that is large. */
+  private @Nullable Intake intake;
+
+  private boolean paused;
   private long unwrittenBytes;
 
   /** When a message last came or went with nothing still waiting for the client to take it. */
@@ -191,6 +197,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void onMessage(WebSocketFrame frame, boolean isText) {
+    intake = null;
     if (isText != encoding.isText()) {
       close(
           WebSocketCloseStatus.INVALID_MESSAGE_TYPE,
@@ -270,10 +277,32 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     unanswered += messages;
     unansweredBytes += bytes;
     budget.hold(bytes);
+    readIfWanted();
+  }
+
+  private void ration() {
+    if (intake == null) {
+      intake = conversation.intake();
+    }
+    Duration pause = intake.pauseAt(partialBytes, /* declaredBytes= */ 0);
+    if (!pause.isZero()) {
+      setPaused(true);
+      context.loop().schedule(pause, () -> setPaused(false));
+    }
+  }
+
+  private void setPaused(boolean now) {
+    paused = now;
+    readIfWanted();
+  }
+
+  private void readIfWanted() {
     channel
         .config()
         .setAutoRead(
-            unanswered < MAX_UNANSWERED && unansweredBytes < context.limits().requestBytes());
+            !paused
+                && unanswered < MAX_UNANSWERED
+                && unansweredBytes < context.limits().requestBytes());
   }
 
   private @Nullable Void onFailure(Throwable thrown) {
@@ -313,7 +342,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   /** Charges the budget for a message while it is still arriving, which the decoder would not. */
-  private final class ByteCounter extends ChannelInboundHandlerAdapter {
+  private final class ByteCounter extends ChannelDuplexHandler {
+    /** A decoder that has half a frame asks for more, whatever the channel is set to do. */
+    @Override
+    public void read(ChannelHandlerContext next) {
+      if (!paused) {
+        next.read();
+      }
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext next, Object message) {
       ByteBuf bytes = (ByteBuf) message;
@@ -322,6 +359,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
           throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
         }
         budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
+        if (partialBytes > Ration.FREE_BYTES) {
+          ration();
+        }
       } catch (Failure failure) {
         bytes.release();
         dismiss(failure);

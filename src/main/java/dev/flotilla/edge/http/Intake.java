@@ -1,0 +1,45 @@
+package dev.flotilla.edge.http;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Ration;
+import java.time.Duration;
+
+/**
+ * Charges one request to its account's {@link Ration} while it arrives. A request that has to wait
+ * does so unread, and so holds almost none of the edge's memory.
+ */
+public final class Intake {
+  /** Less than a client is given to send the next part of a body. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
+  private final Ration ration;
+  private final long account;
+  private long chargedBytes;
+
+  public Intake(Ration ration, long account) {
+    this.ration = ration;
+    this.account = account;
+  }
+
+  /**
+   * How long to read no more, now that {@code arrivedBytes} have come. Only once is it not zero.
+   * Throws {@code OVERLOADED} if that would be too long.
+   *
+   * @param declaredBytes the request's length, or 0 if the client has not said
+   */
+  public Duration pauseAt(long arrivedBytes, long declaredBytes) {
+    if (arrivedBytes - chargedBytes <= Ration.FREE_BYTES) {
+      return Duration.ZERO;
+    }
+    Duration pause = chargedBytes == 0 ? ration.delay(account) : Duration.ZERO;
+    if (pause.compareTo(LONGEST_WAIT) > 0) {
+      throw Code.OVERLOADED.because(
+          "the account has over %d s of large requests waiting at this edge"
+              .formatted(LONGEST_WAIT.toSeconds()));
+    }
+    long knownBytes = Math.max(arrivedBytes, declaredBytes);
+    ration.charge(account, knownBytes - chargedBytes);
+    chargedBytes = knownBytes;
+    return pause;
+  }
+}
