@@ -50,15 +50,21 @@ final class Moving {
             List.of());
   }
 
+  /** Only a move that was seen under way can arrive: the database may be on that shard already. */
   private void move(Name name, int shard) {
     JsonNode order = JsonNodeFactory.instance.objectNode().put("shard", shard);
-    if (isUnderWay(call("POST", name, shard, order))) {
-      Deadline.after(FOLLOW).retry(() -> call("GET", name, shard, null), now -> !isUnderWay(now));
+    Deadline patience = Deadline.after(FOLLOW);
+    if (isUnderWay(
+        patience.retry(
+            () -> call("POST", name, shard, order), reply -> !reply.exchange().inconclusive()))) {
+      patience.retry(
+          () -> call("GET", name, shard, null),
+          now -> !now.exchange().inconclusive() && !isUnderWay(now));
     }
   }
 
   private static boolean isUnderWay(Timed<JsonNode> reply) {
-    return reply.map(json -> json.hasNonNull("moving_to"), reply.exchange().inconclusive());
+    return reply.map(json -> json.hasNonNull("moving_to"), false);
   }
 
   private Timed<JsonNode> call(String method, Name name, int shard, @Nullable JsonNode body) {
