@@ -14,12 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Rows {
   private static final int UNENCODED_BYTES = 64 << 10;
 
-  /** Larger arrays would be too large for the young generation, and so set off a marking cycle. */
-  private static final int PIECE_BYTES = 256 << 10;
-
   private final StmtResult.Builder result;
   private final Answer answer;
-  private ByteString.@Nullable Output piece;
+
+  /** Its arrays grow, and are soon too large for a collection to copy. */
+  private ByteString.@Nullable Output encoded;
 
   Rows(StmtResult.Builder result, Answer answer) {
     this.result = result;
@@ -32,24 +31,20 @@ final class Rows {
       result.addRows(row);
       return;
     }
-    if (piece == null) {
-      piece = ByteString.newOutput();
+    if (encoded == null) {
+      encoded = ByteString.newOutput();
     }
     try {
-      row.writeDelimitedTo(piece);
+      row.writeDelimitedTo(encoded);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-    if (piece.size() >= PIECE_BYTES) {
-      flush();
     }
   }
 
   /** Call it after the last row. */
   void flush() {
-    if (piece != null) {
-      result.setMoreRows(result.getMoreRows().concat(piece.toByteString()));
-      piece = null;
+    if (encoded != null) {
+      result.setMoreRows(encoded.toByteString());
     }
   }
 }
