@@ -57,7 +57,7 @@ public final class Control {
   private static final Duration RENEWAL_POLL = Duration.ofMillis(10);
 
   /** Edges try this node until they find its heir, and a call cut off by the exit is in doubt. */
-  private static final Duration LINGER = Duration.ofSeconds(1);
+  private static final Duration LINGER = Duration.ofMillis(1_500);
 
   private final NodeContext context;
   private final CatalogLog log;
@@ -67,6 +67,7 @@ public final class Control {
   private final Policy policy;
   private @Nullable Standby standby;
   private @Nullable Office office;
+  private @Nullable Term lastTerm;
   private boolean stopping;
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
@@ -126,17 +127,26 @@ public final class Control {
   /** Makes way for a standby, so that a planned stop goes unseen, and never takes over again. */
   public CompletableFuture<Void> handOver() {
     stopping = true;
+    if (standby != null && !standby.sequencer().isEmpty()) {
+      return completedFuture(null);
+    }
     List<String> others =
         context.topology().active(Role.CONTROL).stream()
             .map(Node::name)
             .filter(node -> !node.equals(context.name()))
             .toList();
-    return office == null
-        ? completedFuture(null)
-        : office
-            .succession
-            .handOver(others, "this node is stopping")
-            .thenCompose(_ -> Futures.delay(context.loop(), LINGER));
+    CompletableFuture<?> answered =
+        office == null ? completedFuture(null) : office.admission.close();
+    return answered
+        .thenRun(this::endTerm)
+        .thenCompose(_ -> Succession.askInTurn(context.network(), others))
+        .thenCompose(_ -> Futures.delay(context.loop(), LINGER));
+  }
+
+  private void endTerm() {
+    if (lastTerm != null) {
+      lastTerm.end(Code.NOT_LEADER.because("this node is stopping"));
+    }
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -161,8 +171,9 @@ public final class Control {
   }
 
   private CompletableFuture<Empty> succeed(String predecessor) {
-    if (stopping) {
-      throw Code.UNAVAILABLE.because("this node is stopping");
+    boolean unready = standby != null && !standby.isReady() && !predecessor.equals(context.name());
+    if (stopping || unready) {
+      throw Code.UNAVAILABLE.because("this node cannot take over now");
     }
     if (standby != null) {
       standby.succeed(predecessor);
@@ -176,6 +187,7 @@ public final class Control {
     }
     standby = null;
     Term term = new Term(context, log, trimmer, store, epoch);
+    lastTerm = term;
     term.onEnd(reason -> {
       LOG.info("No longer the sequencer of epoch {}: {}", epoch, reason.getMessage());
       standBy();
@@ -202,7 +214,7 @@ public final class Control {
   private boolean moveOnTo(long fence) {
     if (office != null && office.epoch() < fence) {
       office.succession.handOver(
-          List.of(context.name()), "a routing replica needs a new epoch to count again");
+          context.name(), "a routing replica needs a new epoch to count again");
     }
     return office != null && office.epoch() >= fence;
   }

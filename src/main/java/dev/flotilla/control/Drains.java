@@ -122,7 +122,7 @@ final class Drains {
                     .call(successor.name(), FeedCalls.READ_SEQUENCER, read, TIMEOUT),
                 segment -> {
                   if (segment.getPublished() >= recent.getSequence()) {
-                    succession.handOver(List.of(successor.name()), "this node is draining");
+                    succession.handOver(successor.name(), "this node is draining");
                   }
                 },
                 _ -> {}));

@@ -43,6 +43,7 @@ final class Standby {
   /** Null while a survey, or the step into office, is under way. */
   private Loop.@Nullable Timer pause;
 
+  private boolean hasSurveyed;
   private int vacantSurveys;
   private String resigned = "";
   private String sequencer = "";
@@ -61,6 +62,11 @@ final class Standby {
   void start() {
     long jitterNanos = context.random().nextLong(PERIOD.toNanos() / 4);
     pause = context.loop().schedule(PERIOD.plusNanos(jitterNanos), this::survey);
+  }
+
+  /** Whether its last survey found nothing that would hold a takeover up. */
+  boolean isReady() {
+    return hasSurveyed && obstacle.isEmpty() && !reader.isFarBehind();
   }
 
   /** Waits neither for its rank, nor for the sites to miss a sequencer that has just resigned. */
@@ -116,6 +122,7 @@ final class Standby {
             .findFirst()
             .orElse("");
     resigned = "";
+    hasSurveyed = true;
     if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
       waitBecause("");

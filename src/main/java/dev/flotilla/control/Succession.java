@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The planned end of a term. The sequencer answers its open calls, so that none is left in doubt,
@@ -19,39 +19,37 @@ final class Succession {
 
   private final Term term;
   private final Admission admission;
-  private @Nullable CompletableFuture<Void> handOver;
+  private boolean begun;
 
   Succession(Term term, Admission admission) {
     this.term = term;
     this.admission = admission;
   }
 
-  /**
-   * Completes once one of {@code heirs} has heard, or none could. The standbys then notice the
-   * vacancy as they would after a crash. Only the first call of a term has any effect.
-   */
-  CompletableFuture<Void> handOver(List<String> heirs, String reason) {
-    if (handOver == null) {
-      handOver =
-          admission
-              .close()
-              .thenCompose(_ -> {
-                List<String> asked = term.isOver() ? List.of() : heirs;
-                term.end(Code.NOT_LEADER.because(reason));
-                return askInTurn(asked);
-              });
+  /** Only the first call of a term has any effect. */
+  void handOver(String heir, String reason) {
+    if (!begun) {
+      begun = true;
+      term.after(
+          admission.close(),
+          _ -> {
+            term.end(Code.NOT_LEADER.because(reason));
+            askInTurn(term.context.network(), List.of(heir));
+          });
     }
-    return handOver;
   }
 
-  private CompletableFuture<Void> askInTurn(List<String> heirs) {
+  /**
+   * Completes once one of {@code heirs} has agreed, or none has. The standbys then notice the
+   * vacancy as they would after a crash.
+   */
+  static CompletableFuture<Void> askInTurn(Network network, List<String> heirs) {
     if (heirs.isEmpty()) {
       return completedFuture(null);
     }
-    return term.context
-        .network()
+    return network
         .call(heirs.getFirst(), FeedCalls.SUCCEED, Empty.getDefaultInstance(), TIMEOUT)
         .thenRun(() -> {})
-        .exceptionallyCompose(_ -> askInTurn(heirs.subList(1, heirs.size())));
+        .exceptionallyCompose(_ -> askInTurn(network, heirs.subList(1, heirs.size())));
   }
 }

@@ -9,6 +9,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Append;
@@ -16,6 +17,7 @@ import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Standing;
 import dev.flotilla.wire.routing.AccountIds;
 import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -44,6 +46,59 @@ class AccountViewsTest {
     assertThat(world.awaitFailure(rotation).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(cachedGeneration("site-1-a")).isZero();
     assertThat(latestGeneration("site-1-a")).isZero();
+  }
+
+  @Test
+  void aRotationIsShownEverywhereThoughTheCentreDiesAtTheAcknowledgement() {
+    world.await(rotate());
+    killCentre();
+
+    for (String replica : rig.replicas) {
+      assertThat(latestGeneration(replica)).isOne();
+      assertThat(cachedGeneration(replica)).isOne();
+    }
+  }
+
+  @Test
+  void aDeletedGroupIsGoneThoughTheCentreDiesAtTheAcknowledgement() {
+    long account = rig.account.getId();
+    rig.manage(
+        ControlCalls.CREATE_GROUP, Group.newBuilder().setAccount(account).setName("eu").build());
+    rig.manage(
+        ControlCalls.DELETE_GROUP,
+        DeleteGroup.newBuilder().setAccount(account).setName("eu").build());
+    killCentre();
+
+    assertThat(
+            world
+                .await(view("site-1-a", AccountQuery.newBuilder().setAfterRound(true)))
+                .getGroupsList())
+        .extracting(Group::getName)
+        .containsExactly("default");
+  }
+
+  @Test
+  void aSiteThatCannotLearnOfAPublicationRefuses() {
+    rotateUnannouncedAt("site-3-a");
+
+    assertThat(
+            world
+                .awaitFailure(view("site-3-a", AccountQuery.newBuilder().setAfterRound(true)))
+                .code())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aRebootedReplicaCountsOnlyOnceItKnowsWhatIsPublished() {
+    rotateUnannouncedAt("site-3-a");
+    world.machine("site-3-a").powerLoss();
+    world.machine("site-3-a").restart();
+    rig.runSeconds(5);
+
+    assertThat(rig.status("site-3-a").getStuckList())
+        .singleElement()
+        .asString()
+        .contains("before it counts");
   }
 
   @Test
@@ -104,6 +159,21 @@ class AccountViewsTest {
     assertThat(rig.replicas).map(this::latestGeneration).containsOnly(1L);
   }
 
+  /** Leaves the rotation in one replica's tail, with no way for it to hear that it is published. */
+  private void rotateUnannouncedAt(String replica) {
+    rig.runSeconds(3);
+    long before = rig.status(replica).getFeedSequence();
+    world
+        .network()
+        .dropIf(message ->
+            message.to().equals(replica)
+                && (message.body() instanceof Segment
+                    || (message.body() instanceof Append it && it.getPublished() > before)));
+    world.await(rotate());
+    world.runFor(Duration.ofMillis(100));
+    killCentre();
+  }
+
   private void killCentre() {
     rig.controls.stream().map(world::machine).filter(Machine::isUp).forEach(Machine::powerLoss);
   }
@@ -135,9 +205,10 @@ class AccountViewsTest {
   }
 
   private long generation(String replica, AccountQuery.Builder query) {
-    return world
-        .await(rig.call(replica, RoutingCalls.ACCOUNT, query.setId(rig.account.getId()).build()))
-        .getGroups(0)
-        .getTokenGeneration();
+    return world.await(view(replica, query)).getGroups(0).getTokenGeneration();
+  }
+
+  private CompletableFuture<AccountView> view(String replica, AccountQuery.Builder query) {
+    return rig.call(replica, RoutingCalls.ACCOUNT, query.setId(rig.account.getId()).build());
   }
 }

@@ -69,8 +69,35 @@ class SuccessionTest {
     assertThat(failures(rig, open)).isSubsetOf(Code.NOT_LEADER);
     Machine stopping = rig.world.machine(rig.controls.getFirst());
     assertThat(stopping.isUp()).as("it outlasts the edges' search for its heir").isTrue();
-    rig.runSeconds(1);
+    rig.world.runFor(Duration.ofMillis(1_500));
     assertThat(stopping.isUp()).isFalse();
+  }
+
+  @Test
+  void aStandbyThatIsCutOffFromTheSitesIsPassedOver() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 1, 3), 3_000).withAccount();
+    rig.replicas.forEach(replica -> rig.world.network().cut(rig.controls.get(1), replica));
+    rig.runSeconds(3);
+    rig.stop(rig.controls.getFirst());
+    rig.world.runFor(Duration.ofMillis(500));
+
+    assertThat(rig.findSequencer()).contains(rig.controls.getLast());
+  }
+
+  @ParameterizedTest
+  @MethodSource("gapsInMillis")
+  void aStopDuringARenewalStillHandsOver(int gapMillis) {
+    CatalogRig rig = CatalogRig.started();
+    rig.runSeconds(1);
+    rig.replicas.forEach(replica -> rig.world.machine(replica).disk().setSyncTime(SLOW_SYNC));
+    rig.world.machine("site-1-a").powerLoss();
+    rig.world.machine("site-1-a").restart();
+    rig.world.runFor(Duration.ofMillis(gapMillis));
+    rig.stop(rig.controls.getFirst());
+    rig.world.runFor(Duration.ofMillis(900));
+
+    assertThat(rig.findSequencer()).contains(rig.controls.getLast());
+    assertThat(rig.status(rig.controls.getFirst()).hasSequencerEpoch()).isFalse();
   }
 
   static IntStream gapsInMillis() {
