@@ -3,12 +3,13 @@ package dev.flotilla.transfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
 import java.util.concurrent.CompletableFuture;
 
 /** A snapshot's pages in order, which is a SQLite file. */
-final class SnapshotReader implements Download {
+final class SnapshotReader implements Pieces {
   private final Leaders leaders;
   private final Whereabouts database;
   private final Snapshot snapshot;

@@ -6,6 +6,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.catalog.Route;
@@ -58,19 +59,19 @@ public final class Transfers {
         startJob(grant), leaders, context.random(), target.getRoute().getId(), database, grant);
   }
 
-  public Download file(Snapshot snapshot, Whereabouts database) {
+  public Pieces file(Snapshot snapshot, Whereabouts database) {
     return new SnapshotReader(leaders, database, snapshot);
   }
 
   /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
-  public CompletableFuture<Download> dump(Snapshot snapshot, Grant grant, Whereabouts database) {
+  public CompletableFuture<Pieces> dump(Snapshot snapshot, Grant grant, Whereabouts database) {
     Job job = startJob(grant);
-    Download pages = file(snapshot, database);
+    Pieces pages = file(snapshot, database);
     return Futures.whileTrue(
             pages::hasNext,
             () -> pages.next().thenCompose(part -> job.run(scratch -> scratch.appendToInput(part))))
         .thenCompose(_ -> job.run(scratch -> DumpWriter.open(scratch, scratch.input())))
-        .<Download>thenApply(writer -> new Dump(job, writer))
+        .<Pieces>thenApply(writer -> new Dump(job, writer))
         .whenComplete((_, thrown) -> {
           if (thrown != null) {
             job.end();
@@ -90,7 +91,7 @@ public final class Transfers {
     return new Job(scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
   }
 
-  private record Dump(Job job, DumpWriter writer) implements Download {
+  private record Dump(Job job, DumpWriter writer) implements Pieces {
     @Override
     public boolean hasNext() {
       return writer.hasNext();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.routing.DatabasePage;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** One answer to a list call: a page, or all pages as one streamed body, held one at a time. */
-final class DatabaseList implements Response.Pieces {
+final class DatabaseList implements Pieces {
   /** Gives the databases that come after a name. */
   interface Source {
     CompletableFuture<DatabasePage> after(String name, int limit);

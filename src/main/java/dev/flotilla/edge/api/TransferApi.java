@@ -13,7 +13,7 @@ import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.runtime.Bridge;
-import dev.flotilla.transfer.Download;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transfer.Upload;
 import dev.flotilla.transfer.Whereabouts;
@@ -147,25 +147,8 @@ public final class TransferApi implements Service {
                                 HranaEndpoints.DATABASE_ID, snapshot.getRoute().getId()))));
   }
 
-  private static Response stream(String contentType, Download download) {
-    return Response.streamed(contentType, new byte[0], new DownloadPieces(download));
-  }
-
-  private record DownloadPieces(Download download) implements Response.Pieces {
-    @Override
-    public boolean hasNext() {
-      return download.hasNext();
-    }
-
-    @Override
-    public CompletableFuture<byte[]> next() {
-      return download.next();
-    }
-
-    @Override
-    public void close() {
-      download.close();
-    }
+  private static Response stream(String contentType, Pieces download) {
+    return Response.streamed(contentType, new byte[0], download);
   }
 
   /** The upload starts with the body's first piece, so a client that sends none holds nothing. */

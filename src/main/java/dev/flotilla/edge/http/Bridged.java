@@ -2,6 +2,7 @@ package dev.flotilla.edge.http;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Bridge;
+import dev.flotilla.runtime.Pieces;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -38,14 +39,14 @@ public final class Bridged {
     }
   }
 
-  private static final class FarPieces implements Response.Pieces {
+  private static final class FarPieces implements Pieces {
     private final Bridge bridge;
-    private final Response.Pieces far;
+    private final Pieces far;
 
     /** Written on the far loop, before the piece that it follows crosses back. */
     private boolean more;
 
-    FarPieces(Bridge bridge, Response.Pieces far) {
+    FarPieces(Bridge bridge, Pieces far) {
       this.bridge = bridge;
       this.far = far;
       this.more = far.hasNext();

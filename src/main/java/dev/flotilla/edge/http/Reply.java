@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Pieces;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -14,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class Reply {
   private final Budget budget;
   private final Connection connection;
-  private final Response.@Nullable Pieces rest;
+  private final @Nullable Pieces rest;
   private final CompletableFuture<Void> sent = new CompletableFuture<>();
 
-  private Reply(Budget budget, Connection connection, Response.@Nullable Pieces rest) {
+  private Reply(Budget budget, Connection connection, @Nullable Pieces rest) {
     this.budget = budget;
     this.connection = connection;
     this.rest = rest;
@@ -25,7 +26,7 @@ final class Reply {
 
   /** Fails if the response was cut short, by the client or by its own source. */
   static CompletableFuture<Void> send(Budget budget, Connection connection, Response response) {
-    Response.Pieces rest = response.rest();
+    Pieces rest = response.rest();
     Reply reply = new Reply(budget, connection, rest);
     connection.channel().write(response.head(), connection.channel().voidPromise());
     Blocks blocks = response.blocks();
@@ -70,7 +71,7 @@ final class Reply {
   }
 
   private void write(byte[] piece) {
-    Response.Pieces more = rest != null && rest.hasNext() ? rest : null;
+    Pieces more = rest != null && rest.hasNext() ? rest : null;
     ByteBuf bytes = Unpooled.wrappedBuffer(piece);
     int length = piece.length;
     budget.hold(length);
@@ -91,10 +92,10 @@ final class Reply {
         });
   }
 
-  private void writeNext(Response.Pieces more) {
+  private void writeNext(Pieces more) {
     connection.awaitService();
     completedFuture(more)
-        .thenCompose(Response.Pieces::next)
+        .thenCompose(Pieces::next)
         .whenCompleteAsync(
             (piece, thrown) -> {
               if (thrown == null) {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Pieces;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -14,7 +15,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPOutputStream;
@@ -22,16 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An answer. It may be built on any thread, and then belongs to its connection. */
 public final class Response {
-  /** The rest of a streamed body. Each piece is asked for once the client has taken the last. */
-  public interface Pieces {
-    boolean hasNext();
-
-    /** A failure breaks the connection, so that a part of a body never passes for the whole. */
-    CompletableFuture<byte[]> next();
-
-    /** Called once, when the body has been sent or cut short. */
-    default void close() {}
-  }
 
   /** Answers a handshake, and takes the connection over for another protocol. */
   public interface Upgrade {
@@ -91,6 +81,10 @@ public final class Response {
         .with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
   }
 
+  /**
+   * Each piece is asked for once the client has taken the last. A failure breaks the connection, so
+   * that a part of a body never passes for the whole.
+   */
   public static Response streamed(String contentType, byte[] start, Pieces rest) {
     return new Response(200, start, rest).with(HttpHeaderNames.CONTENT_TYPE, contentType);
   }
