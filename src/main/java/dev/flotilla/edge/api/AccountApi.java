@@ -79,7 +79,7 @@ final class AccountApi {
         .thenApply(all -> Json.object("groups", all.stream().map(Views::group).toList()));
   }
 
-  private CompletableFuture<?> mint(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> mint(Claims.Api account, Call call) {
     return groups
         .token(account, call.get("group"), call.terms())
         .thenApply(jwt -> Json.object("jwt", jwt));

@@ -43,14 +43,14 @@ final class ApiTokenApi {
         .thenApply(live -> Json.object("tokens", live.stream().map(ApiTokenApi::view).toList()));
   }
 
-  private CompletableFuture<?> create(Claims.Api account, Routes.Call call, Body body) {
+  private CompletableFuture<?> create(Claims.Api account, Call call, Body body) {
     UNSUPPORTED.forEach(body::refuse);
     return tokens
         .create(account, call.get("token"))
         .thenApply(minted -> view(minted.record()).put("token", minted.jwt()));
   }
 
-  private CompletableFuture<?> revoke(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> revoke(Claims.Api account, Call call) {
     String name = call.get("token");
     return tokens.revoke(account, name).thenApply(_ -> Json.object("token", name));
   }

@@ -71,7 +71,7 @@ final class Auditor {
     };
   }
 
-  private Response record(Routes.Call call, ByteString body, Response response) {
+  private Response record(Call call, ByteString body, Response response) {
     Request request = call.request();
     AuditEntry.Builder entry =
         AuditEntry.newBuilder()

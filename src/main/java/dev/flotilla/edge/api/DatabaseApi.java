@@ -56,7 +56,7 @@ final class DatabaseApi {
     routes.addForAccount(method, "/databases" + path, action);
   }
 
-  private CompletableFuture<?> create(Claims.Api account, Routes.Call call, Body body) {
+  private CompletableFuture<?> create(Claims.Api account, Call call, Body body) {
     UNSUPPORTED.forEach(body::refuse);
     boolean wantsToken = body.flag("token").orElse(false);
     NewDatabase wanted =
@@ -116,7 +116,7 @@ final class DatabaseApi {
     return database -> group.map(database.getGroup()::equals).orElse(true);
   }
 
-  private CompletableFuture<?> get(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> get(Claims.Api account, Call call) {
     return databases
         .describe(account, call.get("name"))
         .thenApply(object ->
@@ -126,13 +126,13 @@ final class DatabaseApi {
                     .put("history_from", Views.time(object.getHistoryFromMillis()))));
   }
 
-  private CompletableFuture<?> delete(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> delete(Claims.Api account, Call call) {
     return databases
         .delete(account, call.get("name"), call.request().idempotencyKey())
         .thenApply(_ -> Json.object("database", call.get("name")));
   }
 
-  private CompletableFuture<?> mint(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> mint(Claims.Api account, Call call) {
     Terms terms = call.terms();
     return databases
         .describe(account, call.get("name"))
@@ -140,19 +140,19 @@ final class DatabaseApi {
             object -> Json.object("jwt", databases.token(account, object.getDatabase(), terms)));
   }
 
-  private CompletableFuture<?> rotate(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> rotate(Claims.Api account, Call call) {
     return databases
         .change(account, call.get("name"), ChangeDatabase.newBuilder().setRotateTokens(true))
         .thenApply(_ -> Json.object());
   }
 
-  private CompletableFuture<?> configuration(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> configuration(Claims.Api account, Call call) {
     return databases
         .describe(account, call.get("name"))
         .thenApply(object -> Views.configuration(object.getDatabase()));
   }
 
-  private CompletableFuture<?> configure(Claims.Api account, Routes.Call call, Body body) {
+  private CompletableFuture<?> configure(Claims.Api account, Call call, Body body) {
     UNSUPPORTED_SETTINGS.forEach(body::refuse);
     ChangeDatabase.Builder change = ChangeDatabase.newBuilder();
     body.size("size_limit").ifPresent(change::setSizeLimitBytes);
@@ -163,7 +163,7 @@ final class DatabaseApi {
   }
 
   /** Turso's client reads {@code usage}, and its OpenAPI file says {@code total}. */
-  private CompletableFuture<?> usage(Claims.Api account, Routes.Call call) {
+  private CompletableFuture<?> usage(Claims.Api account, Call call) {
     return databases
         .describe(account, call.get("name"))
         .thenApply(object -> {

@@ -29,7 +29,7 @@ final class MoveApi {
         (call, _) -> answer(call, it -> management.databases().watchMove(it, call.get("name"))));
   }
 
-  private CompletableFuture<?> start(Routes.Call call, Body body) {
+  private CompletableFuture<?> start(Call call, Body body) {
     long shard =
         body.count("shard")
             .orElseThrow(() -> Code.BAD_REQUEST.because("the body needs the field \"shard\""));
@@ -38,7 +38,7 @@ final class MoveApi {
   }
 
   private CompletableFuture<?> answer(
-      Routes.Call call, Function<Claims.Api, CompletableFuture<Database>> ask) {
+      Call call, Function<Claims.Api, CompletableFuture<Database>> ask) {
     return management
         .accounts()
         .identify(call.get("org"))

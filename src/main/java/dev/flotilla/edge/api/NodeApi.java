@@ -30,7 +30,7 @@ final class NodeApi {
     routes.addForOperator("DELETE", "/nodes/{node}", (call, _) -> remove(call));
   }
 
-  private CompletableFuture<?> put(Routes.Call call, Body body) {
+  private CompletableFuture<?> put(Call call, Body body) {
     String host = body.string("host");
     long port = body.count("port").orElse(0);
     if (host.length() > MAX_HOST_LENGTH
@@ -55,7 +55,7 @@ final class NodeApi {
     return management.fleet().putNode(record).thenApply(it -> view(it.getName(), it.getState()));
   }
 
-  private CompletableFuture<?> remove(Routes.Call call) {
+  private CompletableFuture<?> remove(Call call) {
     String name = name(call.get("node"));
     return management.fleet().removeNode(name).thenApply(_ -> view(name, State.REMOVED));
   }

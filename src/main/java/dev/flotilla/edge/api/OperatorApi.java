@@ -50,11 +50,11 @@ final class OperatorApi {
         .thenCompose(this::withToken);
   }
 
-  private CompletableFuture<?> get(Routes.Call call) {
+  private CompletableFuture<?> get(Call call) {
     return accounts.get(call.get("org")).thenApply(Views::account);
   }
 
-  private CompletableFuture<?> update(Routes.Call call, Body body) {
+  private CompletableFuture<?> update(Call call, Body body) {
     if (!body.mentions(LIMIT) && !body.has(HISTORY)) {
       throw Code.BAD_REQUEST.because("the body needs \"" + LIMIT + "\" or \"" + HISTORY + "\"");
     }
@@ -77,7 +77,7 @@ final class OperatorApi {
     return seconds;
   }
 
-  private CompletableFuture<?> override(Routes.Call call, Body body) {
+  private CompletableFuture<?> override(Call call, Body body) {
     Integer shard = Ints.tryParse(call.get("shard"));
     if (shard == null) {
       throw Code.BAD_REQUEST.because("a shard is named by its number");
@@ -100,11 +100,11 @@ final class OperatorApi {
         .thenApply(missed -> Json.object().put("id", id).putPOJO("unreachable", missed));
   }
 
-  private CompletableFuture<?> mint(Routes.Call call) {
+  private CompletableFuture<?> mint(Call call) {
     return accounts.get(call.get("org")).thenCompose(this::withToken);
   }
 
-  private CompletableFuture<?> mintForDatabase(Routes.Call call) {
+  private CompletableFuture<?> mintForDatabase(Call call) {
     Terms terms = call.terms();
     Databases databases = management.databases();
     return accounts
@@ -116,7 +116,7 @@ final class OperatorApi {
                     Json.object("jwt", databases.token(account, object.getDatabase(), terms))));
   }
 
-  private CompletableFuture<?> locate(Routes.Call call) {
+  private CompletableFuture<?> locate(Call call) {
     return accounts
         .identify(call.get("org"))
         .thenCompose(account -> management.databases().describe(account, call.get("name")))

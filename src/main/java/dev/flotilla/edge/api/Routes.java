@@ -1,13 +1,9 @@
 package dev.flotilla.edge.api;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
@@ -15,7 +11,6 @@ import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Management;
-import dev.flotilla.runtime.Failure.Code;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,40 +30,6 @@ final class Routes {
    */
   interface Endpoint {
     Function<ByteString, CompletableFuture<Response>> admit(Call call);
-  }
-
-  /** A request, with the segments that matched the placeholders of its route. */
-  record Call(Request request, Map<String, String> placeholders, Deadline deadline) {
-    String get(String placeholder) {
-      return requireNonNull(placeholders.get(placeholder), placeholder);
-    }
-
-    /** Names the account for the audit list, which the path may not. */
-    void attribute(Claims.Api account) {
-      placeholders.put("org", account.slug());
-    }
-
-    String token() {
-      return request.bearerToken();
-    }
-
-    String parameter(String name, String fallback) {
-      return request.parameter(name).orElse(fallback);
-    }
-
-    /** The size of a page of an operator's list. */
-    int limit() {
-      Integer limit = Ints.tryParse(parameter("limit", "50"));
-      if (limit == null || limit < 1 || limit > MAX_LIMIT) {
-        throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_LIMIT);
-      }
-      return limit;
-    }
-
-    Terms terms() {
-      return Terms.parse(
-          parameter("authorization", "full-access"), parameter("expiration", "never"));
-    }
   }
 
   /** An account's call. An answer that is not a {@link Response} is sent as JSON. */
@@ -93,8 +54,6 @@ final class Routes {
       return Optional.of(placeholders);
     }
   }
-
-  private static final int MAX_LIMIT = 200;
 
   private final Management management;
   private final Auditor auditor;

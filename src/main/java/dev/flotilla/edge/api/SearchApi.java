@@ -38,7 +38,7 @@ final class SearchApi {
         "GET", "/organizations/{org}/databases/{name}/branches", (call, _) -> branches(call));
   }
 
-  private CompletableFuture<?> accounts(Routes.Call call) {
+  private CompletableFuture<?> accounts(Call call) {
     CompletableFuture<Found> found =
         switch (call.parameter("order", "slug")) {
           case "slug" ->
@@ -61,7 +61,7 @@ final class SearchApi {
                 all -> page("organizations", all.stream().map(SearchApi::view).toList(), page)));
   }
 
-  private CompletableFuture<?> databases(Routes.Call call) {
+  private CompletableFuture<?> databases(Call call) {
     DatabaseSearch.Builder search = search(call).setNamePrefix(call.parameter("prefix", ""));
     String slug = call.parameter("organization", "");
     CompletableFuture<DatabaseSearch.Builder> scoped =
@@ -74,7 +74,7 @@ final class SearchApi {
     return scoped.thenCompose(this::find);
   }
 
-  private CompletableFuture<?> branches(Routes.Call call) {
+  private CompletableFuture<?> branches(Call call) {
     DatabaseSearch.Builder search = search(call);
     return management
         .accounts()
@@ -114,11 +114,11 @@ final class SearchApi {
         .put("next_cursor", cursor.isEmpty() ? null : CURSORS.encode(cursor.toByteArray()));
   }
 
-  private static DatabaseSearch.Builder search(Routes.Call call) {
+  private static DatabaseSearch.Builder search(Call call) {
     return DatabaseSearch.newBuilder().setCursor(cursor(call)).setLimit(call.limit());
   }
 
-  private static ByteString cursor(Routes.Call call) {
+  private static ByteString cursor(Call call) {
     String cursor = call.parameter("cursor", "");
     if (!CURSORS.canDecode(cursor)) {
       throw Code.BAD_REQUEST.because("cursor must be the next_cursor of an earlier page");

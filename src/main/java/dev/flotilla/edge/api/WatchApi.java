@@ -40,7 +40,7 @@ final class WatchApi {
   }
 
   /** A large fleet's status is megabytes of JSON, so the loop neither writes nor packs it. */
-  private CompletableFuture<Response> status(Routes.Call call) {
+  private CompletableFuture<Response> status(Call call) {
     boolean gzip = call.request().acceptsGzip();
     return management
         .fleet()
@@ -49,7 +49,7 @@ final class WatchApi {
             context.offload(() -> gzip ? Response.gzippedJson(status) : Response.json(status)));
   }
 
-  private CompletableFuture<?> audit(Routes.Call call) {
+  private CompletableFuture<?> audit(Call call) {
     Long before = Longs.tryParse(call.parameter("cursor", Long.toString(Long.MAX_VALUE)));
     if (before == null) {
       throw Code.BAD_REQUEST.because("cursor must be the next_cursor of an earlier page");
