@@ -7,7 +7,6 @@ import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.edge.http.Budget;
-import dev.flotilla.edge.http.Intake;
 import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
@@ -16,12 +15,10 @@ import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.Ration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -44,13 +41,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One WebSocket's frames, to and from messages. Both directions keep their order although large
- * messages are coded off the loop. It stops reading while too much is unanswered.
+ * messages are coded off the loop.
  */
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Occupant {
   private static final Logger LOG = LoggerFactory.getLogger(Socket.class);
 
-  private static final int MAX_UNANSWERED = 1_024;
-  private static final int CONTROL_HEADER_BYTES = 6;
   private static final int MAX_CLOSE_REASON_LENGTH = 123;
 
   /**
@@ -66,19 +61,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private final Channel channel;
   private final Encoding encoding;
   private final Conversation conversation;
+  private final Inflow inflow;
 
   /** Each completes once all messages so far have been handed on. Neither fails. */
   private CompletableFuture<?> inbound = completedFuture(null);
 
   private CompletableFuture<?> outbound = completedFuture(null);
 
-  /** Bytes read since the last whole message. */
-  private long partialBytes;
-
-  /** Of the message that is arriving, once that is large. */
-  private @Nullable Intake intake;
-
-  private boolean paused;
   private long unwrittenBytes;
 
   /** When a message last came or went with nothing still waiting for the client to take it. */
@@ -86,8 +75,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private final long openedNanos;
 
-  private int unanswered;
-  private long unansweredBytes;
   private boolean progressed = true;
   private boolean closing;
   private Loop.Timer watchdog;
@@ -103,6 +90,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.channel = channel;
     this.encoding = encoding;
     this.conversation = conversation;
+    this.inflow = new Inflow(context, budget, channel, conversation, this::dismiss);
     this.activeNanos = context.loop().nanoTime();
     this.openedNanos = activeNanos;
     this.watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
@@ -111,17 +99,17 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   void start() {
     channel
         .pipeline()
-        .addFirst(new ByteCounter())
+        .addFirst(inflow)
         .addLast(new Fragments(context.limits().requestBytes()), this);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext ignored, WebSocketFrame frame) {
-    boolean isMessage =
-        frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame;
-    // A control frame can come between the fragments of a message.
-    releasePartial(
-        isMessage ? partialBytes : CONTROL_HEADER_BYTES + frame.content().readableBytes());
+    if (isData(frame)) {
+      inflow.endMessage();
+    } else {
+      inflow.onControlFrame(frame.content().readableBytes());
+    }
     switch (frame) {
       case CloseWebSocketFrame _ ->
           channel
@@ -145,7 +133,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   public void channelInactive(ChannelHandlerContext ignored) {
     closing = true;
     watchdog.cancel();
-    releasePartial(partialBytes);
+    inflow.endMessage();
     conversation.end();
   }
 
@@ -172,12 +160,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (keepsMuch()) {
       return nowNanos - openedNanos;
     }
-    return unanswered > 0 && unwrittenBytes == 0 && partialBytes == 0 ? 0 : nowNanos - activeNanos;
+    return inflow.awaitsAnswers() && unwrittenBytes == 0 && !inflow.isMidMessage()
+        ? 0
+        : nowNanos - activeNanos;
   }
 
   @Override
   public boolean holdsMemory() {
-    return partialBytes > 0 || unwrittenBytes > 0 || keepsMuch();
+    return inflow.isMidMessage() || unwrittenBytes > 0 || keepsMuch();
   }
 
   private boolean keepsMuch() {
@@ -190,14 +180,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     channel.close();
   }
 
-  private void releasePartial(long bytes) {
-    long released = Math.min(bytes, partialBytes);
-    partialBytes -= released;
-    budget.release(released);
-  }
-
   private void onMessage(WebSocketFrame frame, boolean isText) {
-    intake = null;
+
     if (isText != encoding.isText()) {
       close(
           WebSocketCloseStatus.INVALID_MESSAGE_TYPE,
@@ -206,7 +190,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
     ByteString bytes = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));
     int size = bytes.size();
-    countUnanswered(1, size);
+    inflow.countUnanswered(1, size);
     if (unwrittenBytes == 0) {
       activeNanos = context.loop().nanoTime();
     }
@@ -219,7 +203,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         .thenCompose(reply -> reply)
         .thenCompose(this::send)
         .exceptionally(this::onFailure)
-        .thenRun(() -> countUnanswered(-1, -size));
+        .thenRun(() -> inflow.countUnanswered(-1, -size));
   }
 
   private CompletableFuture<ServerMessage> receive(ClientMessage message) {
@@ -251,6 +235,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return taken;
   }
 
+  private static boolean isData(WebSocketFrame frame) {
+    return frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame;
+  }
+
   private WebSocketFrame frame(byte[] bytes) {
     ByteBuf content = Unpooled.wrappedBuffer(bytes);
     return encoding.isText() ? new TextWebSocketFrame(content) : new BinaryWebSocketFrame(content);
@@ -258,8 +246,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private ChannelFuture write(WebSocketFrame frame) {
     int size = frame.content().readableBytes();
-    boolean isData = frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame;
-    if (isData && unwrittenBytes == 0) {
+    if (isData(frame) && unwrittenBytes == 0) {
       activeNanos = context.loop().nanoTime();
     }
     unwrittenBytes += size;
@@ -271,38 +258,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
           budget.release(size);
           progressed = true;
         });
-  }
-
-  private void countUnanswered(int messages, long bytes) {
-    unanswered += messages;
-    unansweredBytes += bytes;
-    budget.hold(bytes);
-    readIfWanted();
-  }
-
-  private void ration() {
-    if (intake == null) {
-      intake = conversation.intake();
-    }
-    Duration pause = intake.pauseAt(partialBytes, /* declaredBytes= */ 0);
-    if (!pause.isZero()) {
-      setPaused(true);
-      context.loop().schedule(pause, () -> setPaused(false));
-    }
-  }
-
-  private void setPaused(boolean now) {
-    paused = now;
-    readIfWanted();
-  }
-
-  private void readIfWanted() {
-    channel
-        .config()
-        .setAutoRead(
-            !paused
-                && unanswered < MAX_UNANSWERED
-                && unansweredBytes < context.limits().requestBytes());
   }
 
   private @Nullable Void onFailure(Throwable thrown) {
@@ -339,37 +294,5 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     progressed = false;
     write(new PingWebSocketFrame());
     watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
-  }
-
-  /** Charges the budget for a message while it is still arriving, which the decoder would not. */
-  private final class ByteCounter extends ChannelDuplexHandler {
-    /** A decoder that has half a frame asks for more, whatever the channel is set to do. */
-    @Override
-    public void read(ChannelHandlerContext next) {
-      if (!paused) {
-        next.read();
-      }
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext next, Object message) {
-      ByteBuf bytes = (ByteBuf) message;
-      try {
-        if (partialBytes > Budget.SMALL_BYTES && !conversation.isGreeted()) {
-          throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
-        }
-        budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
-        if (partialBytes > Ration.FREE_BYTES) {
-          ration();
-        }
-      } catch (Failure failure) {
-        bytes.release();
-        dismiss(failure);
-        return;
-      }
-      partialBytes += bytes.readableBytes();
-      budget.hold(bytes.readableBytes());
-      next.fireChannelRead(bytes);
-    }
   }
 }

@@ -1,0 +1,140 @@
+package dev.flotilla.edge.socket;
+
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Intake;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Ration;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how fast a WebSocket is read, and charges the budget for each message from its first
+ * byte, which the decoder would not, until it has been answered.
+ */
+final class Inflow extends ChannelDuplexHandler {
+  private static final int MAX_UNANSWERED = 1_024;
+  private static final int CONTROL_HEADER_BYTES = 6;
+
+  private final NodeContext context;
+  private final Budget budget;
+  private final Channel channel;
+  private final Conversation conversation;
+  private final Consumer<Failure> onRefusal;
+
+  /** Bytes read since the last whole message. */
+  private long partialBytes;
+
+  /** Of the message that is arriving, once that is large. */
+  private @Nullable Intake intake;
+
+  private boolean paused;
+  private int unanswered;
+  private long unansweredBytes;
+
+  Inflow(
+      NodeContext context,
+      Budget budget,
+      Channel channel,
+      Conversation conversation,
+      Consumer<Failure> onRefusal) {
+    this.context = context;
+    this.budget = budget;
+    this.channel = channel;
+    this.conversation = conversation;
+    this.onRefusal = onRefusal;
+  }
+
+  boolean isMidMessage() {
+    return partialBytes > 0;
+  }
+
+  boolean awaitsAnswers() {
+    return unanswered > 0;
+  }
+
+  /** The message that was arriving is whole, or never will be. */
+  void endMessage() {
+    intake = null;
+    releasePartial(partialBytes);
+  }
+
+  /** It can come between the fragments of a message. */
+  void onControlFrame(int payloadBytes) {
+    releasePartial(CONTROL_HEADER_BYTES + payloadBytes);
+  }
+
+  /** Negative once a message has been answered. */
+  void countUnanswered(int messages, long bytes) {
+    unanswered += messages;
+    unansweredBytes += bytes;
+    budget.hold(bytes);
+    readIfWanted();
+  }
+
+  /** A decoder that has half a frame asks for more, whatever the channel is set to do. */
+  @Override
+  public void read(ChannelHandlerContext next) {
+    if (!paused) {
+      next.read();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext next, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    try {
+      if (partialBytes > Budget.SMALL_BYTES && !conversation.isGreeted()) {
+        throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
+      }
+      budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
+      if (partialBytes > Ration.FREE_BYTES) {
+        ration();
+      }
+    } catch (Failure failure) {
+      bytes.release();
+      onRefusal.accept(failure);
+      return;
+    }
+    partialBytes += bytes.readableBytes();
+    budget.hold(bytes.readableBytes());
+    next.fireChannelRead(bytes);
+  }
+
+  private void releasePartial(long bytes) {
+    long released = Math.min(bytes, partialBytes);
+    partialBytes -= released;
+    budget.release(released);
+  }
+
+  private void ration() {
+    if (intake == null) {
+      intake = conversation.intake();
+    }
+    Duration pause = intake.pauseAt(partialBytes, /* declaredBytes= */ 0);
+    if (!pause.isZero()) {
+      setPaused(true);
+      context.loop().schedule(pause, () -> setPaused(false));
+    }
+  }
+
+  private void setPaused(boolean now) {
+    paused = now;
+    readIfWanted();
+  }
+
+  private void readIfWanted() {
+    channel
+        .config()
+        .setAutoRead(
+            !paused
+                && unanswered < MAX_UNANSWERED
+                && unansweredBytes < context.limits().requestBytes());
+  }
+}
