@@ -79,6 +79,9 @@ They are now spread over the regions. The large fleet had been founded before th
 compaction and its calls to PostgreSQL. It needs the two cores that [Sizing](../docs/sizing.md) gives it. Connections were no limit for the nodes: 1,300 each, of 20,000 allowed.
 They probably were for the generators, which may open 4,096 to each of a site's 23 edges.
 
+**The first status** of an edge listed 866 of the 1,000 nodes as not answering, because it dialled them all within one call's time. It now dials 64 at a
+time and then asks all at once. On one machine that took the nodes that answered from about 625 to all 1,000. It has not been repeated on the fleet.
+
 ## What the faults showed
 
 A site was destroyed 50 s before everything was killed, and its shards then had one member gone and two rebooted. They waited for an
