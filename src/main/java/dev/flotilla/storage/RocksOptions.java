@@ -3,6 +3,7 @@ package dev.flotilla.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -11,11 +12,14 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
+import org.rocksdb.SstFileManager;
 
 /**
  * RocksDB's options for a node of 4 GiB, and the native objects behind them. The cache takes 256
@@ -32,12 +36,13 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache = own(new LRUCache(256 * MIB));
   private final Filter bloom = own(new BloomFilter(10));
 
-  DBOptions database() {
+  DBOptions database() throws RocksDBException {
     Properties withoutSetters = new Properties();
     // A log file that has gone missing is then corruption, and not a silent hole in the history.
     withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
     return own(DBOptions.getDBOptionsFromProps(withoutSetters))
         .setCreateMissingColumnFamilies(true)
+        .setSstFileManager(own(slowDeleter()))
         .setManualWalFlush(true)
         .setMaxTotalWalSize(256 * MIB)
         .setAllowConcurrentMemtableWrite(false)
@@ -52,13 +57,26 @@ final class RocksOptions implements AutoCloseable {
         .setKeepLogFileNum(4);
   }
 
+  /**
+   * Shortens a file piece by piece before it deletes it. The file system frees blocks within the
+   * next fsync, and for a few whole logs that takes 100 ms.
+   */
+  private static SstFileManager slowDeleter() throws RocksDBException {
+    return new SstFileManager(
+        Env.getDefault(),
+        /* logger= */ null,
+        /* rateBytesPerSec= */ 128 * MIB,
+        /* maxTrashDbRatio= */ 4,
+        /* bytesMaxDeleteChunk= */ 2 * MIB);
+  }
+
   ColumnFamilyOptions family(Space space) {
     return switch (space) {
-      case LOG -> common(inOrderAfter(1 + Integer.BYTES), 64 * MIB);
+      case LOG -> common(inOrderAfter(1 + Integer.BYTES), busyMemtableBytes());
       case ROUTING, CONTROL -> catalog();
       case AUDIT, QUARANTINE -> common(4 * MIB);
       case STATE ->
-          withMemtableBloom(common(64 * MIB))
+          withMemtableBloom(common(busyMemtableBytes()))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)
               // Each read after a new range tombstone sorts all of those in the memtable again.
               .setMemtableMaxRangeDeletions(1_000);
@@ -86,6 +104,11 @@ final class RocksOptions implements AutoCloseable {
                 .setMinMergeWidth(4)
                 .setSizeRatio(30)
                 .setMaxSizeAmplificationPercent(150));
+  }
+
+  /** Replicas take the same writes, so at equal sizes they would all flush at the same moment. */
+  private static long busyMemtableBytes() {
+    return ThreadLocalRandom.current().nextLong(40 * MIB, 64 * MIB);
   }
 
   /** Keys that start alike come in order, so each is inserted where the last one went. */
