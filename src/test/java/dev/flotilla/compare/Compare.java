@@ -86,7 +86,7 @@ final class Compare implements Callable<Integer> {
       for (Kind kind : systems) {
         Path dir = Files.createTempDirectory("flotilla-compare");
         Servers servers = new Servers(dir, firstCore + "-" + (firstCore + cores - 1), cores, port);
-        try (Target target = start(kind, servers, clients)) {
+        try (Target target = start(kind, servers, new Spread<>(clients, databases))) {
           measure(kind, target, databases);
         }
         MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -95,11 +95,11 @@ final class Compare implements Callable<Integer> {
     return 0;
   }
 
-  private static Target start(Kind kind, Servers servers, List<Http> clients)
+  private static Target start(Kind kind, Servers servers, Spread<Http> clients)
       throws IOException, SQLException {
     return switch (kind) {
       case FLOTILLA -> new FlotillaTarget(servers, clients);
-      case POSTGRESQL -> new PostgresTarget(servers);
+      case POSTGRESQL -> new PostgresTarget(servers, clients.databases());
       case WORKERD -> new WorkerdTarget(servers, clients);
     };
   }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A default local cluster: three sites and two control nodes. Each app uses its nearest edge. */
 final class FlotillaTarget implements Target {
@@ -20,10 +21,10 @@ final class FlotillaTarget implements Target {
   private final Servers servers;
   private final String dir;
   private final ClusterFile cluster;
-  private final List<Http> clients;
+  private final Spread<Http> clients;
   private final String apiToken;
 
-  FlotillaTarget(Servers servers, List<Http> clients) throws IOException {
+  FlotillaTarget(Servers servers, Spread<Http> clients) throws IOException {
     this.servers = servers;
     this.clients = clients;
     this.dir = servers.dir().resolve("cluster").toString();
@@ -35,13 +36,19 @@ final class FlotillaTarget implements Target {
 
   @Override
   public CompletableFuture<Tenant> create(int number, List<Sql> setUp) {
-    EdgeClient edge = edge(number);
     String name = "db-" + number;
-    return edge.account(ORGANIZATION, apiToken)
+    return edge(number)
+        .account(ORGANIZATION, apiToken)
         .createDatabase(name, "default", "")
-        .thenApply(created -> edge.database(ORGANIZATION, name, created.value().token()))
-        .thenCompose(database ->
-            database.transaction(setUp).thenApply(reply -> tenant(database, reply.value())));
+        .thenCompose(created -> {
+          String token = created.value().token();
+          Supplier<DatabaseClient> database =
+              () -> edge(number).database(ORGANIZATION, name, token);
+          return database
+              .get()
+              .transaction(setUp)
+              .thenApply(reply -> tenant(database, reply.value()));
+        });
   }
 
   @Override
@@ -56,12 +63,12 @@ final class FlotillaTarget implements Target {
     servers.run("bin/flotilla", "down", "--dir", dir);
   }
 
-  private static Tenant tenant(DatabaseClient database, Answer setUp) {
+  private static Tenant tenant(Supplier<DatabaseClient> database, Answer setUp) {
     if (setUp.failure().isPresent()) {
       throw new IllegalStateException(setUp.failure().get().message());
     }
     return statement ->
-        execute(database, statement)
+        execute(database.get(), statement)
             .thenApply(reply -> reply.value().rows(0).rows().getFirst())
             .thenApply(row -> new Item((Long) row.get(0), (String) row.get(1)));
   }
@@ -78,6 +85,6 @@ final class FlotillaTarget implements Target {
 
   private EdgeClient edge(int number) {
     var url = cluster.edges().get(number % cluster.edges().size()).url();
-    return new EdgeClient(clients.get(number % clients.size()), url, Duration.ofSeconds(60));
+    return new EdgeClient(clients.of(number), url, Duration.ofSeconds(60));
   }
 }

@@ -41,8 +41,10 @@ final class PostgresTarget implements Target {
   private final Path data;
 
   private final List<Backend> backends = new ArrayList<>();
+  private final Spread<Backend> spread;
 
-  PostgresTarget(Servers servers) throws IOException, SQLException {
+  PostgresTarget(Servers servers, int databases) throws IOException, SQLException {
+    this.spread = new Spread<>(backends, databases);
     this.servers = servers;
     Files.setPosixFilePermissions(servers.dir(), PosixFilePermissions.fromString("rwxrwxrwx"));
     this.data = servers.dir().resolve("data");
@@ -105,7 +107,7 @@ final class PostgresTarget implements Target {
   }
 
   private <T> CompletableFuture<T> on(int tenant, Work<T> work) {
-    Backend backend = backends.get(tenant % CONNECTIONS);
+    Backend backend = spread.of(tenant);
     return CompletableFuture.supplyAsync(
         () -> {
           try {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * workerd with a SQLite Durable Object for each database: a process for each core, eviction off,
@@ -40,10 +41,10 @@ final class WorkerdTarget implements Target {
       """;
 
   private final Servers servers;
-  private final List<Http> clients;
+  private final Spread<Http> clients;
   private final List<Process> workers = new ArrayList<>();
 
-  WorkerdTarget(Servers servers, List<Http> clients) throws IOException {
+  WorkerdTarget(Servers servers, Spread<Http> clients) throws IOException {
     this.servers = servers;
     this.clients = clients;
     Files.copy(Path.of("peers/build/worker.js"), servers.dir().resolve("worker.js"));
@@ -59,15 +60,15 @@ final class WorkerdTarget implements Target {
   @Override
   public CompletableFuture<Tenant> create(int number, List<Sql> setUp) {
     URI url = URI.create("http://127.0.0.1:" + (servers.firstPort() + number % workers.size()));
-    EdgeClient worker =
-        new EdgeClient(clients.get(number % clients.size()), url, Duration.ofSeconds(60));
+    Supplier<EdgeClient> worker =
+        () -> new EdgeClient(clients.of(number), url, Duration.ofSeconds(60));
     String path = "/db-" + number;
     Tenant tenant =
         statement ->
-            run(worker, path, List.of(statement))
+            run(worker.get(), path, List.of(statement))
                 .thenApply(
                     rows -> new Item(rows.get(0).get(0).asLong(), rows.get(0).get(1).asText()));
-    return run(worker, path, setUp).thenApply(_ -> tenant);
+    return run(worker.get(), path, setUp).thenApply(_ -> tenant);
   }
 
   @Override
