@@ -118,6 +118,15 @@ describe("at scale", () => {
     }
   });
 
+  it("the first queries of large databases are timed, and right", async () => {
+    const { large } = await scenario<{ large: Traffic }>(
+      "wakes --databases 30 --rate 100 --large 2 --megabytes 2 --idle 0.2 --warm-up 0 --seconds 2",
+    );
+
+    assert.ok(large.queries > 0);
+    assert.deepEqual(large.errors, {});
+  });
+
   it("a process beside each site fills and loads the fleet, and their records add up", async () => {
     const sites = ["site-1", "site-2", "site-3"];
     const record = (site: string) => `${cluster.dir}/${site}.jsonl`;

@@ -19,6 +19,7 @@ import dev.flotilla.bench.scenario.Moving;
 import dev.flotilla.bench.scenario.Neighbours;
 import dev.flotilla.bench.scenario.Overload;
 import dev.flotilla.bench.scenario.Turnover;
+import dev.flotilla.bench.scenario.Wakes;
 import dev.flotilla.bench.site.Fill;
 import dev.flotilla.bench.site.Merge;
 import dev.flotilla.bench.site.SiteLoad;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Option;
       Moving.class,
       Neighbours.class,
       Overload.class,
+      Wakes.class,
       Churn.class,
       Branching.class,
       Turnover.class,

@@ -7,6 +7,7 @@ import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.client.AccountClient;
 import dev.flotilla.client.Answer;
+import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
 import dev.flotilla.client.Sql;
@@ -61,6 +62,11 @@ public final class Population {
 
   public List<Database> databases() {
     return Arrays.asList(databases);
+  }
+
+  /** The database, through the edge at its home. */
+  public DatabaseClient client(int index) {
+    return database(index).at(home(index));
   }
 
   public Database database(int index) {

@@ -46,7 +46,7 @@ public final class Workload {
   @Option(
       names = "--idle",
       description = "Seconds without a query after which a database's next read is a wake-up.")
-  double idleSeconds = 30;
+  public double idleSeconds = 30;
 
   @Option(names = "--timeout", description = "Seconds after which a request has failed.")
   int timeoutSeconds = 10;

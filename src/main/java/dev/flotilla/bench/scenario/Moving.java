@@ -141,7 +141,7 @@ public final class Moving extends Scenario {
   }
 
   private void addBallast(Stage stage, Database database) {
-    DatabaseClient client = database.at(stage.population().home(HOTTEST));
+    DatabaseClient client = stage.population().client(HOTTEST);
     for (int added = 0; added < megabytes; added += BALLAST_MIB_PER_WRITE) {
       long bytes = (long) Math.min(BALLAST_MIB_PER_WRITE, megabytes - added) << 20;
       List<Sql> write =

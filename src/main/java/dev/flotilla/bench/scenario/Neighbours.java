@@ -76,20 +76,16 @@ public final class Neighbours extends Scenario {
     terminal.progress("Measuring five phases of " + seconds + " s");
     phases.put("warming_up", bystanders.runFor(seconds));
     phases.put("alone", bystanders.runFor(seconds));
-    phases.put("beside_scans", beside(bystanders, scans, i -> client(noisy, i).execute(SCAN)));
+    phases.put("beside_scans", beside(bystanders, scans, i -> noisy.client(i).execute(SCAN)));
     phases.put(
         "beside_held_transactions",
-        beside(bystanders, 2 * held, i -> hold(own, i, client(noisy, i % held))));
+        beside(bystanders, 2 * held, i -> hold(own, i, noisy.client(i % held))));
     Crowd.Run viralRun = viral.start();
     phases.put("beside_viral_database", bystanders.runFor(seconds));
     Tally.Summary viralTraffic = viralRun.stop();
 
     long wrong = phases.values().stream().mapToLong(Tally.Summary::wrongAnswers).sum();
     return new Outcome(new Figures(phases, viralTraffic), wrong + viralTraffic.wrongAnswers());
-  }
-
-  private static DatabaseClient client(Population population, int index) {
-    return population.database(index).at(population.home(index));
   }
 
   private static CompletableFuture<?> hold(Workers workers, int task, DatabaseClient client) {
