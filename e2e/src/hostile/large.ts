@@ -18,7 +18,7 @@ describe("an account that keeps sending large requests", () => {
       const raws = await times(30, () => Raw.pipeline(greedy, 15 * MIB));
       const answers = raws.map(({ socket }) => once(socket, "data"));
       await Promise.all(raws.map((raw) => raw.send(" ".repeat(MIB / 2))));
-      assert.match(String(await Promise.race(answers)), /^HTTP.1.1 429 .*10 s of large requests/s);
+      assert.match(String(await Promise.race(answers)), /^HTTP.1.1 429 .*5 s of large requests/s);
       assert.deepEqual(await greedy.column("SELECT 1"), [1]);
       const large = [new Uint8Array(5 * MIB)];
       assert.deepEqual(await other.column("SELECT length(?)", 0, large), [5 * MIB]);

@@ -26,6 +26,12 @@ final class Pacer implements Workers.Pace {
   /** A request that waits for its ration must still notice its deadline. */
   private static final Duration LONGEST_SLEEP = Duration.ofMillis(100);
 
+  /**
+   * A request that has begun waits again once the next would have to wait this long, which is more
+   * than one answer costs. A pipeline can build and drop any number of them.
+   */
+  private static final Duration MOST_DELAY = Duration.ofSeconds(3);
+
   private static final long NOT_READ = -1;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -86,8 +92,8 @@ final class Pacer implements Workers.Pace {
    */
   @Override
   public boolean takeRation(long answerBytes) {
-    Duration delay = hasRation ? Duration.ZERO : ration.delay(account);
-    hasRation = delay.isZero();
+    Duration delay = ration.delay(account);
+    hasRation = delay.isZero() || (hasRation && delay.compareTo(MOST_DELAY) < 0);
     if (hasRation) {
       ration.charge(account, answerBytes);
     } else {

@@ -89,6 +89,18 @@ class CoreLineTest {
     assertThat(pacer.start(1).takeRation(1)).isTrue();
   }
 
+  @Test
+  void oneRequestCannotRunUpADebtWithoutEnd() {
+    Ration ration = new Ration(() -> 0, 1);
+    ration.onQuery(2, 0);
+    Pacer pacer = new Pacer(new CoreLine(1, Duration.ofDays(1)), ration, () -> {}).start(1);
+    for (int second = 0; second < 4; second++) {
+      assertThat(pacer.takeRation(Ration.BYTES_PER_CORE_SECOND)).isTrue();
+    }
+    assertThat(pacer.takeRation(Ration.BYTES_PER_CORE_SECOND)).isFalse();
+    assertThat(ration.delay(1)).isEqualTo(Duration.ofSeconds(3));
+  }
+
   private static void awaitInLine(Thread request) throws InterruptedException {
     while (!request.getState().name().endsWith("WAITING")) {
       Thread.sleep(1);

@@ -9,8 +9,8 @@ import java.time.Duration;
  * does so unread, and so holds almost none of the edge's memory.
  */
 public final class Intake {
-  /** Less than a client is given to send the next part of a body. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+  /** Well under the time for which a transaction may be idle, since the request may be in one. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
   private final Ration ration;
   private final long account;

@@ -37,12 +37,12 @@ class IntakeTest {
 
   @Test
   void requestsQueueByTheirLengthsAndOneThatIsRefusedCostsNothing() {
-    for (int place = 1; place <= 10; place++) {
+    for (int place = 1; place <= 5; place++) {
       assertThat(new Intake(ration, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
           .isEqualTo(Duration.ofSeconds(place));
     }
     assertThatThrownBy(() -> new Intake(ration, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
-        .hasMessageContaining("over 10 s of large requests");
-    assertThat(ration.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(11));
+        .hasMessageContaining("over 5 s of large requests");
+    assertThat(ration.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(6));
   }
 }
