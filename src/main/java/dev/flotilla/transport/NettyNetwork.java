@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.K;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
@@ -102,7 +103,9 @@ public final class NettyNetwork implements Network {
     Peer peer = peers.get(node);
     if (node.equals(self)) {
       long tag = ownCalls.add(call);
-      loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), result));
+      if (K.on('o') && method.name().toLowerCase().contains("query"))
+        answerOwn(tag, handlers.handleOwn(method, request), result);
+      else loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), result));
     } else if (peer == null) {
       failLater(result, Code.UNREACHABLE.because("the fleet has no node named " + node));
     } else if (request.getSerializedSize() > endpoint.maxMessageBytes()) {
