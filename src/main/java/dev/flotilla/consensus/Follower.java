@@ -2,7 +2,6 @@ package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.flotilla.runtime.K;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
@@ -86,8 +85,7 @@ final class Follower implements Role {
    * the code that applied the last. So entries gather, until the next heartbeat at most.
    */
   boolean isGatheringEntries() {
-    return log.applied() >= earlierCommit
-        && log.commit() - log.applied() < (K.on('r') ? 4 : APPLY_RUN);
+    return log.applied() >= earlierCommit && log.commit() - log.applied() < APPLY_RUN;
   }
 
   /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */

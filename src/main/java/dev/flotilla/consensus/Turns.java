@@ -2,7 +2,6 @@ package dev.flotilla.consensus;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.runtime.K;
 import dev.flotilla.storage.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,16 +57,8 @@ final class Turns {
     for (Member member : members) {
       busy += member.hasBacklog() ? 1 : 0;
     }
-    boolean took = false;
     for (Member member : members) {
       boolean hadBacklog = member.hasBacklog();
-      if (K.on('s') && hadBacklog && member.raft.role() instanceof Follower) {
-        if (took) {
-          continueLater(member);
-          continue;
-        }
-        took = true;
-      }
       member.apply(Math.max(1, applyBytes / Math.max(1, busy)));
       if (member.hasBacklog()
           || (member.raft.role() instanceof Leader leader

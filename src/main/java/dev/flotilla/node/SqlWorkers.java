@@ -6,7 +6,6 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.flotilla.object.Workers;
 import dev.flotilla.runtime.FairShares;
-import dev.flotilla.runtime.K;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.runtime.Ration;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -142,13 +141,10 @@ final class SqlWorkers implements Workers {
     }
     if (!dispatchDue) {
       dispatchDue = true;
-      Runnable r =
-          () -> {
-            dispatchDue = false;
-            dispatch();
-          };
-      if (K.on('d')) loop.execute(r);
-      else loop.atEndOfTurn(r);
+      loop.atEndOfTurn(() -> {
+        dispatchDue = false;
+        dispatch();
+      });
     }
   }
 

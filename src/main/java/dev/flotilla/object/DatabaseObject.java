@@ -7,7 +7,6 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.K;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
@@ -217,10 +216,7 @@ public final class DatabaseObject {
     switch (turn.outcome()) {
       case Turn.Parked _ -> parked.add(request);
       case Turn.Dropped(Failure cause) -> gate.hold(turn.headVersion(), () -> fail(request, cause));
-      case Turn.Finished finished ->
-          gate.hold(
-              turn.commits().isEmpty() && K.on('g') ? 0 : turn.headVersion(),
-              () -> confirm(turn, finished));
+      case Turn.Finished finished -> gate.hold(turn.headVersion(), () -> confirm(turn, finished));
     }
   }
 

@@ -83,18 +83,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.halt = halt;
   }
 
-  final java.util.Queue<Runnable> inbox = new java.util.concurrent.ConcurrentLinkedQueue<>();
-  final java.util.concurrent.atomic.AtomicBoolean due =
-      new java.util.concurrent.atomic.AtomicBoolean();
-
-  void drain() {
-    for (int n = inbox.size(); n > 0; n--) runOrHalt(inbox.poll());
-    eventLoop.executeAfterEventLoopIteration(() -> {
-      due.set(false);
-      if (!inbox.isEmpty() && !due.getAndSet(true)) eventLoop.execute(this::drain);
-    });
-  }
-
   public EventLoop group() {
     return eventLoop;
   }
@@ -159,11 +147,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     try {
-      if (K.on('q') && !eventLoop.inEventLoop()) {
-        inbox.add(task);
-        if (!due.getAndSet(true)) eventLoop.execute(this::drain);
-        return;
-      }
       eventLoop.execute(() -> runOrHalt(task));
     } catch (RejectedExecutionException closed) {
       // Other threads go on for a moment while the node stops.

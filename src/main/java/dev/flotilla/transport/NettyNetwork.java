@@ -6,7 +6,6 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.K;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
@@ -103,9 +102,7 @@ public final class NettyNetwork implements Network {
     Peer peer = peers.get(node);
     if (node.equals(self)) {
       long tag = ownCalls.add(call);
-      if (K.on('o') && method.name().toLowerCase().contains("query"))
-        answerOwn(tag, handlers.handleOwn(method, request), result);
-      else loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), result));
+      loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), result));
     } else if (peer == null) {
       failLater(result, Code.UNREACHABLE.because("the fleet has no node named " + node));
     } else if (request.getSerializedSize() > endpoint.maxMessageBytes()) {

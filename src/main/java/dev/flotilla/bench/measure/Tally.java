@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.bench.app.Verdict;
-import dev.flotilla.runtime.K;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -36,28 +35,6 @@ public final class Tally implements Consumer<Sample> {
       Map<String, Integer> errors,
       long wrongAnswers,
       List<String> wrongExamples) {}
-
-  static final org.HdrHistogram.Histogram[][] H = new org.HdrHistogram.Histogram[K.V.length][2];
-
-  static {
-    for (var h : H)
-      for (int i = 0; i < 2; i++) h[i] = new org.HdrHistogram.ConcurrentHistogram(100_000_000L, 2);
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(() -> {
-              for (int i = 0; i < H.length; i++) {
-                System.out.printf("K %-6s", K.V[i]);
-                for (var h : H[i])
-                  System.out.printf(
-                      " | %.2f %.1f %.1f %.1f",
-                      h.getValueAtPercentile(50) / 1e3,
-                      h.getValueAtPercentile(90) / 1e3,
-                      h.getValueAtPercentile(97) / 1e3,
-                      h.getValueAtPercentile(99) / 1e3);
-                System.out.println();
-              }
-            }));
-  }
 
   private final Duration timeout;
   private final Map<Sample.Kind, Waits> waits = new EnumMap<>(Sample.Kind.class);
@@ -91,9 +68,6 @@ public final class Tally implements Consumer<Sample> {
     Waits histogram = requireNonNull(waits.get(sample.kind()));
     histogram.add(sample.chargedNanos(timeout));
     if (right && sample.kind().isQuery()) {
-      if (System.currentTimeMillis() % 1130 > 60)
-        H[K.slot()][sample.kind() == Sample.Kind.WRITE ? 1 : 0].recordValue(
-            sample.waitNanos() / 1000);
       queries.increment();
     }
     if (sample.verdict() instanceof Verdict.Failed failed) {
