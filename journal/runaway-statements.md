@@ -38,7 +38,7 @@ Other abuse of one core, each for 8 s in one run at commit 999a7d9, beside a thr
 | 4, a request of 15 MB | 169 | The loop decodes it. |
 | 8, an answer that passes 32 MiB | 752 | Collections of up to 440 ms copy the rows. |
 
-The last three are not mended. The last would need answers kept off the heap.
+The last three have [a page of their own](large-messages.md).
 
 ## A statement that looks at no clock
 
