@@ -54,3 +54,12 @@ restarted 160 to 220 ms apart still left about 40 calls in doubt. A review found
 | Show only published accounts | A rotation that was acknowledged just before the centre died would stay hidden until it came back. |
 | Show the tail once a write quorum is seen to hold it, in the epoch that wrote it | Built (032a046), and broken by a review within the hour. Any later fence without a new sequencer made the proof impossible, so the account got 503 for the whole outage. And nobody sought the proof until asked, so the first caller got a view of any age. |
 | Show only published accounts, and acknowledge once W sites know of the publication | Chosen. It is the second round trip that we had refused for creates, but these changes are rare. It is also less code, and nodes' records already worked this way. |
+
+That was not the end. The checker had learned to list groups and tokens under faults, and in 2 of 12 soaks it saw a deleted one come back. The delete had got 504,
+because the sequencer died while it announced it. One replica knew that it was published and showed it, and the next round's quorum did not know.
+
+| Option | Outcome |
+|---|---|
+| Let only acknowledged changes bind, and loosen the judge | No. Checking the list is just what an operator does after a 504. |
+| Refuse while the account has an entry in the tail | Reasoned only: 503 for the whole of an outage again. |
+| The reader finishes the announcement before it answers, as in a quorum register's write-back | Chosen. It costs one more survey for each change and replica. |

@@ -50,4 +50,13 @@ public final class AccountMap {
             .filter(group -> !group.getName().equals(DEFAULT_GROUP));
     return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
   }
+
+  /** The sequence number of the last entry about an account or any of its groups, or 0. */
+  public long lastChange(long account) {
+    List<Entry> groups = subjects.range(Keys.group(account, ""), _ -> true, Integer.MAX_VALUE);
+    return Stream.concat(Stream.ofNullable(account(account)), groups.stream())
+        .mapToLong(Entry::getSequence)
+        .max()
+        .orElse(0);
+  }
 }

@@ -32,7 +32,15 @@ public record Survey(Map<String, Standing> standings) {
       long fence,
       Predicate<Survey> enough,
       BiConsumer<Node, Standing> observer) {
-    Inquiry inquiry = Inquiry.newBuilder().setFence(fence).build();
+    return take(context, replicas, Inquiry.newBuilder().setFence(fence).build(), enough, observer);
+  }
+
+  public static CompletableFuture<Survey> take(
+      NodeContext context,
+      List<Node> replicas,
+      Inquiry inquiry,
+      Predicate<Survey> enough,
+      BiConsumer<Node, Standing> observer) {
     Map<String, Standing> standings = new LinkedHashMap<>();
     CompletableFuture<Survey> result = new CompletableFuture<>();
     Runnable finish = () -> result.complete(new Survey(new LinkedHashMap<>(standings)));
@@ -57,6 +65,12 @@ public record Survey(Map<String, Standing> standings) {
   /** Whether a replica answered, and holds all that it ever acknowledged. */
   public boolean counts(String replica) {
     return standings.containsKey(replica) && standings.get(replica).getCounts();
+  }
+
+  /** Whether a replica counts, and knows that the log is published up to {@code sequence}. */
+  public boolean knowsPublished(String replica, long sequence) {
+    Standing standing = standings.getOrDefault(replica, Standing.getDefaultInstance());
+    return standing.getCounts() && standing.getPublished() >= sequence;
   }
 
   /** The end of the best log that can be read. */

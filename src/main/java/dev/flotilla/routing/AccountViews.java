@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class AccountViews {
   private final AccountMap published;
   private final Rounds rounds;
+  private final Announcer announcer;
 
-  AccountViews(AccountMap published, Rounds rounds) {
+  AccountViews(AccountMap published, Rounds rounds, Announcer announcer) {
     this.published = published;
     this.rounds = rounds;
+    this.announcer = announcer;
   }
 
   CompletableFuture<AccountView> account(AccountQuery query) {
@@ -33,7 +35,7 @@ final class AccountViews {
     }
     return rounds
         .joinToLearnPublished()
-        .thenApply(complete -> {
+        .thenCompose(complete -> {
           AccountView found = view(query);
           if (!complete && (found == null || query.getAfterRound())) {
             throw Rounds.tooFewSites();
@@ -41,7 +43,18 @@ final class AccountViews {
           if (found == null) {
             throw Code.NOT_FOUND.because("there is no such organization");
           }
-          return found;
+          return query.getAfterRound() ? onceAnnounced(found) : completedFuture(found);
+        });
+  }
+
+  private CompletableFuture<AccountView> onceAnnounced(AccountView view) {
+    return announcer
+        .announce(published.lastChange(view.getAccount().getId()))
+        .thenApply(isAnnounced -> {
+          if (!isAnnounced) {
+            throw Rounds.tooFewSites();
+          }
+          return view;
         });
   }
 

@@ -101,7 +101,7 @@ public final class RoutingReplica {
   private void serveFeed() {
     FeedSource source = new FeedSource(context.loop(), log, trimmer);
     Network network = context.network();
-    network.serve(FeedCalls.INQUIRE, (_, inquiry) -> voter.inquire(inquiry));
+    network.serve(FeedCalls.INQUIRE, voter::inquire);
     network.serve(FeedCalls.APPEND, voter::append);
     network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
     network.serve(FeedCalls.READ, (_, read) -> source.readWithTail(read));
@@ -113,7 +113,8 @@ public final class RoutingReplica {
     Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
     Listings listings = new Listings(log, rounds, shards);
-    AccountViews accounts = new AccountViews(log.map().publishedAccounts(), rounds);
+    AccountViews accounts =
+        new AccountViews(log.map().publishedAccounts(), rounds, new Announcer(context, log));
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));

@@ -72,12 +72,24 @@ final class Voter {
             .setIncarnation(context.store().incarnation()));
   }
 
-  CompletableFuture<Standing> inquire(Inquiry inquiry) {
+  CompletableFuture<Standing> inquire(String from, Inquiry inquiry) {
+    if (inquiry.getPublished() != 0) {
+      return learn(from, inquiry.getPublished()).thenCompose(_ -> onceDurable(standing().build()));
+    }
     if (inquiry.getFence() == 0) {
       return completedFuture(standing().build());
     }
     boolean fenced = raisePromise(inquiry.getFence());
     return onceDurable(standing().setFenced(fenced).build());
+  }
+
+  private CompletableFuture<Void> learn(String peer, long published) {
+    if (published <= log.published().getSequence() || !context.topology().isInService(peer)) {
+      return completedFuture(null);
+    }
+    Standing offer = Standing.newBuilder().setWhole(true).setPublished(published).build();
+    reader.offer(context.topology().node(peer), offer);
+    return reader.drained();
   }
 
   CompletableFuture<Appended> append(String from, Append append) {

@@ -102,6 +102,26 @@ class AccountViewsTest {
   }
 
   @Test
+  void aRotationThatOneSiteHasShownIsNotUndoneByAnother() {
+    rig.runSeconds(3);
+    long before = rig.status("site-1-a").getFeedSequence();
+    world
+        .network()
+        .dropIf(message ->
+            !message.to().equals("site-1-a")
+                && message.body() instanceof Append it
+                && it.getPublished() > before);
+    CompletableFuture<Group> rotation = rotate();
+    world.runFor(Duration.ofMillis(100));
+    killCentre();
+    assertThat(latestGeneration("site-1-a")).isOne();
+    world.machine("site-1-a").powerLoss();
+
+    assertThat(world.awaitFailure(rotation).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(latestGeneration("site-2-a")).isOne();
+  }
+
+  @Test
   void aSiteThatMissedARotationFindsItAfterTheCentreDiesAtTheAcknowledgement() {
     rig.controls.forEach(control -> world.network().cut(control, "site-3-a"));
     world.await(rotate());
