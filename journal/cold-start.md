@@ -99,3 +99,7 @@ On a busy machine that test then saw two reset connections. They had been in the
 Closing just after an accept (f9cd090) only narrowed the gap. A filter that drops SYNs would close it, but each client that met it would
 wait a second to send again (reasoned only). Instead, the listener is bound to an interface that does not exist. The kernel then
 refuses new connections at once and keeps the queue, which the node accepts for half a second more.
+
+At a load average of 80 the test failed once more: a connection that had been answered once was closed as its second request went out. One second of notice
+assumes that a client uses every connection of its pool in that time, and a starved one does not. The edge now waits until they have all gone, for up to 5 s.
+Node's own client drops an idle connection after 4 s. A connection that outlasts the wait can still meet the race.

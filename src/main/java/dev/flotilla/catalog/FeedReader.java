@@ -78,9 +78,17 @@ public final class FeedReader {
 
   private void offer(Source source, Standing standing) {
     if (isAhead(standing)) {
-      offers.put(source, standing);
+      offers.merge(source, standing, FeedReader::better);
       passes.join();
     }
+  }
+
+  /** An offer may speak only of its log's end, or only of what is published. */
+  private static Standing better(Standing one, Standing other) {
+    return one.toBuilder()
+        .setLast(Positions.later(one.getLast(), other.getLast()))
+        .setPublished(Math.max(one.getPublished(), other.getPublished()))
+        .build();
   }
 
   /** Completes when every offer so far has been read, or has failed. */

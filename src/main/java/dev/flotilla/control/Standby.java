@@ -43,7 +43,7 @@ final class Standby {
   /** Null while a survey, or the step into office, is under way. */
   private Loop.@Nullable Timer pause;
 
-  private boolean hasSurveyed;
+  private boolean reachesEnough;
   private int vacantSurveys;
   private String resigned = "";
   private String sequencer = "";
@@ -66,7 +66,7 @@ final class Standby {
 
   /** Whether its last survey found nothing that would hold a takeover up. */
   boolean isReady() {
-    return hasSurveyed && obstacle.isEmpty() && !reader.isFarBehind();
+    return reachesEnough && obstacle.isEmpty() && !reader.isFarBehind();
   }
 
   /** Waits neither for its rank, nor for the sites to miss a sequencer that has just resigned. */
@@ -122,11 +122,11 @@ final class Standby {
             .findFirst()
             .orElse("");
     resigned = "";
-    hasSurveyed = true;
+    reachesEnough = isEnough(survey);
     if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
       waitBecause("");
-    } else if (!isEnough(survey)) {
+    } else if (!reachesEnough) {
       Quorum lacking =
           Collections.min(
               quorums().all(),

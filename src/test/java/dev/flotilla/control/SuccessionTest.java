@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A term that ends by plan leaves no call in doubt, and the next one begins at once. */
 class SuccessionTest {
@@ -73,10 +74,13 @@ class SuccessionTest {
     assertThat(stopping.isUp()).isFalse();
   }
 
-  @Test
-  void aStandbyThatIsCutOffFromTheSitesIsPassedOver() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aStandbyThatIsCutOffFromMostSitesIsPassedOver(int sites) {
     CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 1, 3), 3_000).withAccount();
-    rig.replicas.forEach(replica -> rig.world.network().cut(rig.controls.get(1), replica));
+    rig.replicas
+        .subList(0, sites)
+        .forEach(replica -> rig.world.network().cut(rig.controls.get(1), replica));
     rig.runSeconds(3);
     rig.stop(rig.controls.getFirst());
     rig.world.runFor(Duration.ofMillis(500));

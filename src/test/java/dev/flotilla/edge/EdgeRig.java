@@ -72,6 +72,11 @@ public final class EdgeRig {
     return new Wire(world, server);
   }
 
+  /** Begins a clean stop. */
+  public CompletableFuture<Void> stop() {
+    return server.finish();
+  }
+
   /** To a server that has another service behind it. */
   public Wire connect(Service service) {
     return new Wire(world, new HttpServer(context, service, new Headcount(context.metrics())));

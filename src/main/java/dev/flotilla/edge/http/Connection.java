@@ -89,6 +89,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     return current != null;
   }
 
+  boolean speaksHttp() {
+    return occupant == this;
+  }
+
   void awaitBody() {
     awaitClient(SENDING);
   }

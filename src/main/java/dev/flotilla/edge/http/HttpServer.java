@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Serves the connections of one loop, and holds what they share. Use it on that loop only. */
 public final class HttpServer {
@@ -21,12 +22,13 @@ public final class HttpServer {
   /** Past its capacity, the server takes this share more connections, only to refuse them. */
   static final int REFUSAL_DIVISOR = 4;
 
-  /**
-   * In a stop, the time for busy clients to be told to go, and the most that a request is given.
-   */
-  private static final Duration NOTICE = Duration.ofSeconds(1);
+  /** In a stop, the time for connections that were in the listener's queue to arrive. */
+  private static final Duration ARRIVALS = Duration.ofSeconds(1);
 
-  private static final Duration LAST_REQUEST = Duration.ofSeconds(5);
+  /** Then the most for clients to use or drop their connections, and then for the last request. */
+  private static final Duration NOTICE = Duration.ofSeconds(4);
+
+  private static final Duration LAST_REQUEST = Duration.ofSeconds(4);
   private static final Duration STOP_POLL = Duration.ofMillis(50);
 
   private final NodeContext context;
@@ -71,13 +73,15 @@ public final class HttpServer {
    */
   public CompletableFuture<Void> finish() {
     stopping = true;
-    return Futures.delay(loop(), NOTICE)
-        .thenCompose(_ -> Futures.poll(loop(), STOP_POLL, LAST_REQUEST.minus(NOTICE), this::isIdle))
+    return Futures.delay(loop(), ARRIVALS)
+        .thenCompose(_ -> untilNone(Connection::speaksHttp, NOTICE))
+        .thenCompose(_ -> untilNone(Connection::isBusy, LAST_REQUEST))
         .thenRun(() -> {});
   }
 
-  private boolean isIdle() {
-    return crowd.connections().stream().noneMatch(Connection::isBusy);
+  private CompletableFuture<Boolean> untilNone(Predicate<Connection> kind, Duration patience) {
+    return Futures.poll(
+        loop(), STOP_POLL, patience, () -> crowd.connections().stream().noneMatch(kind));
   }
 
   boolean isStopping() {

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -120,6 +121,18 @@ class HttpServerTest {
     assertThat(upload.receive().status()).isEqualTo(200);
   }
 
+  @Test
+  void aStopWaitsForAClientThatComesBackToItsIdleConnection() {
+    CompletableFuture<Void> finished = rig.stop();
+    wire.runFor(Duration.ofSeconds(3));
+    assertThat(finished).isNotDone();
+
+    wire.send("GET /health HTTP/1.1\r\nHost: edge\r\n\r\n");
+    assertThat(wire.receive().head()).contains("200 OK", "connection: close");
+    wire.runFor(Duration.ofMillis(100));
+    assertThat(finished).isDone();
+  }
+
   /** Takes no piece of a body until {@code taken} completes. */
   private record Slow(Budget budget, CompletableFuture<Void> taken)
       implements Service, Service.Sink {
@@ -135,7 +148,7 @@ class HttpServerTest {
 
     @Override
     public CompletableFuture<Response> end() {
-      return CompletableFuture.completedFuture(Response.empty(200));
+      return completedFuture(Response.empty(200));
     }
   }
 
