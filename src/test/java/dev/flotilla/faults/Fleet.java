@@ -95,11 +95,17 @@ final class Fleet implements AutoCloseable {
     return seen;
   }
 
-  /** Starts every machine for the first time, and waits until all is well. */
+  /**
+   * Starts every machine for the first time, and waits until all is well. The standbys come last,
+   * so that there is no doubt whose addresses the catalog has.
+   */
   void found() throws IOException, InterruptedException {
-    start(machines);
-    String sequencer = await("become ready", _ -> true).path("sequencer").asText();
-    firstSequencer = machines(machine -> machine.name().equals(sequencer)).getFirst();
+    firstSequencer = machines(Machine::isCentral).getFirst();
+    List<Machine> standbys = machines(each -> each.isCentral() && !each.equals(firstSequencer));
+    start(machines(each -> !standbys.contains(each)));
+    awaitStatus("founded a shard", status -> !status.path("shards").isEmpty());
+    start(standbys);
+    await("become ready", _ -> true);
     awaitCaughtUp();
   }
 
@@ -208,10 +214,15 @@ final class Fleet implements AutoCloseable {
   /** Waits for a status that is ready and meets the condition. */
   JsonNode await(String what, Predicate<JsonNode> condition)
       throws IOException, InterruptedException {
+    return awaitStatus(what, status -> status.path("ready").asBoolean() && condition.test(status));
+  }
+
+  private JsonNode awaitStatus(String what, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + HEALING_TIME.toNanos();
     while (true) {
       Optional<JsonNode> status = status();
-      if (status.filter(each -> each.path("ready").asBoolean()).filter(condition).isPresent()) {
+      if (status.filter(condition).isPresent()) {
         return status.get();
       }
       if (System.nanoTime() - deadline > 0) {
