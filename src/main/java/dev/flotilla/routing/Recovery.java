@@ -61,7 +61,8 @@ final class Recovery {
   void start() {
     if (!voter.remembers()) {
       // The first survey fences nobody, so a replica that cannot recover disturbs no sequencer.
-      survey(0, this::fence);
+      // Catching up with it can take long, so a second finds out whom to warn.
+      survey(0, _ -> survey(0, this::fence));
     }
   }
 

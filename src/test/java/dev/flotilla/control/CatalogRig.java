@@ -1,6 +1,7 @@
 package dev.flotilla.control;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Real control nodes and routing replicas in a simulated world, with fake shards and store. */
 final class CatalogRig {
@@ -92,6 +94,18 @@ final class CatalogRig {
     }
     if (context.self().has(Role.HOST)) {
       shards.serve(context);
+    }
+  }
+
+  /** Makes the log so long that an empty replica is far behind. */
+  void fillLog() {
+    String sequencer = sequencer();
+    for (int first = 0; first < 2 * FeedReader.FAR_BEHIND; first += 2_000) {
+      IntStream.range(first, first + 2_000)
+          .mapToObj(i -> CreateAccount.newBuilder().setSlug("account-" + i).build())
+          .map(create -> call(sequencer, ControlCalls.CREATE_ACCOUNT, create))
+          .toList()
+          .forEach(world::await);
     }
   }
 

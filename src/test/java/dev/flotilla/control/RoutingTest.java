@@ -20,7 +20,6 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
-import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Stretch;
@@ -54,7 +53,7 @@ class RoutingTest {
 
   @Test
   void anEmptiedReplicaTakesALargeCatalogFromAPeerAndGivesNoRoutesFromHalfOfIt() {
-    fillLog(rig);
+    rig.fillLog();
     Database app = rig.create("app");
     AtomicInteger fromCentre = new AtomicInteger();
     world
@@ -78,7 +77,7 @@ class RoutingTest {
   @Test
   void aLongCopyComesFromTheOwnSiteThoughOthersAnswerFirst() {
     CatalogRig paired = new CatalogRig(1, Topologies.fleet(3, 2, 1), 3_000).withAccount();
-    fillLog(paired);
+    paired.fillLog();
     Set<String> sources = new HashSet<>();
     paired
         .world
@@ -285,18 +284,6 @@ class RoutingTest {
     fresh.replicas.forEach(replica -> fresh.world.machine(replica).crash());
     fresh.runSeconds(5);
     assertThat(directory.known()).contains(placement);
-  }
-
-  private static void fillLog(CatalogRig rig) {
-    int entries = 2 * FeedReader.FAR_BEHIND;
-    String sequencer = rig.sequencer();
-    for (int first = 0; first < entries; first += 2_000) {
-      IntStream.range(first, first + 2_000)
-          .mapToObj(i -> CreateAccount.newBuilder().setSlug("account-" + i).build())
-          .map(create -> rig.call(sequencer, ControlCalls.CREATE_ACCOUNT, create))
-          .toList()
-          .forEach(rig.world::await);
-    }
   }
 
   private static void empty(Machine machine) {

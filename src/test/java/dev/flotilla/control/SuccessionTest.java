@@ -104,6 +104,23 @@ class SuccessionTest {
     assertThat(rig.status(rig.controls.getFirst()).hasSequencerEpoch()).isFalse();
   }
 
+  @Test
+  void aReplicaThatIsSlowToCatchUpWarnsTheSequencerOfTheMoment() {
+    CatalogRig rig = CatalogRig.started();
+    rig.fillLog();
+    rig.world.machine("site-2-a").disk().setSyncTime(SLOW_SYNC);
+    Machine emptied = rig.world.machine("site-1-a");
+    emptied.powerLoss();
+    emptied.disk().wipe();
+    emptied.restart();
+    rig.world.runFor(Duration.ofMillis(500));
+    rig.stop(rig.controls.getFirst());
+    rig.runSeconds(1);
+
+    assertThat(rig.sequencer()).isEqualTo(rig.controls.getLast());
+    assertThat(failuresOfCreates(rig, 3_000)).containsOnly(Code.NOT_LEADER);
+  }
+
   static IntStream gapsInMillis() {
     return IntStream.rangeClosed(0, 25).map(step -> 20 * step);
   }
