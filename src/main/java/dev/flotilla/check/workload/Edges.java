@@ -33,6 +33,7 @@ final class Edges implements AutoCloseable {
 
   private final List<EdgeClient> edges;
   private final JsonLines<Operation> history;
+  private final Http quiet = new Http();
   private final Streaming streaming = new Streaming();
 
   Edges(ClusterFile cluster, Http http, JsonLines<Operation> history) {
@@ -47,6 +48,14 @@ final class Edges implements AutoCloseable {
 
   EdgeClient any() {
     return edges.get(ThreadLocalRandom.current().nextInt(edges.size()));
+  }
+
+  /**
+   * The same edge, through a thread that carries only the calls which have 3 s. A cold and starved
+   * checker leaves answers unread for longer than that behind its queries.
+   */
+  EdgeClient promptly(EdgeClient edge) {
+    return new EdgeClient(quiet, edge.url(), TIMEOUT);
   }
 
   Streaming streaming() {
@@ -91,5 +100,6 @@ final class Edges implements AutoCloseable {
   @Override
   public void close() {
     streaming.close();
+    quiet.close();
   }
 }

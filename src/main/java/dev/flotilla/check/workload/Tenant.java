@@ -153,7 +153,7 @@ final class Tenant {
       int generation,
       String key,
       Function<EdgeClient, CompletableFuture<Reply<Created>>> call) {
-    Timed<Created> reply = Edges.send(via, call);
+    Timed<Created> reply = Edges.send(edges.promptly(via), call);
     String id = reply.map(created -> created.database().id(), "");
     edges.record(new Create(reply.exchange(), name, generation, key, id));
     Created created = reply.body();
@@ -193,7 +193,8 @@ final class Tenant {
 
   /** The caller records it. */
   Exchange tryDelete(Name name, String key) {
-    return Edges.send(edges.any(), edge -> at(edge).deleteDatabase(name.database(), key))
+    return Edges.send(
+            edges.promptly(edges.any()), edge -> at(edge).deleteDatabase(name.database(), key))
         .exchange();
   }
 
