@@ -45,7 +45,8 @@ term with calls open, and four got 504 in `bin/soak --seed 64 --layout pairs`.
 | The replica warns the sequencer, which answers its open calls and then begins the next epoch by itself | Chosen (ea1e468). In the scenario it is away for 204 ms, with syncs of 20 ms, and edges look for one for 1.2 s. |
 
 The others were only reasoned about. The first version dropped a warning that came between two terms, so two replicas that
-restarted 160 to 220 ms apart still left about 40 calls in doubt. A review found that.
+restarted 160 to 220 ms apart still left about 40 calls in doubt. A review found that. Then seed 64 failed again, with six calls: the replica had copied for 11 s,
+and warned the sequencer that its first survey had named, which had since been replaced. It now surveys once more.
 
 ## Accounts in the tail
 
