@@ -2,7 +2,7 @@
 
 **Problem.** The target is half of PostgreSQL's CPU a query and a fifth of workerd's: about 47 µs, over all
 processes, with a p99 of 5 ms. [docs/performance.md](../docs/performance.md) has where Flotilla stands, which is
-at least twice that.
+about twice that.
 
 ## Where it goes
 
@@ -56,7 +56,8 @@ that limited inlining, whose cost had been called noise on a busy machine. Two a
 | d633214, with less | 108, 107; 112, 105 | 160; 179 | 855; 956 |
 | d633214, with the usual | 81, 83; 93, 90 | 132; 155 | 592; 680 |
 
-So the options had hidden all that the other changes gained. They are gone (6e04234), since a node is warm for days and cold for minutes. The price is nearly a third of a cold fleet's creates.
+So the options had hidden all that the other changes gained. They are gone (6e04234), since a node is warm for days and cold for minutes. The price is a cold fleet's creates: nearly a third
+here, and 505 a second at 67daaec against 795 at 0350869, on different machines.
 
 The reads of one hot database also seemed to have fallen, from 29,044 to 20,913 a second. But `bin/compare` gave each database one thread of the client, and one connection
 to PostgreSQL, so those figures were largely the client's. A hot database now gets them all (5863b26).
@@ -150,6 +151,8 @@ version would cure it. The second row bounds that gain at about a tenth, so it w
 
 - The first profile, at 706 µs a query, was taken for a fault in the code. It was five cold JVMs on four busy cores.
 - Running SQL on the loop, and pacing fsyncs, were expected to be the large wins. Neither showed under load.
+- With Flotilla's 45 s of warm-up, PostgreSQL took 356 µs a query, and the target seemed to be met. In one longer run it took 93 to 107 µs for 40 s, then 226 to 441 for 30 s
+  while an autovacuum worker ran, and then 96 again.
 - A collector that does not pause was expected to give the p99. At 70% of its peak the loop is nearly always busy, because the peak
   comes from batching, and so the queue sets the p99.
 - Running four set-ups side by side on one machine, to save time, gave 147 to 181 µs for the new build and 104 to 125 for the old,
