@@ -62,6 +62,17 @@ here, and 505 a second at 67daaec against 795 at 0350869, on different machines.
 The reads of one hot database also seemed to have fallen, from 29,044 to 20,913 a second. But `bin/compare` gave each database one thread of the client, and one connection
 to PostgreSQL, so those figures were largely the client's. A hot database now gets them all (5863b26).
 
+The price is also paid by any fleet that keeps restarting on few cores. After three of the four soaks at 67daaec had failed for lateness, each of
+those seeds ran for five minutes with and without the four options, side by side, each on four cores of its own. All six passed.
+
+| A read's p50; p90 in ms | Seed 61 | Seed 63 | Seed 64 |
+|---|---|---|---|
+| The usual inlining | 25; 188 | 41; 332 | 47; 238 |
+| Less | 15; 115 | 21; 152 | 19; 105 |
+
+So the usual inlining about doubles the waits there, which probably tipped those soaks over. That is not proved, and the choice was not changed. A design that
+has both has not been tried: little inlining while a node is young, and the hot methods compiled again once it has CPU to spare.
+
 ## Pauses
 
 With 20,000 databases under `bench`, G1 stopped each node for 10 to 60 ms about twice a second. Its goal of 20 ms made that
