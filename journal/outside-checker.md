@@ -77,8 +77,12 @@ No lost write or stale read; `docs/guarantees.md` has the runs. What it did find
 | An edge waited 38 s, and a resent query got a fresh 30 s, so it could win the write lock for a client that had gone | 65 violations of `no-hung-call` in the same run, at a load average of 80, which made a queue 30 s long | One deadline for each query. No later run had such a queue on purpose. |
 | Edges went on sending creates through a node that was drained and stopped | 4 violations of `available`, with seed 43 on 82f48c1 | A draining node is no gateway. The same seed passed on 5b2fabd. |
 | A queued write whose snapshot was already stale waited the whole 30 s for the lock | 12 violations of `available`, with seed 52 on a draft of d555886, at a load average of 65 | It now fails at once. |
+| An edge that was cut off blamed an upload's client, with 408 | 1 violation of `known-errors`, on separate machines on 4e8214a | 503, since faf6e4d |
+| A routing replica that recovered slowly fenced the sequencer with calls open, long after the fault | 4 violations of `available`, with seed 64 on 0350869 | It warns the sequencer first: ea1e468 |
+| That warning went by a survey 11 s old, to a sequencer that had gone | 6 violations of `available`, with seed 64 on 442bd02. The same seed had passed on 783f94d and 556dfc7. | It surveys again: d8e1bef |
+| A list of groups or API tokens showed a change with an unknown outcome, and the next list showed it undone | 5 violations of `rosters`, with seeds 122 and 132 on 89dcd2c, and the short form once on a draft after 6cf38ff | A replica tells a write quorum before it shows the change: 442bd02. The other choice, to bind only acknowledged changes, would have weakened the judge. |
 
-These came before the runs in the docs, and gave no wrong answer.
+These came before the runs in the docs. Only those lists were wrong answers.
 
 | Commits | Minutes | Operations | Violations |
 |---|---|---|---|
@@ -86,6 +90,31 @@ These came before the runs in the docs, and gave no wrong answer.
 | cd1c384, 82f48c1 | 199 | 6.6 million | The 4 of seed 43 |
 | 5b2fabd, a draft of d555886, 728cae0 | 58 | 1.9 million | The 12 of seed 52, and in that run 2 late answers, 3.2 and 3.3 s, from edges that had just started |
 | 4e8214a, four soaks cut short for a newer commit, with no audit | 44 | 1.3 million | None before they were stopped |
+| 0350869, and 4e8214a on separate machines | 122 | 3.5 million | The 4 of seed 64, one create of 3.04 s in that run, and the 408 |
+| 783f94d: eight soaks, and one run on separate machines | 99 | 4.2 million | None |
+| 556dfc7: nine, and one | 166 | 5.9 million | 1 of `moves` with seed 112, the checker's mistake |
+| 89dcd2c: eleven, and one | 154 | 5.4 million | The 5 of `rosters`. 45 of `available-without-centre` with seed 123, while three soaks and a build shared 8 cores. |
+| b01eba1: four | 48 | 1.6 million | None |
+| 6cf38ff: four | 24 | 0.7 million | 4 of `management-deadline` with seeds 153 and 154, in the first 5 s |
+| 442bd02: twelve, and one | 214 | 6.4 million | See below |
+
+The simulator passed 60,000 seeds on 556dfc7, 30,000 each on 89dcd2c and b01eba1, and 112,000 on 442bd02. There it also caught all 37 planted bugs.
+
+442bd02 was meant to be the final commit. Seed 61 passed, as did 122 and 132, and four soaks of 5 minutes. Six runs failed.
+
+| Run | Violations | Cause |
+|---|---|---|
+| Seed 52 | 48 of `available-without-centre` | The harness. A node that was added again got an address behind a control node's proxy, so a cut of the centre cut it off too. Mended in 9a77774. |
+| Seed 63 | 12 of `management-deadline` | The checker's first seconds; see the wrong guesses. |
+| | 1 of `available-without-centre` | The export of a 1.5 MB upload took 3.46 s, 16 s after a power loss. With nothing broken such exports took up to 2.8 s on that machine. The limit was left as it is. |
+| Seed 64 | 6 of `available`, 1 of `management-deadline` | The old survey; the checker's first seconds |
+| Seeds 171 and 172, together on 8 cores | 399 of `available`, 2 of `known-errors`, 1 of `no-hung-call` | Both fleets restarted every node within 15 s. A start took 20 s, the median read 0.3 to 0.5 s, and the queue for the hottest database's lock grew to 30 s. Not mended, and not run again. |
+| Separate machines | 2 of `available` | The list of faults. A machine's clock had drifted 80 ms from the client's, so a kill was listed just after the calls that it broke. Clocks are now set before a run, and each fault is listed from 0.1 s earlier. |
+| | 7 of `management-deadline` | In the first 12 s, with TLS and a client of 2 cores. Put down to the checker, but not measured. The next run's client had 8. |
+
+The whole check was repeated on 67daaec, and `docs/guarantees.md` has it. Seeds 61, 63 and 64 failed there, and were not run again. On 16 cores, four
+soaks run close to the point where the hottest database's lock cannot keep up. The workload had grown since 0350869, and 6e04234 had made
+new JVMs compile for longer; which of the two tipped it over was not measured. The same four seeds had passed for 20 minutes on 556dfc7, two to a machine of 8 cores.
 
 It never hit the bug that the simulator found in a resumed sequencer, though it paused sequencers
 in builds that had it. Real processes try few interleavings.
@@ -111,3 +140,10 @@ in builds that had it. Real processes try few interleavings.
   The answer is `FORBIDDEN`, which the API allows.
 - The harness at first let a reboot overlap the loss of another disk. The restart rule cannot tell
   that from two lost disks and waits, so it is now outside the fault model, and stated there.
+- The first dumps of uploaded databases were called damaged. The checker's JDBC driver limits a statement to 1 MB unless told otherwise.
+- After an order to move got 503, the workload asked where the database was, and took one that had never left for an arrival.
+  It now repeats the order.
+- Creates were late only in a run's first seconds, and edges had logged their answers 2 s before the checker recorded them. The guess was that its virtual
+  threads woke late, but a second clock on the I/O thread agreed with theirs. `TCP_INFO` settled it. With four fleets on 8 cores, the edge took
+  at most 2.4 s, and the bytes waited for up to 10 s in the checker's one I/O thread. Creates and deletes now have their own (7e30f04), which
+  in that setting left 5 late calls of 40, the worst at 3.3 s.
