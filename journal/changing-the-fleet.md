@@ -34,7 +34,7 @@ All but the chosen ones were only reasoned about.
 A planned stop or a drain looked like a crash to the standbys, which waited a second for the sites to miss it. The upgrades below showed the 503s and 504s.
 The sequencer now answers its open calls and tells a standby to take over, as it already did for [its own renewal](publishing.md#a-fence-that-comes-late). Nothing else was built.
 
-Reviews found three gaps in the first version (556dfc7), all mended. A stop during a renewal or a takeover handed over to nobody, and over 120 of 640 simulated creates got 503.
+Reviews found three gaps in the first version (556dfc7), all mended. A stop during a renewal or a takeover handed over to nobody, and 120 to 137 of 640 simulated creates got 503.
 A standby that was cut off or far behind agreed all the same. So did one that reached one site of three, which took 2.2 s where 77 ms would do.
 What is left is distance: of 600 simulated creates none failed with the sites 80 ms away, one at 150 ms, and 65 at 250 ms.
 
