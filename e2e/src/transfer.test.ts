@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
@@ -162,6 +163,32 @@ async function startDump(database: Database): Promise<Response> {
   assert.equal(response.status, 200);
   return response;
 }
+
+/** Downloads as a proxy may, and runs `meanwhile` before it takes more than the first bytes. */
+async function overHttp10(database: Database, path: string, meanwhile: () => Promise<unknown>) {
+  const header = `Authorization: Bearer ${database.token}`;
+  const curl = spawn("curl", ["--http1.0", "-sf", "-H", header, database.url() + path]);
+  const exited = once(curl, "close");
+  await once(curl.stdout, "readable");
+  await meanwhile();
+  curl.stdout.resume();
+  await exited;
+  return curl.exitCode === 0 ? "whole" : "broken";
+}
+
+it("over HTTP/1.0, an export that fails does not end like a whole one", async () => {
+  const database = await account.create("proxied", BULK);
+  assert.equal(await overHttp10(database, "dump", () => Promise.resolve()), "whole");
+  assert.equal(await overHttp10(database, "export", () => Promise.resolve()), "whole");
+
+  const edge = cluster.withRole("edge").find((node) => cluster.edgeAt(node) === 0);
+  assert.ok(edge);
+  const killed = await overHttp10(database, "dump", () => edge.kill());
+  await edge.start();
+  await cluster.healthy();
+  const deleted = await overHttp10(database, "export", () => account.tryDelete("proxied"));
+  assert.deepEqual({ killed, deleted }, { killed: "broken", deleted: "broken" });
+});
 
 it("an upload and an export outlast the death of the leader", async () => {
   const bytes = await readFile(await makeFile(BULK));

@@ -19,6 +19,7 @@ import dev.flotilla.transfer.Upload;
 import dev.flotilla.transfer.Whereabouts;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Snapshot;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Adds the URLs that move a whole database in or out, which need a disk and threads, to the rest.
  */
 public final class TransferApi implements Service {
-  /** The length of an exported file, which is streamed and so has no {@code Content-Length}. */
+  /** The length of an exported file, which stays when a proxy compresses the body. */
   private static final String FILE_BYTES = "Flotilla-File-Bytes";
 
   /** A dump spells blobs in hexadecimal, so it may be larger than its database. */
@@ -120,7 +121,10 @@ public final class TransferApi implements Service {
               stream(
                   "application/vnd.sqlite3",
                   transfers.file(snapshot, whereabouts(access, snapshot)));
-          return completedFuture(response.with(FILE_BYTES, Long.toString(bytes)));
+          return completedFuture(
+              response
+                  .with(HttpHeaderNames.CONTENT_LENGTH, Long.toString(bytes))
+                  .with(FILE_BYTES, Long.toString(bytes)));
         });
   }
 

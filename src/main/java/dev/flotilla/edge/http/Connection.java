@@ -5,6 +5,7 @@ import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -42,6 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private @Nullable Exchange current;
   private boolean draining;
+  private boolean resetOnClose;
   private boolean awaitingClient;
   private long deadlineNanos;
   private long awaitedSinceNanos;
@@ -73,7 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.error("Closing a client's connection after an unexpected exception", cause);
     }
-    channel.close();
+    close();
   }
 
   Channel channel() {
@@ -169,7 +171,24 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     if (current != null) {
       current.cutShort(reason);
     }
-    channel.close();
+    close();
+  }
+
+  /** The kernel keeps the setting, so it also holds if this process is killed. */
+  void resetOnClose(boolean on) {
+    if (resetOnClose != on) {
+      resetOnClose = on;
+      channel.config().setOption(ChannelOption.SO_LINGER, on ? 0 : -1);
+    }
+  }
+
+  void close() {
+    if (resetOnClose && channel.isOpen()) {
+      // Past TLS, which would first tell the client that the stream is whole.
+      channel.pipeline().firstContext().close();
+    } else {
+      channel.close();
+    }
   }
 
   private void awaitClient(Duration patience) {

@@ -221,10 +221,8 @@ final class Exchange {
     Cors.allow(head, response);
     if (response.rest() == null) {
       HttpUtil.setContentLength(response.head(), response.lengthBytes());
-    } else if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-      keepAlive = false;
-    } else {
-      HttpUtil.setTransferEncodingChunked(response.head(), true);
+    } else if (!HttpUtil.isContentLengthSet(response.head())) {
+      markEndOfStream(response);
     }
     keepAlive &= !server.isStopping();
     HttpUtil.setKeepAlive(response.head().headers(), head.protocolVersion(), keepAlive);
@@ -233,9 +231,21 @@ final class Exchange {
           sent = true;
           if (thrown != null) {
             stopReading();
+          } else {
+            connection.resetOnClose(false);
           }
           finishIfDone();
         });
+  }
+
+  /** HTTP/1.0 has no chunks. There a body ends with its connection, and a part with a reset. */
+  private void markEndOfStream(Response response) {
+    if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      keepAlive = false;
+      connection.resetOnClose(true);
+    } else {
+      HttpUtil.setTransferEncodingChunked(response.head(), true);
+    }
   }
 
   private void finishIfDone() {
@@ -245,7 +255,7 @@ final class Exchange {
     if (keepAlive) {
       connection.onFinished();
     } else {
-      connection.channel().close();
+      connection.close();
     }
   }
 }

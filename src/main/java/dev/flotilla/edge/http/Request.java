@@ -13,7 +13,9 @@ import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -96,6 +98,10 @@ public final class Request {
     return head.headers().get(name, "");
   }
 
+  public Set<String> headerNames() {
+    return head.headers().names();
+  }
+
   public String bearerToken() {
     String value = header(HttpHeaderNames.AUTHORIZATION);
     return value.regionMatches(true, 0, BEARER, 0, BEARER.length())
@@ -108,8 +114,13 @@ public final class Request {
   }
 
   public Optional<String> parameter(String name) {
+    return parameters().getOrDefault(name, List.of()).stream().findFirst();
+  }
+
+  /** Every query parameter, with each value that it was given. */
+  public Map<String, List<String>> parameters() {
     try {
-      return uri.parameters().getOrDefault(name, List.of()).stream().findFirst();
+      return uri.parameters();
     } catch (IllegalArgumentException e) {
       // The library's message quotes the URL, in which a client may have put a token.
       throw Code.BAD_REQUEST.because("the query string is malformed: it has a bad % escape");

@@ -83,7 +83,7 @@ public final class Response {
 
   /**
    * Each piece is asked for once the client has taken the last. A failure breaks the connection, so
-   * that a part of a body never passes for the whole.
+   * that a part of a body never passes for the whole. Add a Content-Length if it is known.
    */
   public static Response streamed(String contentType, byte[] start, Pieces rest) {
     return new Response(200, start, rest).with(HttpHeaderNames.CONTENT_TYPE, contentType);
