@@ -18,6 +18,11 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Where `mvn package` puts the program's jars. -->
     <program>${project.build.directory}/program</program>
+    <!-- The SQLite that runs tenants' databases: a build from conda-forge that needs only the C library. -->
+    <sqlite.channel>https://conda.anaconda.org/conda-forge</sqlite.channel>
+    <sqlite.package>linux-64/libsqlite-3.54.1-h0737f62_100.conda</sqlite.package>
+    <sqlite.sha256>107ba2f9134b45a6fdaf8d2485f432e3a643fdfaf711a325d0c9139b580b3523</sqlite.sha256>
+    <sqlite.folder>${project.build.directory}</sqlite.folder>
   </properties>
 
   <dependencies>
@@ -235,19 +240,48 @@
         <version>3.3.1</version>
       </plugin>
       <plugin>
-        <!-- The console's scripts. -->
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.4</version>
+        <configuration>
+          <executable>${java.home}/bin/java</executable>
+          <includePluginDependencies>true</includePluginDependencies>
+        </configuration>
         <executions>
           <execution>
+            <!-- The library goes beside the classes, for tests, and beside the program's jar. -->
+            <id>sqlite</id>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <phase>generate-resources</phase>
+            <configuration>
+              <arguments>
+                <argument>--enable-native-access=ALL-UNNAMED</argument>
+                <argument>-XX:TieredStopAtLevel=1</argument>
+                <argument>-cp</argument>
+                <classpath>
+                  <dependency>org.apache.commons:commons-compress</dependency>
+                  <dependency>org.apache.commons:commons-lang3</dependency>
+                  <dependency>commons-io:commons-io</dependency>
+                  <dependency>com.github.luben:zstd-jni</dependency>
+                </classpath>
+                <argument>src/build/FetchSqlite.java</argument>
+                <argument>${sqlite.channel}/${sqlite.package}</argument>
+                <argument>${sqlite.sha256}</argument>
+                <argument>${settings.localRepository}/.cache/flotilla</argument>
+                <argument>${sqlite.folder}</argument>
+                <argument>${program}</argument>
+              </arguments>
+            </configuration>
+          </execution>
+          <execution>
+            <id>console</id>
             <goals>
               <goal>exec</goal>
             </goals>
             <phase>prepare-package</phase>
             <configuration>
-              <executable>${java.home}/bin/java</executable>
-              <includePluginDependencies>true</includePluginDependencies>
               <arguments>
                 <argument>--enable-native-access=ALL-UNNAMED</argument>
                 <argument>-Djava.io.tmpdir=${project.build.directory}</argument>
@@ -268,6 +302,16 @@
             <groupId>com.caoccao.javet</groupId>
             <artifactId>swc4j</artifactId>
             <version>1.3.0</version>
+          </dependency>
+          <dependency>
+            <groupId>org.apache.commons</groupId>
+            <artifactId>commons-compress</artifactId>
+            <version>1.28.0</version>
+          </dependency>
+          <dependency>
+            <groupId>com.github.luben</groupId>
+            <artifactId>zstd-jni</artifactId>
+            <version>1.5.7-9</version>
           </dependency>
         </dependencies>
       </plugin>
@@ -325,6 +369,18 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>arm</id>
+      <activation>
+        <os>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <sqlite.package>linux-aarch64/libsqlite-3.51.2-h022381a_0.conda</sqlite.package>
+        <sqlite.sha256>22d51ca175abb6792bb31a67c8d13d55de04a1140500fb82629f6fb77e1d28df</sqlite.sha256>
+      </properties>
+    </profile>
     <!-- Error Prone and NullAway on the source. -Dquick leaves them out. -->
     <profile>
       <id>analysis</id>

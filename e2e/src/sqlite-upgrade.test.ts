@@ -2,27 +2,48 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { Database } from "./support/account.js";
 import { Cluster, type Status } from "./support/cluster.js";
+import { run } from "./support/command.js";
 import { assertError, ok } from "./support/http.js";
 import type { Node } from "./support/node.js";
+import { olderSqlite, skip } from "./support/sqlite.js";
 import { eventually, times } from "./support/wait.js";
 
-const NEWER = process.env.FLOTILLA_TEST_SQLITE_LIBRARY;
-const skip = NEWER === undefined && "FLOTILLA_TEST_SQLITE_LIBRARY names no newer SQLite";
 const VERSION = "SELECT sqlite_version()";
 
-async function upgrade(node: Node): Promise<void> {
+async function restart(node: Node, library?: string): Promise<void> {
   await node.kill();
-  await node.start(["env", `FLOTILLA_SQLITE_LIBRARY=${NEWER ?? ""}`, ...node.entry.command]);
+  const setting = library === undefined ? [] : [`FLOTILLA_SQLITE_LIBRARY=${library}`];
+  await node.start(["env", ...setting, ...node.entry.command]);
 }
+
+it("the default SQLite is no older than Turso's", async () => {
+  const cluster = await Cluster.start("sqlite-default", ["--sites", "1"]);
+  const database = await cluster.newDatabase(
+    "CREATE TABLE t (at DEFAULT (unixepoch('subsec') * 1000)); INSERT INTO t DEFAULT VALUES",
+  );
+  const sql = "SELECT concat(typeof(at), ' ', typeof(jsonb('1'))) FROM t";
+  assert.deepEqual(await database.column(sql), ["real blob"]);
+});
+
+it("a node refuses an older one, and says where a newer is", { skip }, async () => {
+  const cluster = await Cluster.plan("sqlite-refused", ["--sites", "1"]);
+  const env = { FLOTILLA_SQLITE_LIBRARY: await olderSqlite("3.44.2") };
+  const { status, stderr } = await run([...cluster.upArguments, "--detach"], { env });
+  assert.equal(status, 1);
+  assert.match(stderr, /3\.44\.2 is too old.* 3\.45 or later, and brings one at \S+libsqlite3\.so/);
+});
 
 it("a database never runs on an older SQLite than has written it", { skip }, async () => {
   const cluster = await Cluster.start("sqlite-upgrade");
+  const library = await olderSqlite("3.45.3");
+  await Promise.all(cluster.nodes.map((node) => restart(node, library)));
+  await cluster.healthy();
   const database = await cluster.newDatabase("CREATE TABLE t (x)");
   const first = await cluster.leaderOf(database);
   const edge = cluster.edgeAt(first) + 1;
   const [older] = await database.column(VERSION);
 
-  await upgrade(first);
+  await restart(first);
   await eventually(async () => {
     assert.notDeepEqual(await database.column(VERSION), [older]);
   });
@@ -47,8 +68,8 @@ it("a database never runs on an older SQLite than has written it", { skip }, asy
   });
 
   // One upgraded member is enough, even if it is not the shard's usual leader.
-  await first.start();
-  await upgrade(cluster.withRole("host").find((node) => node !== first) ?? assert.fail());
+  await first.start(["env", `FLOTILLA_SQLITE_LIBRARY=${library}`, ...first.entry.command]);
+  await restart(cluster.withRole("host").find((node) => node !== first) ?? assert.fail());
   await times(3, (at) =>
     eventually(async () => {
       assert.deepEqual(await database.column(`${VERSION} FROM t`, at), [newer]);

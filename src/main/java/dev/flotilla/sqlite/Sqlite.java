@@ -4,13 +4,16 @@ import static dev.flotilla.sqlite.Memory.NULL;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
 
 /** A loaded SQLite library, set up to take its files and memory from Java. Thread-safe. */
 public final class Sqlite {
-  /** The environment variable that names a library to use in place of the system's. */
+  /** The environment variable that names a library to use in place of Flotilla's own. */
   public static final String LIBRARY_VARIABLE = "FLOTILLA_SQLITE_LIBRARY";
 
   /**
@@ -19,8 +22,9 @@ public final class Sqlite {
    */
   public static final long STACK_BYTES = 256L << 20;
 
-  private static final String SYSTEM_LIBRARY = "libsqlite3.so.0";
-  private static final int OLDEST_VERSION = 3_040_000;
+  /** The version of Turso's libSQL. SQL that is written for it must not mean less here. */
+  private static final int OLDEST_VERSION = 3_045_000;
+
   private static final int CONFIG_MALLOC = 4;
   private static final int CONFIG_PAGECACHE = 7;
   private static final int CONFIG_MEMSTATUS = 9;
@@ -37,10 +41,10 @@ public final class Sqlite {
     this.api = api;
     this.versionNumber = (int) api.libversionNumber.call(0);
     if (versionNumber < OLDEST_VERSION) {
-      throw new IllegalArgumentException("SQLite " + version() + " is too old: 3.40 is needed");
+      throw new IllegalArgumentException("version " + version() + " is too old");
     }
     if ((int) api.threadsafe.call(0) == 0) {
-      throw new IllegalArgumentException("SQLite " + version() + " was built without threads");
+      throw new IllegalArgumentException("it was built without threads");
     }
     CallingThread.current().connection = null;
     configure(CONFIG_MALLOC, Allocator.METHODS);
@@ -53,23 +57,31 @@ public final class Sqlite {
     check(api.vfsRegister.call(Vfs.create(api.vfsFind.call(NULL)), /* as the default */ 1));
   }
 
-  /** The library that {@link #LIBRARY_VARIABLE} names, or else the system's. */
+  /** The library that {@link #LIBRARY_VARIABLE} names, or else Flotilla's own. */
   public static Sqlite load() {
-    return load(System.getenv().getOrDefault(LIBRARY_VARIABLE, SYSTEM_LIBRARY));
+    return load(System.getenv().getOrDefault(LIBRARY_VARIABLE, ownLibrary().toString()));
   }
 
   /** The library at a path, or of a name that the dynamic linker knows. */
   public static synchronized Sqlite load(String library) {
-    Api api;
     try {
-      api = new Api(SymbolLookup.libraryLookup(library, Arena.global()));
+      Api api = new Api(SymbolLookup.libraryLookup(library, Arena.global()));
+      return LOADED.computeIfAbsent(api.initialize, _ -> new Sqlite(api));
     } catch (IllegalArgumentException | NoSuchElementException e) {
       throw new IllegalArgumentException(
-          "cannot use %s as SQLite (%s): install libsqlite3 3.40 or later, or set %s to its path"
-              .formatted(library, e.getMessage(), LIBRARY_VARIABLE),
+          """
+          cannot use %s as SQLite (%s). Flotilla needs 3.45 or later, and brings one at %s, which \
+          it uses when neither the fleet file's sqlite_library nor %s is set\
+          """
+              .formatted(library, e.getMessage(), ownLibrary(), LIBRARY_VARIABLE),
           e);
     }
-    return LOADED.computeIfAbsent(api.initialize, _ -> new Sqlite(api));
+  }
+
+  /** The build puts it beside the jar or folder that holds this class. */
+  private static Path ownLibrary() {
+    URL code = Sqlite.class.getProtectionDomain().getCodeSource().getLocation();
+    return Path.of(URI.create(code.toString())).resolveSibling("libsqlite3.so");
   }
 
   public String version() {
