@@ -67,7 +67,7 @@ public final class Host {
       Meter meter,
       Quotas quotas) {
     this.context = context;
-    Residents residents = new Residents(context, sessions, sqlWorkers, quotas, objectMemoryBytes);
+    Residents residents = new Residents(context, sessions, sqlWorkers, objectMemoryBytes);
     this.services =
         new Services(
             context,

@@ -14,6 +14,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.session.OlderSqliteException;
+import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ final class Leadership implements Home {
   private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(20);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
 
+  final Restrictions restrictions;
   final Reclaimer reclaimer;
   final Snapshots snapshots;
   final Templates templates;
@@ -65,6 +68,7 @@ final class Leadership implements Home {
   Leadership(Services services, DataShard shard) {
     this.services = services;
     this.shard = shard;
+    this.restrictions = new Restrictions(services.quotas());
     this.snapshots = new Snapshots(services.context(), shard, this);
     this.templates = new Templates(services, shard, this);
     this.repeats = new Repeats(services.context().loop(), shard, this);
@@ -219,6 +223,11 @@ final class Leadership implements Home {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     return shard.replica().confirmLeadership();
+  }
+
+  @Override
+  public @Nullable Restriction restriction(long account) {
+    return restrictions.on(account);
   }
 
   @Override

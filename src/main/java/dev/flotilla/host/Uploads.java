@@ -8,7 +8,6 @@ import dev.flotilla.pages.FileCommit;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
@@ -39,7 +38,6 @@ final class Uploads {
   }
 
   private final NodeContext context;
-  private final Quotas quotas;
   private final DataShard shard;
   private final Leadership leadership;
 
@@ -48,7 +46,6 @@ final class Uploads {
 
   Uploads(Services services, DataShard shard, Leadership leadership) {
     this.context = services.context();
-    this.quotas = services.quotas();
     this.shard = shard;
     this.leadership = leadership;
   }
@@ -60,9 +57,7 @@ final class Uploads {
   CompletableFuture<Void> take(UploadPart part) {
     ObjectRecord record = shard.state.records.require(part.getRoute());
     Grants.checkWrite(part.getGrant(), record.getDatabase());
-    if (quotas.isOverLimit(record.getDatabase().getAccount())) {
-      throw Code.BLOCKED.because("the account is over its storage limit");
-    }
+    leadership.restrictions.checkGrowth(record.getDatabase().getAccount());
     long sequence = sequenceOf(record);
     Upload upload = part.getFirst() == 1 ? start(record, part) : uploads.get(sequence);
     if (upload == null

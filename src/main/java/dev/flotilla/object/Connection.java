@@ -2,10 +2,12 @@ package dev.flotilla.object;
 
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.session.Backing;
+import dev.flotilla.session.Restriction;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.SortedMap;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** A SQLite session and its view of the working copy. Streams take turns to use one. */
@@ -94,8 +96,8 @@ final class Connection implements Backing {
   }
 
   @Override
-  public boolean isOverLimit() {
-    return engine.isOverLimit();
+  public @Nullable Restriction restriction() {
+    return engine.restriction();
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.OlderSqliteException;
+import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
@@ -65,6 +66,11 @@ public final class DatabaseObject {
 
   public Database database() {
     return database;
+  }
+
+  /** For any thread. */
+  @Nullable Restriction restriction() {
+    return home.restriction(database.getAccount());
   }
 
   /** Takes the database's new configuration, from the next statement on. */

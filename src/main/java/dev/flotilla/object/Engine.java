@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.object.Turn.After;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.session.Restriction;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.pages.Commit;
@@ -148,8 +149,8 @@ final class Engine {
     return object.database().getConfiguration();
   }
 
-  boolean isOverLimit() {
-    return node.quotas.isOverLimit(account());
+  @Nullable Restriction restriction() {
+    return object.restriction();
   }
 
   long account() {

@@ -3,8 +3,10 @@ package dev.flotilla.object;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.OlderSqliteException;
+import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What an object needs of the shard that holds it. It is called on the loop. */
 public interface Home {
@@ -13,6 +15,9 @@ public interface Home {
 
   /** Completes once no other leader can have committed anything before this call. */
   CompletableFuture<Void> confirmLeadership();
+
+  /** What keeps the account's databases here from taking every commit, or null. For any thread. */
+  @Nullable Restriction restriction(long account);
 
   void countRowsRead(Database database, long rows);
 

@@ -7,7 +7,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.FairShares;
 import dev.flotilla.session.Session;
-import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import io.micrometer.core.instrument.Counter;
@@ -34,7 +33,6 @@ public final class Residents {
   final NodeContext context;
   final Session.Factory sessions;
   final Workers workers;
-  final Quotas quotas;
   final PageCache cache;
 
   /** The pages of all commits that are not yet stored. */
@@ -57,15 +55,10 @@ public final class Residents {
   private boolean evictionDue;
 
   public Residents(
-      NodeContext context,
-      Session.Factory sessions,
-      Workers workers,
-      Quotas quotas,
-      long memoryBytes) {
+      NodeContext context, Session.Factory sessions, Workers workers, long memoryBytes) {
     this.context = context;
     this.sessions = sessions;
     this.workers = workers;
-    this.quotas = quotas;
     this.watchdog = new Watchdog(context, workers);
     this.cache = new PageCache(memoryBytes / 5);
     this.budgetBytes = memoryBytes - memoryBytes / 5;

@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages behind one session, and the database's write lock. It is called only from the thread
@@ -57,8 +58,8 @@ public interface Backing {
   /** Gives the write lock back. */
   void endWrite();
 
-  /** Whether the account is over its storage limit, so that it may not grow. */
-  boolean isOverLimit();
+  /** What keeps the database from growing, or from being written but for deletes; or null. */
+  @Nullable Restriction restriction();
 
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();

@@ -155,10 +155,12 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   private void checkGrowth(Tally.Effect effect) {
-    if (backing.isOverLimit() && (effect.adds() || file.raisesPagesInUse())) {
-      throw BLOCKED.because(
-          "the account is over its storage limit, so its databases cannot grow; "
-              + "delete some data or raise the limit");
+    Restriction restriction = backing.restriction();
+    if (restriction != null
+        && (restriction.kind() == Restriction.Kind.ONLY_DELETES
+            || effect.adds()
+            || file.raisesPagesInUse())) {
+      throw BLOCKED.because(restriction.reason());
     }
     long limitBytes = backing.sizeLimitBytes();
     if (file.size() > limitBytes && file.bytesInUse() > limitBytes && file.raisesPagesInUse()) {

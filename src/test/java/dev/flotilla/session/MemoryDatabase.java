@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
 
 /** A database on the heap. Its backings check that they are called in a legal order. */
 final class MemoryDatabase {
@@ -118,8 +119,10 @@ final class MemoryDatabase {
     }
 
     @Override
-    public boolean isOverLimit() {
-      return overLimit;
+    public Restriction restriction() {
+      return overLimit
+          ? new Restriction(Restriction.Kind.NO_GROWTH, "the account is over its storage limit")
+          : null;
     }
 
     @Override
