@@ -19,13 +19,17 @@ public interface CatalogStore {
   /** The most bytes of entries that one statement reads or writes. */
   int MAX_BYTES = 60 * 1024;
 
-  /** What the store says of itself. An empty one has epoch 0 and the start as its last entry. */
-  record Head(long epoch, Position last, Horizon horizon) {}
+  /**
+   * What the store says of itself. An empty one has epoch 0 and the start as its last entry.
+   *
+   * @param bound it belongs to this fleet. False until the first claim, and in a store of format 1.
+   */
+  record Head(long epoch, Position last, Horizon horizon, boolean bound) {}
 
-  /** One operation. */
+  /** Fails if the store belongs to another fleet, which also refuses every write. One operation. */
   CompletableFuture<Head> head();
 
-  /** Gives the store to an epoch higher than any before it. One operation. */
+  /** Gives the store to an epoch higher than any before it, and to this fleet. Two operations. */
   CompletableFuture<Void> claim(long epoch);
 
   /**

@@ -157,8 +157,8 @@ public final class Control {
       status.addStuck(
           "this node is becoming the sequencer, and is bringing its log, the sites and the central"
               + " store into agreement");
-    } else if (!standby.obstacle().isEmpty()) {
-      status.addStuck("this node cannot become the sequencer: " + standby.obstacle());
+    } else if (!standby.unreadiness().isEmpty()) {
+      status.addStuck("this node cannot become the sequencer: " + standby.unreadiness());
     }
   }
 
@@ -171,7 +171,8 @@ public final class Control {
   }
 
   private CompletableFuture<Empty> succeed(String predecessor) {
-    boolean unready = standby != null && !standby.isReady() && !predecessor.equals(context.name());
+    boolean unready =
+        standby != null && !standby.unreadiness().isEmpty() && !predecessor.equals(context.name());
     if (stopping || unready) {
       throw Code.UNAVAILABLE.because("this node cannot take over now");
     }

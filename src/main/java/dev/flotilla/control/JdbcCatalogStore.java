@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import dev.flotilla.control.CatalogStore.Head;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Horizon;
@@ -38,6 +39,7 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   }
 
   private final String url;
+  private final String fleet;
   private final Dialect dialect;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("catalog").daemon().factory());
@@ -45,7 +47,9 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   /** Belongs to {@link #thread}. */
   private @Nullable Tables tables;
 
-  public JdbcCatalogStore(String url) {
+  /** {@code fleet} is the id in the fleet file. */
+  public JdbcCatalogStore(String url, String fleet) {
+    this.fleet = fleet;
     this.url = url;
     this.dialect = Dialect.of(url);
   }
@@ -114,7 +118,7 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   private <T> T run(Query<T> query) {
     try {
       if (tables == null) {
-        tables = new Tables(DriverManager.getConnection(url, dialect.settings()), dialect);
+        tables = new Tables(DriverManager.getConnection(url, dialect.settings()), dialect, fleet);
         tables.create();
       }
       return query.run(tables);

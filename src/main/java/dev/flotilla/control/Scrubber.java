@@ -39,7 +39,9 @@ final class Scrubber {
 
   void describe(NodeStatus.Builder status) {
     if (!problem.isEmpty()) {
-      status.addStuck(problem + "; drop its two tables, and it is written anew from the sites");
+      status.addStuck(
+          problem
+              + "; drop flotilla_head and flotilla_feed, and it is written anew from the sites");
     }
   }
 

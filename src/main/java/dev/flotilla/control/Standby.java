@@ -6,6 +6,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.Survey;
+import dev.flotilla.control.CatalogStore.Head;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A control node that waits for its turn. It keeps its log up to date from the sites, and they are
- * also its failure detector, so waiting costs the central store nothing.
+ * also its failure detector, so waiting costs the central store one look a minute.
  */
 final class Standby {
   private static final Duration PERIOD = Duration.ofMillis(200);
@@ -32,6 +33,11 @@ final class Standby {
 
   /** A sequencer that resigns knows at once of the vacancy, and the others only after a second. */
   private static final int RANKS_WHILE_DRAINING = 5;
+
+  /** Between looks at the store, which show a broken way to it before a takeover needs it. */
+  private static final Duration STORE_CHECK = Duration.ofMinutes(1);
+
+  private static final Duration STORE_RECHECK = Duration.ofSeconds(1);
 
   private final NodeContext context;
 
@@ -48,6 +54,8 @@ final class Standby {
   private String resigned = "";
   private String sequencer = "";
   private String obstacle = "";
+  private String storeTrouble = "it has not reached the central store yet";
+  private boolean over;
 
   /** {@code onTurn} is given an epoch that is above all that are known, and ends the standby. */
   Standby(NodeContext context, CatalogLog log, StoreQueue store, LongConsumer onTurn) {
@@ -60,13 +68,27 @@ final class Standby {
   }
 
   void start() {
+    checkStore();
+    surveyLater();
+  }
+
+  private void surveyLater() {
     long jitterNanos = context.random().nextLong(PERIOD.toNanos() / 4);
     pause = context.loop().schedule(PERIOD.plusNanos(jitterNanos), this::survey);
   }
 
-  /** Whether its last survey found nothing that would hold a takeover up. */
-  boolean isReady() {
-    return reachesEnough && obstacle.isEmpty() && !reader.isFarBehind();
+  /** What would hold a takeover up, or empty. */
+  String unreadiness() {
+    if (!obstacle.isEmpty()) {
+      return obstacle;
+    }
+    if (!reachesEnough) {
+      return "too few routing replicas are ready";
+    }
+    if (reader.isFarBehind() || !log.isWhole()) {
+      return "it is copying the catalog";
+    }
+    return storeTrouble;
   }
 
   /** Waits neither for its rank, nor for the sites to miss a sequencer that has just resigned. */
@@ -96,7 +118,7 @@ final class Standby {
         context.loop(),
         Survey.take(context, replicas, /* fence= */ 0, this::isEnough, reader::offer),
         this::consider,
-        _ -> start());
+        _ -> surveyLater());
   }
 
   private boolean isEnough(Survey survey) {
@@ -142,9 +164,10 @@ final class Standby {
           reader
               .drained()
               .thenCompose(_ -> store.call(1, it -> it.read(0)))
-              .thenAccept(this::checkSameCatalog)
-              .thenCompose(_ -> store.call(1, CatalogStore::head)),
+              .thenCompose(rows ->
+                  store.call(1, CatalogStore::head).thenApply(head -> checkOwn(head, rows))),
           head -> {
+            over = true;
             reader.close();
             onTurn.accept(Math.max(head.epoch(), survey.highestPromise()) + 1);
           },
@@ -152,18 +175,44 @@ final class Standby {
     }
   }
 
-  /** Given the wrong URL, a sequencer would mix two catalogs, or write one over the other. */
-  private void checkSameCatalog(List<Entry> firstRows) {
-    Entry first = log.published().getSequence() == 0 ? null : log.entry(1);
-    if (first != null
-        && firstRows.stream().anyMatch(row -> !row.hasOpening())
-        && !first.equals(firstRows.getFirst())) {
+  /**
+   * Given the wrong URL, a sequencer would mix two catalogs, or write one over the other. A store
+   * of format 1 does not name its fleet, so only the same first entry shows that it is this one's.
+   */
+  private Head checkOwn(Head head, List<Entry> firstRows) {
+    Entry first = log.entry(1);
+    if (firstRows.stream().allMatch(Entry::hasOpening) || firstRows.getFirst().equals(first)) {
+      return head;
+    }
+    if (log.published().getSequence() > 0) {
       throw Code.UNAVAILABLE.because("the central store holds another fleet's catalog");
     }
+    if (!head.bound()) {
+      throw Code.UNAVAILABLE.because(
+          "the central store may hold another fleet's catalog, since it names no fleet and no node"
+              + " has a copy of it; if it is this fleet's, insert the row (1, 'ID') into"
+              + " flotilla_fleet, with the id from fleet.json");
+    }
+    return head;
+  }
+
+  private void checkStore() {
+    if (!over) {
+      Futures.on(
+          context.loop(),
+          store.call(1, CatalogStore::head),
+          _ -> onStoreChecked("", STORE_CHECK),
+          failure -> onStoreChecked(failure.getMessage(), STORE_RECHECK));
+    }
+  }
+
+  private void onStoreChecked(String trouble, Duration wait) {
+    storeTrouble = trouble;
+    context.loop().schedule(wait, this::checkStore);
   }
 
   private void waitBecause(String reason) {
     obstacle = reason;
-    start();
+    surveyLater();
   }
 }

@@ -20,7 +20,15 @@ import java.util.List;
 
 /** The SQL behind {@link CatalogStore}, on one connection. Its calls block. */
 final class Tables {
-  private static final int FORMAT = 1;
+  /** Format 1 had no {@code flotilla_fleet}. The first claim raises it. */
+  private static final int FORMAT = 2;
+
+  /** A table of its own, so that looking at another fleet's store changes none of its tables. */
+  private static final String CREATE_FLEET =
+      "CREATE TABLE IF NOT EXISTS flotilla_fleet (id INTEGER PRIMARY KEY, fleet TEXT NOT NULL)";
+
+  private static final String BIND =
+      "INSERT INTO flotilla_fleet VALUES (1, ?) ON CONFLICT (id) DO NOTHING";
 
   private static final String CREATE_HEAD =
       """
@@ -37,15 +45,16 @@ final class Tables {
 
   private static final String HEAD =
       """
-      SELECT format, epoch, trimmed, expired, sequence, checksum, entry
-      FROM flotilla_head
+      SELECT fleet, format, epoch, trimmed, expired, sequence, checksum, entry
+      FROM (SELECT (SELECT fleet FROM flotilla_fleet) AS fleet) AS owner
+      LEFT JOIN flotilla_head ON id = 1
       LEFT JOIN flotilla_feed ON sequence = (SELECT max(sequence) FROM flotilla_feed)
       """;
 
   private static final String CLAIM =
       """
-      INSERT INTO flotilla_head VALUES (1, ?, ?, 0, 0)
-      ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch
+      INSERT INTO flotilla_head SELECT 1, ?, ?, 0, 0 FROM flotilla_fleet WHERE fleet = ?
+      ON CONFLICT (id) DO UPDATE SET format = excluded.format, epoch = excluded.epoch
       WHERE flotilla_head.epoch < excluded.epoch
       """;
 
@@ -58,12 +67,17 @@ final class Tables {
       """;
 
   private static final String MOVE_HORIZON =
-      "UPDATE flotilla_head SET trimmed = ?, expired = ? WHERE epoch = ?";
+      """
+      UPDATE flotilla_head SET trimmed = ?, expired = ?
+      WHERE epoch = ? AND (SELECT fleet FROM flotilla_fleet) = ?
+      """;
 
   private final Connection connection;
   private final Dialect dialect;
+  private final String fleet;
 
-  Tables(Connection connection, Dialect dialect) {
+  Tables(Connection connection, Dialect dialect, String fleet) {
+    this.fleet = fleet;
     this.connection = connection;
     this.dialect = dialect;
   }
@@ -72,6 +86,7 @@ final class Tables {
     for (String setting : dialect.setUp()) {
       update(setting, List.of());
     }
+    update(CREATE_FLEET, List.of());
     update(CREATE_HEAD, List.of());
     update(CREATE_FEED.formatted(dialect.keyType()), List.of());
   }
@@ -79,10 +94,14 @@ final class Tables {
   Head head() throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(HEAD);
         ResultSet row = statement.executeQuery()) {
-      if (!row.next()) {
-        return new Head(0, Positions.START, Horizon.getDefaultInstance());
+      row.next();
+      String owner = row.getString("fleet");
+      if (owner != null && !owner.equals(fleet)) {
+        throw Code.UNAVAILABLE.because(
+            "the central store holds another fleet's catalog: it belongs to fleet %s, and this is fleet %s, which needs a catalog_url of its own"
+                .formatted(owner, fleet));
       }
-      if (row.getInt("format") != FORMAT) {
+      if (row.getInt("format") > FORMAT) {
         throw new SQLException("its tables were made by a later release");
       }
       Position last = row.getLong("sequence") == 0 ? Positions.START : Positions.of(entry(row));
@@ -90,12 +109,13 @@ final class Tables {
           Horizon.newBuilder()
               .setTrimmed(row.getLong("trimmed"))
               .setExpired(row.getLong("expired"));
-      return new Head(row.getLong("epoch"), last, horizon.build());
+      return new Head(row.getLong("epoch"), last, horizon.build(), owner != null);
     }
   }
 
   void claim(long epoch) throws SQLException {
-    updateOrRefuse(CLAIM, List.of(FORMAT, epoch));
+    update(BIND, List.of(fleet));
+    updateOrRefuse(CLAIM, List.of(FORMAT, epoch, fleet));
   }
 
   /**
@@ -108,11 +128,11 @@ final class Tables {
       byte[] bytes = entry.toByteArray();
       values.addAll(List.of(entry.getSequence(), checksum(bytes), bytes));
     }
-    values.addAll(List.of(epoch, after));
+    values.addAll(List.of(epoch, fleet, after));
     updateOrRefuse(
         """
         INSERT INTO flotilla_feed SELECT * FROM (VALUES %s) AS batch
-        WHERE (SELECT epoch FROM flotilla_head) = ?
+        WHERE (SELECT epoch FROM flotilla_head) = ? AND (SELECT fleet FROM flotilla_fleet) = ?
           AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ?
         """
             .formatted(String.join(",", nCopies(entries.size(), "(?,?,?)"))),
@@ -156,7 +176,7 @@ final class Tables {
 
   private void beginByMovingHorizon(long epoch, Horizon horizon) throws SQLException {
     connection.setAutoCommit(false);
-    updateOrRefuse(MOVE_HORIZON, List.of(horizon.getTrimmed(), horizon.getExpired(), epoch));
+    updateOrRefuse(MOVE_HORIZON, List.of(horizon.getTrimmed(), horizon.getExpired(), epoch, fleet));
   }
 
   /** JDBC commits the open transaction when auto-commit comes back on. */

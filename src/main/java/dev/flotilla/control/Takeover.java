@@ -68,7 +68,7 @@ final class Takeover {
   /** The store comes first, so that a node that cannot reach it disturbs nobody. */
   void start() {
     term.onEnd(_ -> reader.close());
-    term.after(term.store.call(1, store -> store.claim(term.epoch)), _ -> fenceSites());
+    term.after(term.store.call(2, store -> store.claim(term.epoch)), _ -> fenceSites());
   }
 
   private void fenceSites() {

@@ -179,7 +179,7 @@ public final class Node {
         new SqlWorkers(loop, SQL_THREADS, Sqlite.STACK_BYTES).measuredBy(metrics),
         fleet.objectMemoryBytes(),
         Tuning.DEFAULT,
-        () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded)),
+        () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded), fleet.id()),
         fleet.catalogOperationsPerSecond(),
         fleet.policy(),
         new EdgeSettings(

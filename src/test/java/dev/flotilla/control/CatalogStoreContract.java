@@ -28,7 +28,7 @@ abstract class CatalogStoreContract {
     CatalogStore store = connect();
 
     assertThat(await(store.head()))
-        .isEqualTo(new Head(0, Positions.START, Horizon.getDefaultInstance()));
+        .isEqualTo(new Head(0, Positions.START, Horizon.getDefaultInstance(), false));
     assertThat(await(store.read(0))).isEmpty();
     assertRefused(store.append(1, 0, entries(1, 1, 1)));
   }
@@ -101,7 +101,7 @@ abstract class CatalogStoreContract {
 
     await(store.clear(1, HORIZON));
 
-    assertThat(await(store.head())).isEqualTo(new Head(1, Positions.START, HORIZON));
+    assertThat(await(store.head())).isEqualTo(new Head(1, Positions.START, HORIZON, true));
     await(store.append(1, 0, entries(1, 40, 41)));
     assertThat(await(connect().read(0))).isEqualTo(entries(1, 40, 41));
   }
@@ -129,7 +129,7 @@ abstract class CatalogStoreContract {
     return Failure.of(thrown);
   }
 
-  private void assertRefused(CompletableFuture<?> write) {
+  void assertRefused(CompletableFuture<?> write) {
     assertThat(failureOf(write).code()).isEqualTo(Code.NOT_LEADER);
   }
 }

@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.wire.feed.Horizon;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -20,7 +21,11 @@ abstract class JdbcCatalogStoreContract extends CatalogStoreContract {
 
   @Override
   CatalogStore connect() {
-    clients.add(new JdbcCatalogStore(url()));
+    return connect("ours");
+  }
+
+  private CatalogStore connect(String fleet) {
+    clients.add(new JdbcCatalogStore(url(), fleet));
     return clients.getLast();
   }
 
@@ -51,6 +56,35 @@ abstract class JdbcCatalogStoreContract extends CatalogStoreContract {
 
     assertThat(failureOf(store.append(1, 0, entries(1, 1, 1))).mayHaveApplied()).isTrue();
     assertThat(await(store.head()).epoch()).isZero();
+  }
+
+  @Test
+  void theFirstClaimShutsOtherFleetsOut() {
+    CatalogStore store = claimed(1);
+    await(store.append(1, 0, entries(1, 1, 2)));
+    CatalogStore other = connect("theirs");
+
+    assertThat(failureOf(other.head())).hasMessageContaining("belongs to fleet ours");
+    assertRefused(other.claim(2));
+    assertRefused(other.append(1, 2, entries(1, 3, 3)));
+    assertRefused(other.trim(1, Horizon.getDefaultInstance(), List.of(1L)));
+    assertRefused(other.clear(1, Horizon.getDefaultInstance()));
+    assertThat(await(store.head()).epoch()).isEqualTo(1);
+    assertThat(await(store.read(0))).isEqualTo(entries(1, 1, 2));
+  }
+
+  @Test
+  void aStoreOfFormatOneIsBoundByItsNextClaim() throws SQLException {
+    await(claimed(1).append(1, 0, entries(1, 1, 2)));
+    execute("DROP TABLE flotilla_fleet");
+    execute("UPDATE flotilla_head SET format = 1");
+    assertThat(await(connect().head()).bound()).isFalse();
+
+    CatalogStore store = claimed(2);
+
+    assertThat(await(store.head()).bound()).isTrue();
+    assertThat(await(store.read(0))).isEqualTo(entries(1, 1, 2));
+    assertRefused(connect("theirs").claim(3));
   }
 
   @Test
@@ -85,6 +119,7 @@ abstract class JdbcCatalogStoreContract extends CatalogStoreContract {
   private void dropTables() throws SQLException {
     execute("DROP TABLE IF EXISTS flotilla_feed");
     execute("DROP TABLE IF EXISTS flotilla_head");
+    execute("DROP TABLE IF EXISTS flotilla_fleet");
   }
 
   private void execute(String sql) throws SQLException {

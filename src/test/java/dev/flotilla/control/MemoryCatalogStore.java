@@ -3,6 +3,7 @@ package dev.flotilla.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.catalog.Positions;
+import dev.flotilla.control.CatalogStore.Head;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
@@ -86,12 +87,13 @@ public final class MemoryCatalogStore implements CatalogStore {
             new Head(
                 epoch,
                 rows.isEmpty() ? Positions.START : Positions.of(rows.lastEntry().getValue()),
-                horizon));
+                horizon,
+                epoch > 0));
   }
 
   @Override
   public CompletableFuture<Void> claim(long claimed) {
-    return write(1, () -> claimed > epoch, () -> epoch = claimed);
+    return write(2, () -> claimed > epoch, () -> epoch = claimed);
   }
 
   @Override

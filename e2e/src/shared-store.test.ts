@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+import { promisify } from "node:util";
+import { Cluster, type Status } from "./support/cluster.js";
+import { assertError, ok } from "./support/http.js";
+import { eventually } from "./support/wait.js";
+
+/** Starts a new fleet on a store, and requires that it says why it takes no changes. */
+async function assertShutOut(store: string, reason: RegExp): Promise<void> {
+  const second = await Cluster.plan("second", ["--sites", "1", "--catalog", `jdbc:sqlite:${store}`]);
+  const up = second.up().catch(() => undefined);
+  await eventually(async () => {
+    await second.load();
+    assert.match(ok(await second.admin<Status>("/status")).stuck.join(), reason);
+  }, 40_000);
+  assertError(await second.admin("/organizations", { body: { slug: "second" } }), 503);
+  await second.down();
+  await up;
+}
+
+describe("a second fleet with the same catalog_url", () => {
+  it("is shut out, and the first goes on", async () => {
+    const first = await Cluster.start("first", ["--sites", "1"]);
+    const database = await first.newDatabase();
+
+    await assertShutOut(join(first.dir, "catalog.db"), /belongs to fleet/);
+
+    ok(await database.probe());
+    await database.account.create("later");
+    await first.healthy();
+  });
+
+  it("does not adopt a store of the first release, which names no fleet", async () => {
+    const { dir } = await Cluster.plan("released");
+    const archive = join(import.meta.dirname, "../stored/0.1.0.tar.gz");
+    await promisify(execFile)("tar", ["-xzf", archive, "-C", dir, "--no-same-owner"]);
+
+    await assertShutOut(join(dir, "catalog.db"), /may hold another fleet's catalog/);
+  });
+});
