@@ -1,22 +1,19 @@
 package dev.flotilla.compare;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.flotilla.bench.load.Popularity;
-import dev.flotilla.client.Http;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -25,48 +22,49 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Run one Zipf workload, with checked answers, on Flotilla and its peers.")
 final class Compare implements Callable<Integer> {
-  private static final int CLIENT_THREADS = 8;
-  private static final int CREATORS = 128;
+  private static final Path ROOT = Path.of(System.getProperty("flotilla.root", "."));
+  private static final int CLIENT_CORES = 8;
 
-  enum Kind {
-    FLOTILLA,
-    POSTGRESQL,
-    WORKERD
+  private interface Starter {
+    Target start(Servers servers, Clients clients) throws IOException;
   }
 
-  @Option(names = "--systems", split = ",", defaultValue = "flotilla,postgresql,workerd")
-  List<Kind> systems;
+  private record Contender(String name, Starter starter) {}
+
+  @Option(
+      names = "--systems",
+      split = ",",
+      defaultValue = "flotilla,postgresql,workerd",
+      description =
+          "Also: pipelined, which is PostgreSQL on a quarter of the connections; and NAME=FOLDER,"
+              + " the build of Flotilla in another checkout.")
+  List<String> systems;
 
   @Option(names = "--databases", split = ",", defaultValue = "100,10000")
   List<Integer> sizes;
 
-  @Option(
-      names = "--active",
-      split = ",",
-      description = "Query only this many of the databases. Each is measured.")
-  List<Integer> activeCounts = List.of(Integer.MAX_VALUE);
+  @Mixin Plan plan;
 
   @Option(
-      names = "--clients",
-      split = ",",
-      defaultValue = "32,256",
-      description = "Each is measured.")
-  List<Integer> clientCounts;
+      names = "--remote",
+      defaultValue = "0.2",
+      description = "The share of Flotilla's queries that enter at another site.")
+  double remoteShare;
 
-  @Option(names = "--cores", defaultValue = "4", description = "For all of a system's processes.")
+  @Option(
+      names = "--connections",
+      defaultValue = "512",
+      description = "The most that an open loop has to one HTTP server.")
+  int connections;
+
+  @Option(
+      names = "--cores",
+      defaultValue = "4",
+      description = "For all of a system's processes. The client takes up to 8 after them.")
   int cores;
 
   @Option(names = "--first-core", defaultValue = "0")
   int firstCore;
-
-  @Option(names = "--writes", split = ",", defaultValue = "0.1", description = "Each is measured.")
-  List<Double> writeShares;
-
-  @Option(names = "--warm-up", defaultValue = "60", description = "In seconds.")
-  int warmUpSeconds;
-
-  @Option(names = "--seconds", defaultValue = "15")
-  int seconds;
 
   @Option(names = "--port", defaultValue = "7500", description = "The first of the servers' ports.")
   int port;
@@ -77,80 +75,80 @@ final class Compare implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, SQLException {
-    System.out.printf(
-        "%-11s %9s %-12s %7s %10s %8s %8s %8s%n",
-        "system", "databases", "work", "clients", "a second", "CPU us", "p50 ms", "p99 ms");
-    List<Http> clients = Stream.generate(Http::new).limit(CLIENT_THREADS).toList();
+  public Integer call() throws IOException {
+    int spare = Runtime.getRuntime().availableProcessors() - firstCore - cores;
+    checkArgument(spare > 0, "the client needs a core after the servers'; lower --cores");
+    List<Contender> contenders = systems.stream().map(this::contender).toList();
+    Cores clientCores = new Cores(firstCore + cores, Math.min(spare, CLIENT_CORES));
+    clientCores.pinThisProcess();
+
+    // A quarter of the client's cores are left to its collector and compilers.
+    int threads = clientCores.count() - clientCores.count() / 4;
+    int bound = Math.max(connections, Collections.max(plan.clientCounts));
+    Table.printHead();
     for (int databases : sizes) {
-      for (Kind kind : systems) {
-        Path dir = Files.createTempDirectory("flotilla-compare");
-        Servers servers = new Servers(dir, firstCore + "-" + (firstCore + cores - 1), cores, port);
-        try (Target target = start(kind, servers, new Spread<>(clients, databases))) {
-          measure(kind, target, databases);
+      for (Contender contender : contenders) {
+        try (Clients clients = new Clients(threads, bound)) {
+          measure(contender, clients, databases);
         }
-        MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
     return 0;
   }
 
-  private static Target start(Kind kind, Servers servers, Spread<Http> clients)
-      throws IOException, SQLException {
-    return switch (kind) {
-      case FLOTILLA -> new FlotillaTarget(servers, clients);
-      case POSTGRESQL -> new PostgresTarget(servers, clients.databases());
-      case WORKERD -> new WorkerdTarget(servers, clients);
+  private Contender contender(String system) {
+    int equals = system.indexOf('=');
+    if (equals > 0) {
+      return flotilla(system.substring(0, equals), Path.of(system.substring(equals + 1)));
+    }
+    return switch (system.toLowerCase(Locale.ROOT)) {
+      case "flotilla" -> flotilla(system, ROOT);
+      case "postgresql" -> postgres(system, PostgresTarget.POOLED);
+      case "pipelined" -> postgres(system, PostgresTarget.PIPELINED);
+      case "workerd" ->
+          new Contender(
+              system,
+              (servers, clients) -> new WorkerdTarget(ROOT.resolve("peers"), servers, clients));
+      default -> throw new IllegalArgumentException("no such system: " + system);
     };
   }
 
-  private void measure(Kind kind, Target target, int databases) {
-    Workload workload = new Workload(target, databases);
-    LongFunction<CompletableFuture<?>> create = number -> workload.create((int) number);
-    print(
-        kind,
-        databases,
-        "create",
-        CREATORS,
-        ClosedLoop.run(target, CREATORS, databases, Duration.ofHours(1), create));
+  private static Contender postgres(String name, Pool.Limits eachPool) {
+    return new Contender(
+        name, (servers, clients) -> new PostgresTarget(servers, clients, eachPool));
+  }
 
-    int warmUp = warmUpSeconds;
-    for (int wanted : activeCounts) {
-      int active = Math.min(wanted, databases);
-      for (double writes : writeShares) {
-        LongFunction<CompletableFuture<?>> query = queries(workload, active, writes);
-        ClosedLoop.run(
-            target, clientCounts.getLast(), Long.MAX_VALUE, Duration.ofSeconds(warmUp), query);
-        warmUp = warmUpSeconds / 6;
-        for (int clients : clientCounts) {
-          var measured =
-              ClosedLoop.run(target, clients, Long.MAX_VALUE, Duration.ofSeconds(seconds), query);
-          print(kind, active, "%.0f%% writes".formatted(100 * writes), clients, measured);
-        }
+  /** Nodes with no AOT cache would make one while they are measured, so that is done first. */
+  private Contender flotilla(String name, Path checkout) {
+    String program = checkout.resolve("bin/flotilla").toString();
+    checkArgument(Files.exists(Path.of(program)), "%s is not a checkout of Flotilla", checkout);
+    Cores all = new Cores(0, firstCore + cores + CLIENT_CORES);
+    return new Contender(
+        name,
+        (servers, clients) -> {
+          Servers builder = new Servers(servers.dir(), all, port);
+          builder.run(program, "--version");
+          if (Files.notExists(checkout.resolve("target/program/node.aot"))) {
+            builder.run(program, "warm");
+          }
+          return new FlotillaTarget(checkout, servers, clients, remoteShare);
+        });
+  }
+
+  /** After a failure the folder stays, with the servers' logs. */
+  private void measure(Contender contender, Clients clients, int databases) throws IOException {
+    Path dir = Files.createTempDirectory("flotilla-compare");
+    Servers servers = new Servers(dir, new Cores(firstCore, cores), port);
+    Table table = new Table(contender.name().toUpperCase(Locale.ROOT));
+    try (Target target = contender.starter().start(servers, clients)) {
+      Thread onInterrupt = new Thread(target::close);
+      Runtime.getRuntime().addShutdownHook(onInterrupt);
+      try {
+        new Trial(plan, servers, target, clients, table, databases).run();
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(onInterrupt);
       }
     }
-  }
-
-  private static LongFunction<CompletableFuture<?>> queries(
-      Workload workload, int active, double writes) {
-    Popularity popularity = new Popularity(active, 0.99, 0);
-    return _ -> {
-      ThreadLocalRandom random = ThreadLocalRandom.current();
-      return workload.query(popularity.draw(random, 0), random.nextDouble() < writes);
-    };
-  }
-
-  private static void print(
-      Kind kind, int databases, String work, int clients, ClosedLoop.Measured measured) {
-    System.out.printf(
-        "%-11s %9d %-12s %7d %10.0f %8.1f %8.2f %8.2f%n",
-        kind,
-        databases,
-        work,
-        clients,
-        measured.perSecond(),
-        measured.cpuMicros(),
-        measured.p50Millis(),
-        measured.p99Millis());
+    MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 }

@@ -1,54 +1,57 @@
 package dev.flotilla.compare;
 
-import dev.flotilla.client.Answer;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.flotilla.client.ClusterFile;
-import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
-import dev.flotilla.client.Reply;
 import dev.flotilla.client.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** A default local cluster: three sites and two control nodes. Each app uses its nearest edge. */
+/**
+ * A default local cluster: three sites and two control nodes. A database lives at the site where it
+ * was created, and most of its queries enter there.
+ */
 final class FlotillaTarget implements Target {
   private static final String ORGANIZATION = "compare";
 
   private final Servers servers;
+  private final String program;
   private final String dir;
+  private final double remoteShare;
+  private final Http management = new Http();
   private final ClusterFile cluster;
-  private final Spread<Http> clients;
+  private final List<JsonPort> edges;
   private final String apiToken;
 
-  FlotillaTarget(Servers servers, Spread<Http> clients) throws IOException {
+  /**
+   * @param checkout the folder of the build to run
+   * @param remoteShare the share of queries that enter at another site
+   */
+  FlotillaTarget(Path checkout, Servers servers, Clients clients, double remoteShare)
+      throws IOException {
     this.servers = servers;
-    this.clients = clients;
+    this.program = checkout.resolve("bin/flotilla").toString();
     this.dir = servers.dir().resolve("cluster").toString();
-    servers.run("bin/flotilla", "up", "--detach", "--dir", dir, "--port", "" + servers.firstPort());
+    this.remoteShare = remoteShare;
+    servers.run(program, "up", "--detach", "--dir", dir, "--port", "" + servers.firstPort());
     this.cluster = ClusterFile.read(Path.of(dir));
+    this.edges =
+        cluster.edges().stream().map(it -> new JsonPort(clients, it.url().getPort())).toList();
     this.apiToken =
         edge(0).admin(cluster.adminToken()).createOrganization(ORGANIZATION, null).join().value();
   }
 
   @Override
-  public CompletableFuture<Tenant> create(int number, List<Sql> setUp) {
-    String name = "db-" + number;
-    return edge(number)
+  public CompletableFuture<Database> create(Tenant tenant) {
+    return edge(tenant.number())
         .account(ORGANIZATION, apiToken)
-        .createDatabase(name, "default", "")
-        .thenCompose(created -> {
-          String token = created.value().token();
-          Supplier<DatabaseClient> database =
-              () -> edge(number).database(ORGANIZATION, name, token);
-          return database
-              .get()
-              .transaction(setUp)
-              .thenApply(reply -> tenant(database, reply.value()));
-        });
+        .createDatabase(tenant.name(), "default", "")
+        .thenCompose(created -> setUp(tenant, created.value().token()));
   }
 
   @Override
@@ -60,31 +63,49 @@ final class FlotillaTarget implements Target {
 
   @Override
   public void close() {
-    servers.run("bin/flotilla", "down", "--dir", dir);
+    management.close();
+    servers.run(program, "down", "--dir", dir);
   }
 
-  private static Tenant tenant(Supplier<DatabaseClient> database, Answer setUp) {
-    if (setUp.failure().isPresent()) {
-      throw new IllegalStateException(setUp.failure().get().message());
+  private CompletableFuture<Database> setUp(Tenant tenant, String token) {
+    return edge(tenant.number())
+        .database(ORGANIZATION, tenant.name(), token)
+        .transaction(tenant.setUp().stream().map(Sql::of).toList())
+        .thenApply(reply -> {
+          if (reply.value().failure().isPresent()) {
+            throw new IllegalStateException(reply.value().failure().get().message());
+          }
+          return (write, id) -> query(tenant, token, write, id);
+        });
+  }
+
+  private CompletableFuture<Item> query(Tenant tenant, String token, boolean write, int id) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    int away = random.nextDouble() < remoteShare ? random.nextInt(1, edges.size()) : 0;
+    String pipeline =
+        "{\"baton\":null,\"requests\":[{\"type\":\"execute\",\"stmt\":{\"sql\":\""
+            + tenant.statement(write)
+            + "\",\"args\":[{\"type\":\"integer\",\"value\":\""
+            + id
+            + "\"}]}},{\"type\":\"close\"}]}";
+    return edges
+        .get((tenant.number() + away) % edges.size())
+        .post("/db/" + ORGANIZATION + "/" + tenant.name() + "/v2/pipeline", token, pipeline)
+        .thenApply(FlotillaTarget::item);
+  }
+
+  private static Item item(JsonNode answer) {
+    JsonNode rows = answer.path("results").path(0).path("response").path("result").path("rows");
+    if (rows.size() != 1) {
+      throw new IllegalStateException("not one row: " + answer);
     }
-    return statement ->
-        execute(database.get(), statement)
-            .thenApply(reply -> reply.value().rows(0).rows().getFirst())
-            .thenApply(row -> new Item((Long) row.get(0), (String) row.get(1)));
-  }
-
-  /** A query that is shed is sent again, and its wait and CPU count against the answer. */
-  private static CompletableFuture<Reply<Answer>> execute(DatabaseClient database, Sql statement) {
-    return database
-        .execute(statement)
-        .thenCompose(reply ->
-            reply.status() == 429
-                ? execute(database, statement)
-                : CompletableFuture.completedFuture(reply));
+    JsonNode row = rows.get(0);
+    return new Item(
+        Long.parseLong(row.path(0).path("value").asText()), row.path(1).path("value").asText());
   }
 
   private EdgeClient edge(int number) {
     var url = cluster.edges().get(number % cluster.edges().size()).url();
-    return new EdgeClient(clients.of(number), url, Duration.ofSeconds(60));
+    return new EdgeClient(management, url, Duration.ofSeconds(60));
   }
 }

@@ -1,135 +1,112 @@
 package dev.flotilla.compare;
 
-import dev.flotilla.client.Sql;
+import dev.flotilla.compare.PostgresCodec.Prepared;
+import dev.flotilla.compare.PostgresCodec.Request;
+import dev.flotilla.compare.PostgresCodec.Row;
+import dev.flotilla.compare.PostgresCodec.Script;
 import dev.flotilla.faults.Postgres;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * PostgreSQL with a schema for each tenant, fsync on, one copy and no router. A tenant always uses
- * the same connection, so each backend keeps the prepared plans and catalog entries of only its
- * own.
+ * the same small pool, so each backend keeps the plans and catalog entries of few tenants. No query
+ * waits in this process: one that finds its pool busy is pipelined.
  */
 final class PostgresTarget implements Target {
-  private static final int CONNECTIONS = 64;
-  private static final String SETTINGS =
-      "-c shared_buffers=2GB -c max_wal_size=8GB -c max_files_per_process=4000 -c"
-          + " listen_addresses=127.0.0.1 -c unix_socket_directories='' -c"
-          + " plan_cache_mode=force_generic_plan -p ";
+  private static final int POOLS = 64;
 
-  private record Backend(Connection connection, ExecutorService thread) {}
+  /** 256 connections in all, so that most queries have one to themselves, as over HTTP. */
+  static final Pool.Limits POOLED = new Pool.Limits(4, Integer.MAX_VALUE);
 
-  private interface Work<T> {
-    T on(Connection connection) throws SQLException;
-  }
+  /** 64 in all. It costs PostgreSQL less, but only clients in one process can share so. */
+  static final Pool.Limits PIPELINED = new Pool.Limits(1, Integer.MAX_VALUE);
+
+  /** Autovacuum and checkpoints come in bursts that a short run would catch or miss by chance. */
+  private static final List<String> SETTINGS =
+      List.of(
+          "autovacuum=off",
+          "checkpoint_timeout=1d",
+          "max_wal_size=8GB",
+          "shared_buffers=2GB",
+          "max_connections=300",
+          "max_files_per_process=4000",
+          "plan_cache_mode=force_generic_plan",
+          "listen_addresses=127.0.0.1",
+          "unix_socket_directories=''");
 
   private final Servers servers;
   private final Path data;
+  private final ProcessHandle postmaster;
+  private final List<Pool<Row>> pools = new ArrayList<>();
+  private volatile int poolsPerTenant = 1;
 
-  private final List<Backend> backends = new ArrayList<>();
-  private final Spread<Backend> spread;
-
-  PostgresTarget(Servers servers, int databases) throws IOException, SQLException {
-    this.spread = new Spread<>(backends, databases);
+  PostgresTarget(Servers servers, Clients clients, Pool.Limits eachPool) throws IOException {
     this.servers = servers;
     Files.setPosixFilePermissions(servers.dir(), PosixFilePermissions.fromString("rwxrwxrwx"));
     this.data = servers.dir().resolve("data");
-    run("initdb", "-A", "trust", "-U", "compare");
-    run("pg_ctl", "start", "-w", "-o", SETTINGS + servers.firstPort());
-    String url =
-        "jdbc:postgresql://127.0.0.1:%d/postgres?user=compare&prepareThreshold=1&preparedStatementCacheQueries=100000&preparedStatementCacheSizeMiB=256"
-            .formatted(servers.firstPort());
-    for (int i = 0; i < CONNECTIONS; i++) {
-      backends.add(
-          new Backend(DriverManager.getConnection(url), Executors.newSingleThreadExecutor()));
+    run("initdb", "-A", "trust", "-U", "postgres");
+    String options = "-p " + servers.firstPort() + " -c " + String.join(" -c ", SETTINGS);
+    run("pg_ctl", "start", "-w", "-o", options);
+    long pid = Long.parseLong(Files.readAllLines(data.resolve("postmaster.pid")).getFirst());
+    this.postmaster = ProcessHandle.of(pid).orElseThrow();
+    for (int i = 0; i < POOLS; i++) {
+      pools.add(
+          new Pool<>(
+              clients.loop(i),
+              servers.firstPort(),
+              eachPool,
+              Row.class,
+              pipeline -> pipeline.addLast(new PostgresCodec())));
     }
   }
 
   @Override
-  public CompletableFuture<Tenant> create(int number, List<Sql> setUp) {
-    String schema = "tenant_" + number;
-    Tenant tenant =
-        statement ->
-            on(
-                number,
-                connection -> {
-                  try (PreparedStatement prepared = prepare(connection, schema, statement);
-                      ResultSet row = prepared.executeQuery()) {
-                    row.next();
-                    return new Item(row.getLong(1), row.getString(2));
-                  }
-                });
-    return on(
-        number,
-        connection -> {
-          connection.setAutoCommit(false);
-          for (Sql statement :
-              Stream.concat(Stream.of(Sql.of("CREATE SCHEMA " + schema)), setUp.stream())
-                  .toList()) {
-            try (var once = connection.createStatement()) {
-              once.execute(inSchema(schema, statement));
-            }
-          }
-          connection.setAutoCommit(true);
-          return tenant;
-        });
+  public CompletableFuture<Database> create(Tenant tenant) {
+    String read = inSchema(tenant, tenant.statement(false));
+    String write = inSchema(tenant, tenant.statement(true));
+    Database database =
+        (writes, id) ->
+            send(tenant, new Prepared(tenant.name() + writes, writes ? write : read, id))
+                .thenApply(row -> new Item(Long.parseLong(row.get(0)), row.get(1)));
+    String setUp = inSchema(tenant, String.join(";", tenant.setUp()));
+    return send(tenant, new Script("CREATE SCHEMA " + tenant.name() + ";" + setUp))
+        .thenApply(_ -> database);
+  }
+
+  /** A few databases get several pools each, or they could not use all the cores. */
+  @Override
+  public void expect(int activeDatabases) {
+    poolsPerTenant = Math.max(1, POOLS / activeDatabases);
   }
 
   @Override
   public List<ProcessHandle> processes() {
-    try {
-      long pid = Long.parseLong(Files.readAllLines(data.resolve("postmaster.pid")).getFirst());
-      ProcessHandle postmaster = ProcessHandle.of(pid).orElseThrow();
-      return Stream.concat(Stream.of(postmaster), postmaster.descendants()).toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return List.of(postmaster);
   }
 
   @Override
   public void close() {
-    backends.forEach(backend -> backend.thread().shutdownNow());
     run("pg_ctl", "stop", "-m", "immediate");
   }
 
-  private <T> CompletableFuture<T> on(int tenant, Work<T> work) {
-    Backend backend = spread.of(tenant);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return work.on(backend.connection());
-          } catch (SQLException e) {
-            throw new IllegalStateException(e);
-          }
-        },
-        backend.thread());
+  private CompletableFuture<List<String>> send(Tenant tenant, Request request) {
+    CompletableFuture<Row> row = new CompletableFuture<>();
+    int each = poolsPerTenant;
+    int pool = tenant.number() * each + ThreadLocalRandom.current().nextInt(each);
+    pools.get(pool % POOLS).send(request, row);
+    return row.thenApply(Row::values);
   }
 
-  private static PreparedStatement prepare(Connection connection, String schema, Sql statement)
-      throws SQLException {
-    PreparedStatement prepared = connection.prepareStatement(inSchema(schema, statement));
-    for (int i = 0; i < statement.arguments().size(); i++) {
-      prepared.setObject(i + 1, statement.arguments().get(i));
-    }
-    return prepared;
-  }
-
-  private static String inSchema(String schema, Sql statement) {
-    return statement.text().replace(" items", " " + schema + ".items");
+  private static String inSchema(Tenant tenant, String sql) {
+    return sql.replace(" " + tenant.table(), " " + tenant.name() + "." + tenant.table())
+        .replace("?", "$1");
   }
 
   private void run(String program, String... options) {

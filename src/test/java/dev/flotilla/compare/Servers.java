@@ -10,14 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
-/**
- * Where a target's servers run.
- *
- * @param cores a list of cores, as {@code taskset} takes it
- */
-record Servers(Path dir, String cores, int coreCount, int firstPort) {
+/** Where a target's servers run. */
+record Servers(Path dir, Cores cores, int firstPort) {
   Process start(String... command) {
-    List<String> pinned = new ArrayList<>(List.of("taskset", "-c", cores));
+    List<String> pinned = new ArrayList<>(List.of("taskset", "-c", cores.list()));
     pinned.addAll(List.of(command));
     try {
       return new ProcessBuilder(pinned)
@@ -33,6 +29,11 @@ record Servers(Path dir, String cores, int coreCount, int firstPort) {
     if (start(command).onExit().join().exitValue() != 0) {
       throw new IllegalStateException(String.join(" ", command) + " failed; see " + log());
     }
+  }
+
+  /** The kernel would otherwise write new files back later, in the middle of a measure. */
+  void flushDisk() {
+    run("sync", "--file-system", dir.toString());
   }
 
   void awaitPort(int port) {

@@ -1,24 +1,26 @@
 package dev.flotilla.compare;
 
-import dev.flotilla.client.Sql;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A system that hands out small databases, running on this machine. Thread-safe. */
 interface Target extends AutoCloseable {
-  /** A row of the table {@code items}. */
+  /** A row of a tenant's table. */
   record Item(long count, String label) {}
 
-  /** One tenant's database. */
-  interface Tenant {
-    /** Runs a statement that gives one item. {@code items} names the tenant's table. */
-    CompletableFuture<Item> query(Sql statement);
+  /** The way to one tenant's database. */
+  interface Database {
+    /** Runs {@link Tenant#statement} on one row. */
+    CompletableFuture<Item> query(boolean write, int id);
   }
 
   /** Makes a database, and runs its first transaction. */
-  CompletableFuture<Tenant> create(int number, List<Sql> setUp);
+  CompletableFuture<Database> create(Tenant tenant);
 
-  /** Every process that serves it. */
+  /** Says how many databases the next queries go to, for a client that sizes its pools by that. */
+  default void expect(int activeDatabases) {}
+
+  /** The processes that serve it, without their descendants. */
   List<ProcessHandle> processes();
 
   @Override

@@ -1,15 +1,10 @@
 package dev.flotilla.compare;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.flotilla.client.Sql;
+import dev.flotilla.compare.Target.Database;
 import dev.flotilla.compare.Target.Item;
-import dev.flotilla.compare.Target.Tenant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.stream.IntStream;
 
 /**
  * Reads and increments by key. Every answer is checked: a count is at least the highest that was
@@ -17,65 +12,52 @@ import java.util.stream.IntStream;
  * back.
  */
 final class Workload {
-  private static final int ROWS = 50;
-  private static final String READ = "SELECT count, label FROM items WHERE id = ?";
-  private static final String WRITE =
-      "UPDATE items SET count = count + 1 WHERE id = ? RETURNING count, label";
+  private record Account(
+      Tenant tenant, Database database, AtomicIntegerArray sent, AtomicIntegerArray seen) {}
 
   private final Target target;
-  private final Tenant[] tenants;
-  private final AtomicIntegerArray sent;
-  private final AtomicIntegerArray seen;
+  private final Account[] accounts;
 
   Workload(Target target, int databases) {
     this.target = target;
-    this.tenants = new Tenant[databases];
-    this.sent = new AtomicIntegerArray(databases * ROWS);
-    this.seen = new AtomicIntegerArray(databases * ROWS);
+    this.accounts = new Account[databases];
   }
 
-  /** Creates, migrates and seeds a database, and gets its first answer. */
-  CompletableFuture<?> create(int number) {
-    String rows =
-        IntStream.range(0, ROWS)
-            .mapToObj(id -> "(%d, 0, '%s')".formatted(id, label(number, id)))
-            .collect(joining(", "));
-    List<Sql> setUp =
-        List.of(
-            Sql.of("CREATE TABLE items (id INTEGER PRIMARY KEY, count INTEGER, label VARCHAR(99))"),
-            Sql.of("INSERT INTO items VALUES " + rows));
+  /**
+   * Creates, migrates and seeds a database, and gets its first answer. It takes the place of any
+   * earlier one of its number.
+   */
+  CompletableFuture<?> create(Tenant tenant) {
     return target
-        .create(number, setUp)
-        .thenCompose(tenant -> {
-          tenants[number] = tenant;
-          return query(number, false);
+        .create(tenant)
+        .thenCompose(database -> {
+          accounts[tenant.number()] =
+              new Account(
+                  tenant,
+                  database,
+                  new AtomicIntegerArray(Tenant.ROWS),
+                  new AtomicIntegerArray(Tenant.ROWS));
+          return query(tenant.number(), false);
         });
   }
 
   CompletableFuture<?> query(int number, boolean write) {
-    int id = ThreadLocalRandom.current().nextInt(ROWS);
-    int slot = number * ROWS + id;
-    int least = seen.get(slot) + (write ? 1 : 0);
+    Account account = accounts[number];
+    int id = ThreadLocalRandom.current().nextInt(Tenant.ROWS);
+    int least = account.seen().get(id) + (write ? 1 : 0);
     if (write) {
-      sent.incrementAndGet(slot);
+      account.sent().incrementAndGet(id);
     }
-    return tenants[number]
-        .query(Sql.of(write ? WRITE : READ, (long) id))
-        .thenAccept(item -> check(number, id, least, item));
+    return account.database().query(write, id).thenAccept(item -> check(account, id, least, item));
   }
 
-  private void check(int number, int id, int least, Item item) {
-    int slot = number * ROWS + id;
+  private static void check(Account account, int id, int least, Item item) {
     if (item.count() < least
-        || item.count() > sent.get(slot)
-        || !item.label().equals(label(number, id))) {
+        || item.count() > account.sent().get(id)
+        || !item.label().equals(account.tenant().label(id))) {
       throw new IllegalStateException(
-          "database %d, row %d: a wrong answer, %s".formatted(number, id, item));
+          "%s, row %d: a wrong answer, %s".formatted(account.tenant().name(), id, item));
     }
-    seen.accumulateAndGet(slot, (int) item.count(), Math::max);
-  }
-
-  private static String label(int number, int id) {
-    return "item " + id + " of the tenant whose number is " + number;
+    account.seen().accumulateAndGet(id, (int) item.count(), Math::max);
   }
 }

@@ -1,4 +1,2 @@
-/**
- * {@code bin/compare}: one closed-loop workload on Flotilla and on its peers, on the same cores.
- */
+/** {@code bin/compare}: one workload on Flotilla and on its peers, on the same cores. */
 package dev.flotilla.compare;

@@ -1,0 +1,62 @@
+package dev.flotilla.compare;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The CPU that a system has spent so far, from {@code /proc}. */
+final class Cpu {
+  private static final double MICROS_PER_TICK = 10_000;
+
+  /** In {@code stat}, after the name: user and system time, and then those of ended children. */
+  private static final int FIRST_TIME_FIELD = 11;
+
+  /** Of these processes and all their descendants, whether those are running or have ended. */
+  static double micros(List<ProcessHandle> processes) {
+    return processes.stream()
+        .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+        .mapToDouble(process -> micros(read(folder(process).resolve("stat")), 4))
+        .sum();
+  }
+
+  /** Of the compiler threads that these processes have now, if they are JVMs. */
+  static double compilerMicros(List<ProcessHandle> processes) throws IOException {
+    double micros = 0;
+    for (ProcessHandle process : processes) {
+      for (Path thread : MoreFiles.listFiles(folder(process).resolve("task"))) {
+        String stat = read(thread.resolve("stat"));
+        micros += stat.contains(" CompilerThre") ? micros(stat, 2) : 0;
+      }
+    }
+    return micros;
+  }
+
+  private static double micros(String stat, int fields) {
+    return MICROS_PER_TICK
+        * Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToStream(stat.substring(stat.lastIndexOf(')') + 1))
+            .skip(FIRST_TIME_FIELD)
+            .limit(fields)
+            .mapToLong(Long::parseLong)
+            .sum();
+  }
+
+  private static Path folder(ProcessHandle process) {
+    return Path.of("/proc", Long.toString(process.pid()));
+  }
+
+  private static String read(Path stat) {
+    try {
+      return Files.readString(stat);
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+
+  private Cpu() {}
+}

@@ -1,0 +1,83 @@
+package dev.flotilla.compare;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Posts JSON to one HTTP server, on connections of the calling loop's own. */
+final class JsonPort {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int ANSWER_BYTES = 1 << 20;
+
+  private final Clients clients;
+  private final int port;
+  private final List<Pool<FullHttpResponse>> pools;
+
+  JsonPort(Clients clients, int port) {
+    this.clients = clients;
+    this.port = port;
+    Pool.Limits limits = new Pool.Limits(clients.connectionsPerLoop(), 1);
+    this.pools =
+        clients.loops().stream()
+            .map(loop ->
+                new Pool<>(
+                    loop,
+                    port,
+                    limits,
+                    FullHttpResponse.class,
+                    pipeline ->
+                        pipeline.addLast(
+                            new HttpResponseDecoder(), new HttpObjectAggregator(ANSWER_BYTES))))
+            .toList();
+  }
+
+  /** All of it is ASCII. */
+  CompletableFuture<JsonNode> post(String path, String token, String body) {
+    String request =
+        "POST "
+            + path
+            + " HTTP/1.1\r\nhost: 127.0.0.1:"
+            + port
+            + "\r\nauthorization: Bearer "
+            + token
+            + "\r\ncontent-type: application/json\r\ncontent-length: "
+            + body.length()
+            + "\r\n\r\n"
+            + body;
+    return send(request.getBytes(UTF_8));
+  }
+
+  /** A request that is shed is sent again, and its wait and CPU count against the answer. */
+  private CompletableFuture<JsonNode> send(byte[] request) {
+    CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
+    CompletableFuture<JsonNode> answer =
+        response.thenCompose(it ->
+            it.status().code() == 429
+                ? send(request)
+                : CompletableFuture.completedFuture(read(it)));
+    pools.get(clients.current()).send(Unpooled.wrappedBuffer(request), response);
+    return answer;
+  }
+
+  private static JsonNode read(FullHttpResponse response) {
+    if (response.status().code() != 200) {
+      throw new IllegalStateException(
+          response.status() + ": " + response.content().toString(UTF_8));
+    }
+    try {
+      return JSON.readTree(ByteBufUtil.getBytes(response.content()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
