@@ -117,7 +117,7 @@ public final class Roles {
     RoutingClient routing = new RoutingClient(context);
     ShardDirectory directory = new ShardDirectory(context, routing);
     ShardClient shards = new ShardClient(context, directory);
-    QuotaWatcher quotas = new QuotaWatcher(context);
+    QuotaWatcher quotas = new QuotaWatcher(context, shards);
     directory.start();
     quotas.start();
     if (context.self().has(Role.ROUTING)) {
@@ -139,6 +139,7 @@ public final class Roles {
       host.start();
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
+      describers.add(directory::describeMissingReplicas);
       describers.add(reporter::describe);
     }
     if (context.self().has(Role.EDGE)) {

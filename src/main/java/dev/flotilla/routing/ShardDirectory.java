@@ -1,6 +1,7 @@
 package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
@@ -10,9 +11,12 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -65,6 +69,30 @@ public final class ShardDirectory implements ShardClient.Directory {
   @Override
   public List<Placement> known() {
     return inOrder;
+  }
+
+  /**
+   * Adds the replicas that the catalog expects of this host and that its status lacks. A host with
+   * an empty disk knows of them in no other way, and would seem to be well.
+   */
+  public void describeMissingReplicas(NodeStatus.Builder status) {
+    if (version == 0) {
+      status.addStuck("the host has not heard from a routing replica which shards it holds");
+    }
+    Set<Integer> held =
+        status.getReplicasList().stream().map(ReplicaStatus::getShard).collect(toSet());
+    for (Placement placement : inOrder) {
+      if (!held.contains(placement.getShard()) && isStayingMember(placement)) {
+        status.addReplicasBuilder().setShard(placement.getShard()).setRole("recovering");
+        status.addStuck("shard " + placement.getShard() + " has no copy on this node yet");
+      }
+    }
+  }
+
+  private boolean isStayingMember(Placement placement) {
+    return placement.getMembersList().contains(context.name())
+        && (placement.getWantedMembersCount() == 0
+            || placement.getWantedMembersList().contains(context.name()));
   }
 
   private CompletableFuture<Void> refresh(boolean afterRound) {

@@ -1,38 +1,79 @@
 package dev.flotilla.usage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
 import dev.flotilla.wire.usage.QuotaNews;
+import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.QuotaVersions;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /**
  * This node's copy of the accounts that are over their limits, which it takes from a {@link Relay}.
- * While it is cut off it keeps what it last heard, and it never goes back to an older set.
+ * The copy is on disk, so a node that is cut off or restarts keeps what it last heard. It never
+ * goes back to an older set. The keys are:
+ *
+ * <pre>
+ * Q ledger-shard   the version of that shard's set
+ * B account        its ledger shard, while the account is over its limit
+ * </pre>
  */
 public final class QuotaWatcher implements Quotas {
   /** How often a node asks its relay, and a relay asks the ledger. */
   static final Duration PERIOD = Duration.ofMillis(400);
 
+  /** A copy that has had no word for this long is not relied on, if there is another way. */
+  static final Duration STALE = Duration.ofMillis(1_500);
+
+  /** The ledger's share of a create's 3 s. */
+  private static final Duration LEDGER_TIMEOUT = Duration.ofMillis(800);
+
+  private static final char VERSION = 'Q';
+  private static final char BLOCKED = 'B';
+
   private final NodeContext context;
+  private final ShardClient shards;
   private final RelayClient relays;
   private final QuotaVersions.Builder known = QuotaVersions.newBuilder();
+
+  /** By ledger shard, when the last question that got a current answer was asked. */
+  private final Map<Integer, Long> currentAtNanos = new HashMap<>();
+
+  private final Map<Integer, SharedRun<Void>> ledgerQuestions = new HashMap<>();
 
   /** Each account that is over its limit, with its ledger shard. Only the loop writes it. */
   private final Map<Long, Integer> overLimit = new ConcurrentHashMap<>();
 
-  public QuotaWatcher(NodeContext context) {
+  public QuotaWatcher(NodeContext context, ShardClient shards) {
     this.context = context;
+    this.shards = shards;
     this.relays = new RelayClient(context);
+    load(VERSION, (shard, version) -> known.putVersions(shard.getInt(), version.getLong()));
+    load(BLOCKED, (account, shard) -> overLimit.put(account.getLong(), shard.getInt()));
     context.metrics().gauge("flotilla.usage.accounts.blocked", overLimit, Map::size);
   }
 
   public void start() {
-    context.loop().execute(this::ask);
+    context.loop().execute(this::askRelay);
   }
 
   @Override
@@ -40,29 +81,120 @@ public final class QuotaWatcher implements Quotas {
     return overLimit.containsKey(account);
   }
 
-  private void ask() {
-    relays
-        .call(RelayCalls.QUOTAS, known.build())
-        .thenAccept(this::hear)
-        .whenComplete((_, _) -> context.loop().schedule(PERIOD, this::ask));
+  /** A node that has just started or been paused asks the ledger itself. */
+  @Override
+  public CompletableFuture<Boolean> isOverLimitNow(long account, int ledgerShard) {
+    if (isCurrent(ledgerShard)) {
+      return completedFuture(isOverLimit(account));
+    }
+    return ledgerQuestions
+        .computeIfAbsent(
+            ledgerShard,
+            _ -> new SharedRun<>(context.loop(), Duration.ZERO, () -> askLedger(ledgerShard)))
+        .join()
+        .thenApply(_ -> {
+          if (!known.containsVersions(ledgerShard)) {
+            throw Code.UNAVAILABLE.because(
+                "this edge has not heard from the usage ledger whether the organization is over its"
+                    + " limit");
+          }
+          return isOverLimit(account);
+        });
   }
 
-  private void hear(QuotaNews news) {
+  private boolean isCurrent(int shard) {
+    Long currentAt = currentAtNanos.get(shard);
+    return currentAt != null && context.loop().nanoTime() - currentAt < STALE.toNanos();
+  }
+
+  private void askRelay() {
+    long askedNanos = context.loop().nanoTime();
+    relays
+        .call(RelayCalls.QUOTAS, known.build())
+        .thenAccept(news -> hear(news, askedNanos))
+        .whenComplete((_, _) -> context.loop().schedule(PERIOD, this::askRelay));
+  }
+
+  private void hear(QuotaNews news, long askedNanos) {
     news.getUpdatesList().forEach(this::apply);
+    for (int shard : news.getCurrentList()) {
+      if (!known.containsVersions(shard)) {
+        apply(QuotaUpdate.newBuilder().setLedgerShard(shard).build());
+      }
+      currentAtNanos.put(shard, askedNanos);
+    }
     if (news.getStale()) {
       relays.passOver();
     }
   }
 
+  /** If the ledger is out of reach, the copy stands for a while, so that few callers wait. */
+  private CompletableFuture<Void> askLedger(int shard) {
+    if (isCurrent(shard)) {
+      return completedFuture(null);
+    }
+    long askedNanos = context.loop().nanoTime();
+    QuotaQuery query =
+        QuotaQuery.newBuilder()
+            .setLedgerShard(shard)
+            .setVersion(known.getVersionsOrDefault(shard, 0))
+            .build();
+    return shards
+        .call(shard, LedgerCalls.QUOTAS, query, LEDGER_TIMEOUT)
+        .thenAccept(this::apply)
+        .handle((_, _) -> {
+          if (known.containsVersions(shard)) {
+            currentAtNanos.put(shard, askedNanos);
+          }
+          return null;
+        });
+  }
+
   /** Other threads never see a gap in an account that stays over its limit. */
   private void apply(QuotaUpdate update) {
     int shard = update.getLedgerShard();
-    known.putVersions(shard, update.getVersion());
-    update.getOverList().forEach(account -> overLimit.put(account, shard));
-    update.getNoLongerOverList().forEach(overLimit::remove);
-    if (update.getWhole()) {
-      Set<Long> over = new HashSet<>(update.getOverList());
-      overLimit.entrySet().removeIf(old -> old.getValue() == shard && !over.contains(old.getKey()));
+    if (update.getVersion() <= known.getVersionsOrDefault(shard, -1)) {
+      return;
     }
+    known.putVersions(shard, update.getVersion());
+    Batch batch =
+        new Batch()
+            .put(
+                Space.ROUTING,
+                new Key().tag(VERSION).int32(shard).bytes(),
+                Longs.toByteArray(update.getVersion()));
+    for (long account : update.getOverList()) {
+      overLimit.put(account, shard);
+      batch.put(Space.ROUTING, blockedKey(account), Ints.toByteArray(shard));
+    }
+    for (long account : freedBy(update)) {
+      overLimit.remove(account);
+      batch.delete(Space.ROUTING, blockedKey(account));
+    }
+    context.store().write(batch);
+    context.store().sync();
+  }
+
+  private List<Long> freedBy(QuotaUpdate update) {
+    if (!update.getWhole()) {
+      return update.getNoLongerOverList();
+    }
+    Set<Long> over = new HashSet<>(update.getOverList());
+    return overLimit.entrySet().stream()
+        .filter(old -> old.getValue() == update.getLedgerShard() && !over.contains(old.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void load(char tag, BiConsumer<ByteBuffer, ByteBuffer> keyAndValue) {
+    try (View.Scan scan = context.store().scanPrefix(Space.ROUTING, new Key().tag(tag).bytes())) {
+      while (scan.next()) {
+        keyAndValue.accept(ByteBuffer.wrap(scan.key()).position(1), ByteBuffer.wrap(scan.value()));
+      }
+    }
+  }
+
+  private static byte[] blockedKey(long account) {
+    return new Key().tag(BLOCKED).int64(account).bytes();
   }
 }

@@ -27,9 +27,6 @@ import java.util.concurrent.CompletableFuture;
 public final class Relay {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** A copy that has had no word for this long sends its readers to another relay. */
-  private static final Duration STALE = Duration.ofMillis(1_500);
-
   /** A relay that nobody has asked for this long leaves the ledger in peace. */
   private static final Duration UNUSED = Duration.ofSeconds(2);
 
@@ -40,6 +37,7 @@ public final class Relay {
   private final ShardClient shards;
   private final Map<Integer, Line> lines = new TreeMap<>();
   private long usedUntilNanos;
+  private long wokenNanos;
 
   public Relay(NodeContext context, ShardClient shards) {
     this.context = context;
@@ -77,18 +75,24 @@ public final class Relay {
   }
 
   private QuotaNews news(QuotaVersions known) {
-    if (!isUsed()) {
-      // A copy that is only now being woken gets its chance, or readers would never settle on it.
-      lines.values().forEach(line -> line.heardNanos = loop.nanoTime());
+    long now = loop.nanoTime();
+    boolean waking = !isUsed();
+    usedUntilNanos = now + UNUSED.toNanos();
+    if (waking) {
+      wokenNanos = now;
+      askLedger();
     }
-    usedUntilNanos = loop.nanoTime() + UNUSED.toNanos();
+    // A copy that is only now being woken gets its chance, or readers would never settle on it.
+    boolean hasHadItsChance = now - wokenNanos > QuotaWatcher.STALE.toNanos();
     QuotaNews.Builder news = QuotaNews.newBuilder().setStale(shards.directory().known().isEmpty());
     lines.forEach((shard, line) -> {
       long version = known.getVersionsOrDefault(shard, 0);
       if (line.overLimit.version() > version) {
         news.addUpdates(line.overLimit.since(version));
       }
-      if (loop.nanoTime() - line.heardNanos > STALE.toNanos()) {
+      if (now - line.currentAtNanos < QuotaWatcher.STALE.toNanos()) {
+        news.addCurrent(shard);
+      } else if (hasHadItsChance) {
         news.setStale(true);
       }
     });
@@ -100,7 +104,10 @@ public final class Relay {
     private final int shard;
     private final QuotaSet overLimit;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
-    private long heardNanos = loop.nanoTime();
+
+    /** When the last question that was answered was asked. */
+    private long currentAtNanos = loop.nanoTime() - QuotaWatcher.STALE.toNanos();
+
     private boolean asking;
 
     /** A call to {@link #send} is scheduled. */
@@ -116,6 +123,7 @@ public final class Relay {
         return;
       }
       asking = true;
+      long askedNanos = loop.nanoTime();
       QuotaQuery query =
           QuotaQuery.newBuilder().setLedgerShard(shard).setVersion(overLimit.version()).build();
       shards
@@ -123,7 +131,7 @@ public final class Relay {
           .whenComplete((update, thrown) -> {
             asking = false;
             if (thrown == null) {
-              heardNanos = loop.nanoTime();
+              currentAtNanos = askedNanos;
               overLimit.follow(update);
             }
           });

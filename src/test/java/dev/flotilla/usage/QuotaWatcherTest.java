@@ -5,6 +5,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
@@ -17,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class QuotaWatcherTest {
   private final LedgerRig rig = new LedgerRig();
   private final World world = rig.world;
-  private final QuotaWatcher watcher = new QuotaWatcher(rig.host);
+  private final QuotaWatcher watcher = watcherOn(rig.host);
 
   @BeforeEach
   void blockAnAccount() {
@@ -96,5 +99,45 @@ class QuotaWatcherTest {
     ledger.disk().restore(blocked);
     ledger.restart();
     assertThat(world.runUntil(() -> watcher.isOverLimit(7), ofSeconds(10))).isFalse();
+  }
+
+  @Test
+  void remembersWhoIsBlockedAcrossARestart() {
+    world.network().isolate("host");
+    world.machine("host").powerLoss();
+    world.machine("host").restart();
+
+    QuotaWatcher restarted = watcherOn(world.context("host"));
+
+    assertThat(restarted.isOverLimit(7)).isTrue();
+    assertThat(world.await(restarted.isOverLimitNow(7, LedgerRig.SHARD))).isTrue();
+    assertThat(world.await(restarted.isOverLimitNow(8, LedgerRig.SHARD))).isFalse();
+  }
+
+  @Test
+  void aNodeWithAnEmptyDiskAsksTheLedgerOrRefuses() {
+    QuotaWatcher empty = watcherOn(world.context("other-host"));
+    world.network().cut("other-host", "ledger");
+    assertThat(world.awaitFailure(empty.isOverLimitNow(7, LedgerRig.SHARD)).code())
+        .isEqualTo(Code.UNAVAILABLE);
+
+    world.network().heal();
+    world.runFor(ofSeconds(1));
+
+    assertThat(world.await(empty.isOverLimitNow(7, LedgerRig.SHARD))).isTrue();
+  }
+
+  @Test
+  void aNodeThatWasPausedDoesNotActOnWhatItHeardBefore() {
+    world.machine("host").pause();
+    rig.setLimit(7, null);
+    world.runFor(ofSeconds(6));
+    world.machine("host").resume();
+
+    assertThat(world.await(watcher.isOverLimitNow(7, LedgerRig.SHARD))).isFalse();
+  }
+
+  private QuotaWatcher watcherOn(NodeContext node) {
+    return new QuotaWatcher(node, new ShardClient(node, rig));
   }
 }

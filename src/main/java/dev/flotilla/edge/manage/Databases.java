@@ -67,15 +67,20 @@ public final class Databases {
             .setName(wanted.name())
             .setGroup(Groups.checkName(wanted.group()))
             .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
-            .setNearSite(context.self().site())
-            .setOverLimit(quotas.isOverLimit(account.account()));
+            .setNearSite(context.self().site());
     if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
       request.setConfiguration(wanted.configuration());
     }
-    return wanted
-        .source()
-        .map(source -> branch(request, source))
-        .orElseGet(() -> sequencer.call(ControlCalls.CREATE_DATABASE, request.build()))
+    long startNanos = context.loop().nanoTime();
+    return quotas
+        .isOverLimitNow(account.account(), account.ledgerShard())
+        .thenApply(request::setOverLimit)
+        .thenCompose(_ ->
+            wanted
+                .source()
+                .map(source -> branch(request, source, startNanos))
+                .orElseGet(() ->
+                    sequencer.call(ControlCalls.CREATE_DATABASE, request.build(), startNanos)))
         .thenApply(database -> {
           locator.remember(name, database.getRoute());
           return database;
@@ -83,8 +88,7 @@ public final class Databases {
   }
 
   private CompletableFuture<Database> branch(
-      CreateDatabase.Builder request, NewDatabase.Source source) {
-    long startNanos = context.loop().nanoTime();
+      CreateDatabase.Builder request, NewDatabase.Source source, long startNanos) {
     return branches
         .seed(request.getAccount(), request.getGroup(), source)
         .handle((seed, thrown) ->
