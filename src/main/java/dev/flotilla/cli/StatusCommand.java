@@ -1,6 +1,7 @@
 package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +96,30 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String verdict(JsonNode status) {
     return status.path("stuck").isEmpty()
-        ? "Nothing is stuck."
+        ? "Nothing is stuck." + singlePoints(status)
         : list("Stuck:", status.path("stuck"));
+  }
+
+  /** A clean status lets any one node stop, unless the fleet is too small to have a spare. */
+  private static String singlePoints(JsonNode status) {
+    StringBuilder text = new StringBuilder();
+    ImmutableMap.of("host", 3, "routing", 3, "control", 2)
+        .forEach((role, needed) -> {
+          long nodes =
+              status
+                  .path("nodes")
+                  .valueStream()
+                  .filter(node -> node.path("state").asText().equals("active"))
+                  .filter(node ->
+                      node.path("roles").valueStream().anyMatch(it -> it.asText().equals(role)))
+                  .count();
+          if (nodes < needed) {
+            text.append(
+                "%nIt takes %d %s nodes for one to be stopped, and the fleet has %d."
+                    .formatted(needed, role, nodes));
+          }
+        });
+    return text.toString();
   }
 
   private static String list(String heading, JsonNode sentences) {

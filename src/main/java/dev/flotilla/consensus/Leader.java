@@ -176,9 +176,21 @@ final class Leader implements Role {
             .filter(progress -> progress.silentTicks() > Timing.STUCK_TICKS)
             .map(Progress::follower)
             .toList();
-    return absent.isEmpty()
+    if (!absent.isEmpty()) {
+      return Optional.of("is short of a copy, with no answer from " + String.join(" or ", absent));
+    }
+    List<String> behind =
+        followers.values().stream()
+            .filter(Progress::isBehind)
+            .map(Progress::follower)
+            .filter(node -> Memberships.isVoter(log.membership(), node))
+            .toList();
+    return behind.isEmpty()
         ? Optional.empty()
-        : Optional.of("is short of a copy, with no answer from " + String.join(" or ", absent));
+        : Optional.of(
+            "is short of a copy, while it waits for "
+                + String.join(" and ", behind)
+                + " to catch up");
   }
 
   private void sendHeartbeats() {

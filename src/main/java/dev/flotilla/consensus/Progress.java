@@ -38,6 +38,9 @@ final class Progress {
   /** For how many heartbeats in a row the follower has kept up. */
   private int fitTicks;
 
+  /** Since the follower last had all that was committed a heartbeat earlier. */
+  private int behindTicks = Timing.SILENCE_TICKS;
+
   private long earlierCommit;
 
   Progress(Raft raft, String follower) {
@@ -75,6 +78,11 @@ final class Progress {
     return fitTicks;
   }
 
+  /** Whether commits would wait for it if another member stopped. */
+  boolean isBehind() {
+    return behindTicks >= Timing.SILENCE_TICKS;
+  }
+
   boolean needsSnapshot() {
     return !isSilent() && (wantsSnapshot || isBehindLog());
   }
@@ -89,6 +97,7 @@ final class Progress {
 
   void tick() {
     quietTicks++;
+    behindTicks = Math.min(behindTicks + 1, Timing.SILENCE_TICKS);
     if (++silentTicks > Timing.HANDOVER_TICKS) {
       fitTicks = 0;
     }
@@ -139,7 +148,11 @@ final class Progress {
     silentTicks = 0;
     leaseEnd = Math.max(leaseEnd, reply.getSentNanos() + Timing.LEASE_NANOS);
     wantsSnapshot = reply.getWantsSnapshot();
-    fitTicks = reply.getFit() && match > 0 && match >= earlierCommit ? fitTicks + 1 : 0;
+    boolean keepsUp = match > 0 && match >= earlierCommit;
+    fitTicks = reply.getFit() && keepsUp ? fitTicks + 1 : 0;
+    if (keepsUp || wantsSnapshot) {
+      behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
+    }
     earlierCommit = log.commit();
     if (quietTicks >= QUIET_TICKS && Math.min(match, reply.getLastIndex()) < log.lastIndex()) {
       ask();
@@ -149,6 +162,7 @@ final class Progress {
   /** Forgets what the follower has acknowledged, and finds out anew. */
   void forget() {
     match = 0;
+    behindTicks = Timing.SILENCE_TICKS;
     fitTicks = 0;
     wantsSnapshot = false;
     restartAfter(log.lastIndex());

@@ -3,6 +3,7 @@ package dev.flotilla.control;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
 import java.util.Collections;
 import java.util.Comparator;
@@ -65,7 +66,7 @@ final class Balancer {
 
   /** A shard that was founded in a fleet of one or two hosts has too few members. */
   private Optional<List<Node>> grow(List<Node> members) {
-    return members.size() >= Spread.MEMBERS
+    return members.size() >= Shards.MEMBERS
         ? Optional.empty()
         : spread.follower(members.getFirst().region(), members).map(it -> with(members, it));
   }

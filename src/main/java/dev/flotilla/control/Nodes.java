@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.FleetMap;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
@@ -122,7 +123,7 @@ final class Nodes {
 
   private static Optional<String> shortOfRole(Node leaver, List<NodeRecord> others) {
     for (Role role : EnumSet.copyOf(leaver.roles())) {
-      int needed = role == Role.HOST ? Spread.MEMBERS : 1;
+      int needed = role == Role.HOST ? Shards.MEMBERS : 1;
       long staying =
           others.stream()
               .filter(it -> it.getState() == State.ACTIVE && Node.of(it).has(role))

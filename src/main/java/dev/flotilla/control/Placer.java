@@ -156,7 +156,7 @@ final class Placer {
   private Optional<List<Node>> members(Node leader, Spread spread, Spread ideal) {
     String region = leader.region();
     List<Node> members = new ArrayList<>(List.of(leader));
-    while (members.size() < Spread.MEMBERS) {
+    while (members.size() < Shards.MEMBERS) {
       Node best = ideal.follower(region, members).orElse(null);
       Node next = spread.follower(region, members).orElse(null);
       if (best == null && members.size() == term.context.topology().active(Role.HOST).size()) {

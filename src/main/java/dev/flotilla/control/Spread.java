@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.Placement;
 import java.util.ArrayList;
@@ -25,7 +26,6 @@ import java.util.TreeSet;
  * three, and otherwise on three nodes. A choice looks only at a region's lightest hosts.
  */
 final class Spread {
-  static final int MEMBERS = 3;
 
   private static final class Host {
     final Node node;
@@ -64,7 +64,7 @@ final class Spread {
 
   /** Leaving the region slows every write, and sharing a site only risks availability. */
   static int cost(String region, List<Node> others, Node node) {
-    int cost = node.region().equals(region) ? 0 : MEMBERS;
+    int cost = node.region().equals(region) ? 0 : Shards.MEMBERS;
     for (Node other : others) {
       cost += other.site().equals(node.site()) ? 1 : 0;
     }

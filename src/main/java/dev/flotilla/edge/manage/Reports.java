@@ -17,14 +17,15 @@ import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the nodes' own reports together. */
 final class Reports {
@@ -32,11 +33,22 @@ final class Reports {
   private final Map<String, NodeStatus> reports;
   private final long head;
 
+  /** By shard, and then by node. */
+  private final Map<Integer, Map<String, ReplicaStatus>> replicas = new TreeMap<>();
+
   /** {@code reports} lacks the nodes that did not answer. */
   Reports(Topology topology, Map<String, NodeStatus> reports) {
     this.topology = topology;
     this.reports = reports;
     this.head = reports.values().stream().mapToLong(NodeStatus::getFeedSequence).max().orElse(0);
+    inOrder()
+        .forEach(report -> {
+          for (ReplicaStatus replica : report.getValue().getReplicasList()) {
+            replicas
+                .computeIfAbsent(replica.getShard(), _ -> new LinkedHashMap<>())
+                .put(report.getKey(), replica);
+          }
+        });
   }
 
   FleetStatus status(List<Placement> placements) {
@@ -83,11 +95,36 @@ final class Reports {
     topology.nodes().stream()
         .filter(node -> !reports.containsKey(node.name()))
         .forEach(node -> stuck.add(node.name() + ": does not answer"));
+    List<String> shortfalls = new ArrayList<>();
+    replicas.forEach((shard, byNode) ->
+        leader(byNode)
+            .flatMap(leader -> shortfall(leader.getValue(), byNode))
+            .ifPresent(
+                what -> shortfalls.add("shard " + shard + " cannot spare a member: " + what)));
+    stuck.addAll(Reasons.fold(shortfalls));
     inOrder()
         .forEach(report ->
             Reasons.fold(report.getValue().getStuckList())
                 .forEach(reason -> stuck.add(report.getKey() + ": " + reason)));
     return stuck;
+  }
+
+  /** Why a shard that has a leader might not outlast the stop of one more node. */
+  private Optional<String> shortfall(ReplicaStatus leader, Map<String, ReplicaStatus> byNode) {
+    if (leader.getMembersCount() < Math.min(Shards.MEMBERS, topology.active(Role.HOST).size())) {
+      return Optional.of("it has only " + String.join(" and ", leader.getMembersList()));
+    }
+    return leader.getMembersList().stream()
+        .filter(reports::containsKey)
+        .filter(member -> !takesPart(byNode.get(member), leader.getTerm()))
+        .findFirst()
+        .map(member -> member + " has not caught up");
+  }
+
+  private static boolean takesPart(@Nullable ReplicaStatus replica, long term) {
+    return replica != null
+        && replica.getTerm() == term
+        && List.of("leader", "follower").contains(replica.getRole());
   }
 
   private List<NodeState> nodes() {
@@ -99,15 +136,6 @@ final class Reports {
   }
 
   private List<ShardState> shards(List<Placement> placements) {
-    Map<Integer, Map<String, ReplicaStatus>> replicas = new HashMap<>();
-    inOrder()
-        .forEach(report -> {
-          for (ReplicaStatus replica : report.getValue().getReplicasList()) {
-            replicas
-                .computeIfAbsent(replica.getShard(), _ -> new LinkedHashMap<>())
-                .put(report.getKey(), replica);
-          }
-        });
     return placements.stream()
         .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), Map.of())))
         .toList();
@@ -178,11 +206,15 @@ final class Reports {
   }
 
   /** A deposed leader may not know it yet, so the one of the highest term counts. */
+  private static Optional<Map.Entry<String, ReplicaStatus>> leader(
+      Map<String, ReplicaStatus> replicas) {
+    return replicas.entrySet().stream()
+        .filter(replica -> replica.getValue().getRole().equals("leader"))
+        .max(Comparator.comparingLong(replica -> replica.getValue().getTerm()));
+  }
+
   private static ShardState shardState(Placement placement, Map<String, ReplicaStatus> replicas) {
-    Optional<Map.Entry<String, ReplicaStatus>> leader =
-        replicas.entrySet().stream()
-            .filter(replica -> replica.getValue().getRole().equals("leader"))
-            .max(Comparator.comparingLong(replica -> replica.getValue().getTerm()));
+    Optional<Map.Entry<String, ReplicaStatus>> leader = leader(replicas);
     ReplicaStatus lead = leader.map(Map.Entry::getValue).orElse(ReplicaStatus.getDefaultInstance());
     return new ShardState(
         placement.getShard(),

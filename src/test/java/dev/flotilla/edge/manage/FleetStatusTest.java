@@ -30,7 +30,11 @@ class FleetStatusTest {
     assertThat(status.shards())
         .extracting(FleetStatus.ShardState::leader)
         .containsExactly("a", "b");
-    assertThat(status.stuck()).containsExactly("c: does not answer");
+    assertThat(status.stuck())
+        .containsExactly(
+            "c: does not answer",
+            "shard 1 cannot spare a member: b has not caught up",
+            "shard 1000 cannot spare a member: a has not caught up");
   }
 
   @Test
@@ -45,11 +49,48 @@ class FleetStatusTest {
             "shard 1 has no leader within reach");
   }
 
+  @Test
+  void aMemberThatDoesNotFollowItsLeaderIsStuck() {
+    NodeStatus leader = leading(3, 1, 1000).setSequencerEpoch(1).build();
+    NodeStatus follower = following(3, "follower");
+    assertThat(status(SHARDS, Map.of("a", leader, "b", follower, "c", follower)).stuck()).isEmpty();
+
+    for (NodeStatus unfit :
+        List.of(
+            NodeStatus.getDefaultInstance(),
+            following(3, "recovering"),
+            following(2, "follower"))) {
+      assertThat(status(SHARDS, Map.of("a", leader, "b", follower, "c", unfit)).stuck())
+          .containsExactly("shard 1 cannot spare a member: c has not caught up (likewise 1000)");
+    }
+  }
+
+  @Test
+  void aShardOfTwoVotersIsStuck() {
+    NodeStatus.Builder leader = leading(3, 1, 1000).setSequencerEpoch(1);
+    leader.getReplicasBuilder(1).clearMembers().addMembers("a").addMembers("b");
+    NodeStatus follower = following(3, "follower");
+
+    assertThat(status(SHARDS, Map.of("a", leader.build(), "b", follower, "c", follower)).stuck())
+        .containsExactly("shard 1000 cannot spare a member: it has only a and b");
+  }
+
+  private static NodeStatus following(long term, String role) {
+    NodeStatus.Builder status = leading(term, 1, 1000);
+    status.getReplicasBuilderList().forEach(replica -> replica.setRole(role));
+    return status.build();
+  }
+
   private static NodeStatus.Builder leading(long term, int... shards) {
     NodeStatus.Builder status = NodeStatus.newBuilder();
     IntStream.of(shards)
-        .forEach(
-            shard -> status.addReplicasBuilder().setShard(shard).setRole("leader").setTerm(term));
+        .forEach(shard ->
+            status
+                .addReplicasBuilder()
+                .setShard(shard)
+                .setRole("leader")
+                .setTerm(term)
+                .addAllMembers(List.of("a", "b", "c")));
     return status;
   }
 
