@@ -8,6 +8,7 @@ import "./api/branches.js";
 import "./api/foreign-dumps.js";
 import "./api/configuration.js";
 import "./api/streams.js";
+import "./api/reuse.js";
 import "./api/deletes.js";
 import "./api/guards.js";
 import "./api/sizes.js";

@@ -76,6 +76,38 @@ describe("streams", () => {
     assert.deepEqual(await stream.run("SELECT n FROM counter"), ["5"]);
   });
 
+  it("refuse writes in a read transaction", async () => {
+    const database = await cluster.newDatabase(COUNTER);
+    const client = database.client();
+    const refused = { code: "SQLITE_READONLY" };
+    await assert.rejects(client.batch(["DELETE FROM counter"], "read"), refused);
+    const transaction = await client.transaction("read");
+    await assert.rejects(transaction.execute("DROP TABLE counter"), refused);
+    assert.equal((await transaction.execute("SELECT n FROM counter")).rows.length, 1);
+    await transaction.commit();
+
+    const stream = database.stream();
+    await stream.run("begin /* only looks */ transaction readonly;");
+    assert.equal((await stream.failure("UPDATE counter SET n = 1")).code, refused.code);
+    await stream.run("COMMIT");
+    assert.deepEqual(await stream.run("UPDATE counter SET n = n + 2 RETURNING n"), ["2"]);
+  });
+
+  it("do not tell a repeated COMMIT that it was rolled back", async () => {
+    const database = await cluster.newDatabase(COUNTER);
+    const stream = database.stream();
+    await stream.run("BEGIN");
+    await stream.run("UPDATE counter SET n = n + 1");
+    const { baton } = stream;
+    await stream.run("COMMIT");
+
+    stream.baton = baton;
+    const { message } = await stream.failure("COMMIT");
+    assert.match(message, /unknown/);
+    assert.doesNotMatch(message, /rolled back/);
+    assert.deepEqual(await database.column("SELECT n FROM counter"), [1]);
+  });
+
   it("see another stream's migration", async () => {
     const database = await cluster.newDatabase(COUNTER);
     const stream = database.stream();

@@ -104,6 +104,22 @@ describe("an account over its storage limit", () => {
     await assertBlockLifts(filled, other);
   });
 
+  it("cannot grow through the trigger of a DELETE", async () => {
+    const account = await cluster.newAccount(STORAGE_LIMIT);
+    const database = await account.create(
+      "app",
+      `${FILES_TABLE}; CREATE VIEW big AS SELECT 1; CREATE VIEW small AS SELECT 1;
+       CREATE TRIGGER a INSTEAD OF DELETE ON big BEGIN
+         INSERT INTO files VALUES ('more', zeroblob(100000)); END;
+       CREATE TRIGGER b INSTEAD OF DELETE ON small BEGIN INSERT INTO files VALUES (1, 1); END`,
+    );
+    await exceedLimit(database, database);
+    await assert.rejects(database.column("DELETE FROM big"), { code: "BLOCKED" });
+    await assert.rejects(database.column("DELETE FROM small"), { code: "BLOCKED" });
+    await database.column("DELETE FROM files");
+    await assertBlockLifts(database);
+  });
+
   it("is freed by deleting a database", async () => {
     const [filled, other] = await overLimit();
     ok(await filled.account.tryDelete(filled.name));

@@ -38,6 +38,11 @@ final class Connection implements Backing {
   }
 
   @Override
+  public long version() {
+    return snapshot.getVersion();
+  }
+
+  @Override
   public int pageCount() {
     return snapshot.getPageCount();
   }

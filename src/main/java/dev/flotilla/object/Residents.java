@@ -82,13 +82,14 @@ public final class Residents {
     return object;
   }
 
-  /** The answer to a baton that no object holds. */
+  /** The answer to a baton that no object holds. What became of its stream is not known. */
   public Failure streamExpired() {
     Limits limits = context.limits();
     return Code.STREAM_EXPIRED.because(
-        ("the stream has expired, and any open transaction has been rolled back: a stream ends"
-                + " after %d ms idle in a transaction, after %d ms idle outside one, or with its"
-                + " leader, and each baton works once")
+        ("the stream has expired, so this request was not run. If it repeats one whose answer was"
+                + " lost, the outcome of that one is unknown, and its COMMIT may have been applied."
+                + " A stream ends after %d ms idle in a transaction, after %d ms idle outside one,"
+                + " or with its leader, and each baton works once")
             .formatted(limits.idleTransactionMillis(), limits.idleStreamMillis()));
   }
 

@@ -24,6 +24,9 @@ public interface Backing {
   /** Takes a snapshot of the latest commit, in place of any earlier one. */
   void beginRead();
 
+  /** The snapshot's version, which every commit raises. */
+  long version();
+
   /** The length of the snapshot; 0 for a database that has never been written. */
   int pageCount();
 

@@ -21,18 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class Compiler {
   private final Connection connection;
   private final Guard guard;
-  private final DatabaseFile file;
   private final Limits limits;
-  private final StatementCache cache = new StatementCache();
-  private int schemaCookie;
+  private final StatementCache cache;
 
-  /** {@code schemaCookie} was read before the connection loaded its schema. */
-  Compiler(Connection connection, Guard guard, DatabaseFile file, Limits limits, int schemaCookie) {
+  Compiler(Connection connection, Guard guard, StatementCache cache, Limits limits) {
     this.connection = connection;
     this.guard = guard;
-    this.file = file;
+    this.cache = cache;
     this.limits = limits;
-    this.schemaCookie = schemaCookie;
   }
 
   static Script script(String sql) {
@@ -45,9 +41,7 @@ final class Compiler {
   /** The one statement of a text, to be run. */
   Prepared single(String sql) {
     Prepared cached = cache.get(sql);
-    // An outdated statement compiles itself again, but only once it has taken its locks.
-    boolean locksMatter = cached != null && (cached.writes() || !connection.isAutocommit());
-    if (cached != null && !(locksMatter && refreshSchema())) {
+    if (cached != null) {
       return cached;
     }
     Prepared prepared = inspect(sql);
@@ -92,7 +86,6 @@ final class Compiler {
 
   /** The script's next statement, or null at its end. */
   @Nullable Prepared next(Script script, boolean applySettings) {
-    refreshSchema();
     Prepared prepared = compile(script, applySettings);
     if (prepared != null && prepared.traits().mayIncludeRtreeSetup()) {
       prepared.release();
@@ -101,10 +94,6 @@ final class Compiler {
     }
     if (prepared == null) {
       return null;
-    }
-    if (prepared.kind() == Traits.Kind.DEFINE && connection.hasTemporaryDatabase()) {
-      // A temporary table or trigger may change which database a cached statement writes.
-      cache.clear();
     }
     String substitute = prepared.traits().substitute();
     if (substitute == null) {
@@ -134,30 +123,6 @@ final class Compiler {
     } finally {
       guard.endCompiling();
     }
-  }
-
-  /**
-   * SQLite compiles against the schema that it last read, and often does not check it: after
-   * another stream's migration, an INSERT would be refused for its number of values. An unknown
-   * table does make it check, and unlike a query that pins no snapshot in an open transaction.
-   *
-   * @return whether the schema had changed, which empties the cache
-   */
-  private boolean refreshSchema() {
-    int current = file.schemaCookie();
-    if (current == schemaCookie) {
-      return false;
-    }
-    cache.clear();
-    try {
-      connection.execute("SELECT 1 FROM main.sqlite_no_such_table");
-    } catch (SqliteException e) {
-      if (e.code() != ResultCode.ERROR || e.getCause() != null) {
-        throw e;
-      }
-    }
-    schemaCookie = current;
-    return true;
   }
 
   long heapBytes() {

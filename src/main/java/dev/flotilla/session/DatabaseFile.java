@@ -13,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The database as SQLite sees it: a snapshot from the {@link Backing}, under the pages that this
@@ -36,6 +38,8 @@ final class DatabaseFile implements VfsFile {
     void beforeCommit();
   }
 
+  private static final long NO_VERSION = -1;
+
   private final Gate gate;
   private final Allowance allowance;
   private final long databaseBytes;
@@ -51,6 +55,11 @@ final class DatabaseFile implements VfsFile {
   private boolean reading;
   private boolean writing;
   private boolean snapshotIsStale;
+
+  private long seenVersion = NO_VERSION;
+  private boolean othersCommitted;
+  private @Nullable Boolean plain;
+  private int plainAsOf;
 
   /**
    * SQLite remembers the change counter of a commit that was dropped or refused, until it reads
@@ -69,6 +78,8 @@ final class DatabaseFile implements VfsFile {
   void moveTo(Backing other) {
     checkState(!reading && !writing && !sealed, "the file is in use");
     backing = other;
+    seenVersion = NO_VERSION;
+    plain = null;
     cacheIsSuspect = true;
   }
 
@@ -79,7 +90,7 @@ final class DatabaseFile implements VfsFile {
       publish(0);
     }
     if (!reading) {
-      backing.beginRead();
+      beginRead();
       reading = true;
       pageCount = backing.pageCount();
     }
@@ -216,6 +227,7 @@ final class DatabaseFile implements VfsFile {
     cacheIsSuspect |= !staged.isEmpty();
     if (rowsWritten > 0 || changesContent()) {
       backing.commit(staged, pageCount, rowsWritten);
+      seenVersion = backing.version();
       cacheIsSuspect = false;
     }
     unstage();
@@ -224,8 +236,8 @@ final class DatabaseFile implements VfsFile {
 
   /** SQLite also writes the pages that a savepoint or a failed statement put back as they were. */
   private boolean changesContent() {
-    if (backing.pageCount() == 0 && pageCount == 1) {
-      return !Header.isBlank(page(1));
+    if (isBlank()) {
+      return false;
     }
     if (pageCount != backing.pageCount()) {
       return true;
@@ -250,14 +262,19 @@ final class DatabaseFile implements VfsFile {
     allowance.add(-allowance.usedBytes());
   }
 
-  /** Whether the transaction that is committing leaves more pages in use than it found. */
-  boolean raisesPagesInUse() {
-    if (staged.isEmpty()) {
-      return false;
+  /** How many more pages are in use after the transaction that is committing than before it. */
+  int pagesInUseAdded() {
+    if (staged.isEmpty() || isBlank()) {
+      return 0;
     }
     int before =
         backing.pageCount() == 0 ? 0 : backing.pageCount() - Header.freePages(backing.header());
-    return bytesInUse() > (long) before * PAGE_BYTES;
+    return (int) (bytesInUse() / PAGE_BYTES) - before;
+  }
+
+  /** Merely locking an empty database gives it a page. */
+  private boolean isBlank() {
+    return backing.pageCount() == 0 && pageCount == 1 && Header.isBlank(page(1));
   }
 
   long bytesInUse() {
@@ -266,12 +283,33 @@ final class DatabaseFile implements VfsFile {
 
   /** The schema's version in this transaction's snapshot, or else in the latest commit. */
   int schemaCookie() {
-    boolean peeking = !reading;
-    if (peeking) {
-      backing.beginRead();
+    return peek(() -> backing.pageCount() == 0 ? 0 : Header.schemaCookie(backing.header()));
+  }
+
+  /** Whether that version of the {@link Schema} is plain. */
+  boolean hasPlainSchema() {
+    int cookie = schemaCookie();
+    if (plain == null || plainAsOf != cookie) {
+      plain = peek(() -> Schema.hashIfPlain(backing).isPresent());
+      plainAsOf = cookie;
     }
+    return plain;
+  }
+
+  /** Whether a snapshot has shown another connection's commit since this was last asked. */
+  boolean takeOthersCommitted() {
+    boolean result = othersCommitted;
+    othersCommitted = false;
+    return result;
+  }
+
+  private <T> T peek(Supplier<T> read) {
+    boolean peeking = !reading;
     try {
-      return backing.pageCount() == 0 ? 0 : Header.schemaCookie(backing.header());
+      if (peeking) {
+        beginRead();
+      }
+      return read.get();
     } catch (RuntimeException e) {
       throw SqlFailure.unreadable(e);
     } finally {
@@ -279,6 +317,12 @@ final class DatabaseFile implements VfsFile {
         backing.endRead();
       }
     }
+  }
+
+  private void beginRead() {
+    backing.beginRead();
+    othersCommitted |= seenVersion != NO_VERSION && seenVersion != backing.version();
+    seenVersion = backing.version();
   }
 
   boolean holdsSnapshot() {

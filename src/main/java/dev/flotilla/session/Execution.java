@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY_SNAPSHOT;
 
+import dev.flotilla.session.Tally.Change;
 import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
@@ -62,7 +63,7 @@ final class Execution {
   @Nullable StmtResult advance() {
     Answer answer = terms.answer();
     long answerBytes = answer.bytes();
-    boolean mayInsert = prepared.kind() == Kind.INSERT || prepared.kind() == Kind.UPDATE;
+    boolean mayInsert = prepared.traits().mayInsert();
     StmtResult result = null;
     try {
       if (mayInsert) {
@@ -194,13 +195,16 @@ final class Execution {
 
   /** What the statement has done, if none of it is rolled back. */
   Effect effect() {
-    boolean adds =
-        prepared.traits().createsTableOrIndex() || connection.netRowsAdded() > rowsAddedBefore;
-    boolean mayGrow =
-        prepared.writes()
-            && prepared.kind().mayGrow()
-            && !prepared.traits().writesOnlyTemporaryTables();
-    return new Effect(rowsWritten(), adds, mayGrow);
+    Traits traits = prepared.traits();
+    Change change = Change.NONE;
+    if (traits.createsTableOrIndex() || connection.netRowsAdded() > rowsAddedBefore) {
+      change = Change.ADDS;
+    } else if (prepared.writes() && traits.doesMoreThanDelete()) {
+      change = Change.WRITES;
+    }
+    return prepared.kind() == Kind.DELETE || prepared.kind() == Kind.DROP
+        ? new Effect(rowsWritten(), Change.NONE, change)
+        : new Effect(rowsWritten(), change, Change.NONE);
   }
 
   Effect transactionEffect() {

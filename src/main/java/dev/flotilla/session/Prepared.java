@@ -7,13 +7,20 @@ import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Param;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A compiled statement, with what is known about it. */
 final class Prepared {
+  private static final Pattern COMMENT = Pattern.compile("--.*|(?s)/\\*.*?(\\*/|$)");
+
+  /** libSQL's syntax, which SQLite takes for a transaction with a name. */
+  private static final Pattern READONLY = Pattern.compile("(?i)\\bTRANSACTION\\s+READONLY\\b");
+
   private final Statement statement;
   private final Traits traits;
   private final boolean explain;
   private final boolean readOnly;
+  private final boolean beginsReadOnly;
   private List<Col> columns = List.of();
   private int columnsAsOf = -1;
   private int cachedBytes;
@@ -24,6 +31,13 @@ final class Prepared {
     this.readOnly = statement.isReadOnly();
     // An EXPLAIN does none of what it explains.
     this.traits = explain ? new Traits() : traits;
+    this.beginsReadOnly =
+        kind() == Kind.BEGIN
+            && READONLY.matcher(COMMENT.matcher(statement.sql()).replaceAll(" ")).find();
+  }
+
+  boolean beginsReadOnly() {
+    return beginsReadOnly;
   }
 
   Statement statement() {

@@ -33,6 +33,7 @@ final class Runner {
   private final DatabaseFile file;
   private final Connection connection;
   private final Compiler compiler;
+  private final Freshness freshness;
   private final Tally tally = new Tally();
   private @Nullable SqlFailure lost;
 
@@ -53,7 +54,9 @@ final class Runner {
     connection.setLimit(Limit.STATEMENT_BYTES, limits.statementBytes());
     connection.setLimit(Limit.COLUMNS, limits.columns());
     connection.setLimit(Limit.PARAMETERS, limits.parameters());
-    this.compiler = new Compiler(connection, sandbox.guard(), file, limits, schemaCookie);
+    StatementCache statements = new StatementCache();
+    this.compiler = new Compiler(connection, sandbox.guard(), statements, limits);
+    this.freshness = new Freshness(connection, file, statements, schemaCookie);
   }
 
   /** Gets a statement ready for {@link #advance}. */
@@ -85,7 +88,11 @@ final class Runner {
   private <T extends @Nullable Object> T compile(Terms terms, Supplier<T> compilation) {
     boolean wasInTransaction = !connection.isAutocommit();
     try {
+      if (!wasInTransaction) {
+        freshness.endTransaction();
+      }
       sandbox.enforce(terms, null);
+      freshness.beforeStatement();
       return compilation.get();
     } catch (SqliteException e) {
       SqlFailure failure = SqlFailure.of(e, limits);
@@ -107,6 +114,9 @@ final class Runner {
           throw lost;
         }
         terms.check();
+      }
+      if (connection.isAutocommit()) {
+        sandbox.setReadOnlyTransaction(prepared.beginsReadOnly());
       }
       SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal(terms) : null;
       if (refusal != null) {
@@ -158,6 +168,7 @@ final class Runner {
       prepared.release();
       tally.add(execution.effect());
       tally.follow(prepared.traits());
+      freshness.afterStatement(prepared, prepared.kind().rollsBack());
     }
     settle();
     return result;
@@ -174,6 +185,7 @@ final class Runner {
     if (execution.keptChanges()) {
       tally.add(execution.effect());
     }
+    freshness.afterStatement(prepared, /* undone= */ true);
     settle();
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
     boolean inDoubt =
@@ -214,11 +226,15 @@ final class Runner {
     if (!connection.isAutocommit()) {
       connection.execute("ROLLBACK");
     }
+    freshness.onUndone();
     settle();
   }
 
   /** Sheds memory at the end of a pipeline. The Backing has the pages cached anyway. */
   void rest() {
+    if (connection.isAutocommit()) {
+      freshness.endTransaction();
+    }
     leanBytes = Math.min(leanBytes, sandbox.memoryBytes());
     if (sandbox.memoryBytes() - leanBytes > IDLE_BYTES && connection.isAutocommit()) {
       dropCachedPages();

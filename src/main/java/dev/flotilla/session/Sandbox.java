@@ -28,6 +28,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private Backing backing;
   private @Nullable Terms terms;
   private @Nullable Execution running;
+  private boolean readOnlyTransaction;
 
   Sandbox(Sessions.Shared shared, Backing backing) {
     this.backing = backing;
@@ -48,6 +49,11 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void moveTo(Backing other) {
     backing = other;
     file.moveTo(other);
+  }
+
+  /** Says, before each statement outside a transaction, whether it begins one that only reads. */
+  void setReadOnlyTransaction(boolean readOnly) {
+    readOnlyTransaction = readOnly;
   }
 
   void relax() {
@@ -132,6 +138,10 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       return SQLITE_READONLY.because(
           "attempt to write a readonly database: this request may only read");
     }
+    if (readOnlyTransaction) {
+      return SQLITE_READONLY.because(
+          "attempt to write a readonly database: this transaction began as READONLY");
+    }
     return backing.areWritesBlocked()
         ? BLOCKED.because("writes to this database are blocked by its block_writes setting")
         : null;
@@ -156,14 +166,11 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   private void checkGrowth(Tally.Effect effect) {
     Restriction restriction = backing.restriction();
-    if (restriction != null
-        && (restriction.kind() == Restriction.Kind.ONLY_DELETES
-            || effect.adds()
-            || file.raisesPagesInUse())) {
+    if (restriction != null && effect.breaks(restriction, file.pagesInUseAdded())) {
       throw BLOCKED.because(restriction.reason());
     }
     long limitBytes = backing.sizeLimitBytes();
-    if (file.size() > limitBytes && file.bytesInUse() > limitBytes && file.raisesPagesInUse()) {
+    if (file.size() > limitBytes && file.bytesInUse() > limitBytes && file.pagesInUseAdded() > 0) {
       throw BLOCKED.because(
           "the database would grow past its size_limit of " + SqlFailure.size(limitBytes));
     }
@@ -175,10 +182,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       throw new IllegalStateException("a commit outside any statement");
     }
     beforeWrite();
-    Tally.Effect effect = running.transactionEffect();
-    if (effect.mayGrow()) {
-      checkGrowth(effect);
-    }
+    checkGrowth(running.transactionEffect());
     stagedPages.passTo(running.terms().committedPages());
     if (running.endsAtCommit()) {
       // SQLite checks progress once more on its way out, and must not call a commit interrupted.

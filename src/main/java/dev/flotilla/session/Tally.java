@@ -1,5 +1,7 @@
 package dev.flotilla.session;
 
+import static com.google.common.collect.Comparators.max;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,16 +13,32 @@ final class Tally {
   /**
    * The effect of some statements.
    *
-   * @param adds they added rows, tables or indexes
-   * @param mayGrow they were not all DELETE and DROP
+   * @param own what they did, DELETE and DROP aside
+   * @param ofDeletes what the triggers and cascades of a DELETE or DROP did
    */
-  record Effect(long rowsWritten, boolean adds, boolean mayGrow) {
-    static final Effect NONE = new Effect(0, false, false);
+  record Effect(long rowsWritten, Change own, Change ofDeletes) {
+    static final Effect NONE = new Effect(0, Change.NONE, Change.NONE);
 
     Effect plus(Effect other) {
       return new Effect(
-          rowsWritten + other.rowsWritten, adds || other.adds, mayGrow || other.mayGrow);
+          rowsWritten + other.rowsWritten, max(own, other.own), max(ofDeletes, other.ofDeletes));
     }
+
+    /** A delete that frees pages is let through, whatever its triggers note down. */
+    boolean breaks(Restriction restriction, int pagesAdded) {
+      Change forbidden =
+          restriction.kind() == Restriction.Kind.ONLY_DELETES ? Change.WRITES : Change.ADDS;
+      Change judged = pagesAdded < 0 ? own : max(own, ofDeletes);
+      return pagesAdded > 0 || judged.compareTo(forbidden) >= 0;
+    }
+  }
+
+  /** Each is graver than the one before. */
+  enum Change {
+    NONE,
+    WRITES,
+    /** Adds rows, tables or indexes. */
+    ADDS
   }
 
   private record Savepoint(String name, Effect before) {}

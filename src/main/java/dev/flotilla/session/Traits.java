@@ -35,9 +35,8 @@ final class Traits {
       return compareTo(BEGIN) >= 0;
     }
 
-    /** Whether it makes a transaction more than one "of only DELETE and DROP". */
-    boolean mayGrow() {
-      return this == INSERT || this == UPDATE || this == DEFINE || this == PRAGMA;
+    boolean rollsBack() {
+      return this == ROLLBACK || this == ROLLBACK_TO;
     }
   }
 
@@ -47,6 +46,9 @@ final class Traits {
   private boolean readsTable;
   private boolean writesMain;
   private boolean writesTemporary;
+  private boolean writesStatistics;
+  private boolean mayInsert;
+  private boolean mayUpdate;
   private boolean namesNewTable;
   private boolean createsTableOrIndex;
   private boolean mayIncludeRtreeSetup;
@@ -97,6 +99,10 @@ final class Traits {
       return;
     }
     decide(write);
+    // An update of a virtual table, or of a view, can insert too.
+    mayInsert |= write == Kind.INSERT || kind == Kind.UPDATE;
+    mayUpdate |= write == Kind.UPDATE;
+    writesStatistics |= table.startsWith("sqlite_stat");
     writesMain |= schema.equals("main");
     writesTemporary |= schema.equals("temp");
     mayIncludeRtreeSetup |= write == Kind.INSERT && table.endsWith("_node");
@@ -138,6 +144,22 @@ final class Traits {
   /** Whether it can change rows of the database, and not only its schema or temporary tables. */
   boolean writesRows() {
     return writesMain;
+  }
+
+  /** Whether it, or a trigger that it can fire, may add rows. */
+  boolean mayInsert() {
+    return mayInsert && kind != Kind.DEFINE;
+  }
+
+  /** Whether it may leave anything new in the database, if it writes at all. */
+  boolean doesMoreThanDelete() {
+    return kind == Kind.DELETE || kind == Kind.DROP
+        ? mayInsert || mayUpdate
+        : !kind.controlsTransaction() && !writesOnlyTemporaryTables();
+  }
+
+  boolean writesStatistics() {
+    return writesStatistics;
   }
 
   boolean writesOnlyTemporaryTables() {

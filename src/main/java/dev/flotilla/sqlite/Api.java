@@ -46,6 +46,7 @@ final class Api {
   final NativeFunction reset;
   final NativeFunction finalizeStatement;
   final NativeFunction clearBindings;
+  final NativeFunction sql;
   final NativeFunction stmtReadonly;
   final NativeFunction stmtIsexplain;
   final NativeFunction stmtStatus;
@@ -109,6 +110,7 @@ final class Api {
     reset = find(library, "sqlite3_reset");
     finalizeStatement = find(library, "sqlite3_finalize");
     clearBindings = find(library, "sqlite3_clear_bindings");
+    sql = find(library, "sqlite3_sql");
     stmtReadonly = find(library, "sqlite3_stmt_readonly");
     stmtIsexplain = find(library, "sqlite3_stmt_isexplain");
     stmtStatus = find(library, "sqlite3_stmt_status");

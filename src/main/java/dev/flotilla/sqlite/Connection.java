@@ -83,6 +83,7 @@ public final class Connection implements AutoCloseable {
   private final Witness witness;
   private long handle;
   private @Nullable Throwable callbackFailure;
+  private @Nullable RuntimeException denial;
   private int allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
   private long forgottenChanges;
   private History inherited = History.NONE;
@@ -193,6 +194,31 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /**
+   * Has SQLite load the schema again if it has changed. It compiles against the one that it last
+   * read, and often does not check it. An unknown table does make it check, and unlike a query that
+   * pins no snapshot in an open transaction.
+   */
+  public void checkSchema() {
+    try {
+      execute("SELECT 1 FROM main.sqlite_no_such_table");
+    } catch (SqliteException e) {
+      if (e.code() != ResultCode.ERROR || e.getCause() != null) {
+        throw e;
+      }
+    }
+  }
+
+  /** Drops the schema with its statistics, and the virtual tables that no statement still uses. */
+  public void forgetSchema() {
+    check(api.setAuthorizer.call(handle, NULL, NULL));
+    try {
+      execute("PRAGMA writable_schema = RESET");
+    } finally {
+      check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
+    }
+  }
+
   public boolean isAutocommit() {
     return (int) api.getAutocommit.callLeaf(handle, 0) != 0;
   }
@@ -289,6 +315,7 @@ public final class Connection implements AutoCloseable {
     CallingThread thread = CallingThread.current();
     thread.connection = this;
     callbackFailure = null;
+    denial = null;
     return thread;
   }
 
@@ -306,8 +333,19 @@ public final class Connection implements AutoCloseable {
         callbackFailed(realReason);
       }
     }
-    Throwable cause = callbackFailure;
+    Throwable cause = callbackFailure != null ? callbackFailure : denial;
     return new SqliteException(code, Memory.getString(api.errmsg.call(handle)), cause);
+  }
+
+  boolean hasFailedCallback() {
+    return callbackFailure != null;
+  }
+
+  /** Unlike a failure, a denial is one that SQLite may rightly get over. */
+  void denied(RuntimeException reason) {
+    if (denial == null) {
+      denial = reason;
+    }
   }
 
   void callbackFailed(Throwable thrown) {

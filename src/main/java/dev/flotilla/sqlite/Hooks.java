@@ -20,17 +20,23 @@ final class Hooks {
   private Hooks() {}
 
   static int authorize(long context, int code, long subject, long detail, long schema) {
-    Supervisor supervisor = CallingThread.caller().supervisor();
+    Connection connection = CallingThread.caller();
+    Supervisor supervisor = connection.supervisor();
     Action action = Action.of(code);
-    boolean wanted =
-        action == Action.READ
-            ? supervisor.authorize(action, "", "", "")
-            : supervisor.authorize(
-                action,
-                Memory.getString(subject),
-                detail(action, detail),
-                Memory.getString(schema));
-    return wanted ? OK : IGNORE;
+    try {
+      boolean wanted =
+          action == Action.READ
+              ? supervisor.authorize(action, "", "", "")
+              : supervisor.authorize(
+                  action,
+                  Memory.getString(subject),
+                  detail(action, detail),
+                  Memory.getString(schema));
+      return wanted ? OK : IGNORE;
+    } catch (RuntimeException refusal) {
+      connection.denied(refusal);
+      return DENY;
+    }
   }
 
   /** Keeps {@code PRAGMA name = ''}, which sets something, apart from {@code PRAGMA name}. */

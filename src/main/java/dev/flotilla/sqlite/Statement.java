@@ -41,6 +41,10 @@ public final class Statement implements AutoCloseable {
     this.handle = handle;
   }
 
+  public String sql() {
+    return Memory.getString(api.sql.callLeaf(handle, 0));
+  }
+
   public boolean isReadOnly() {
     return (int) api.stmtReadonly.callLeaf(handle, 0) != 0;
   }
@@ -102,6 +106,14 @@ public final class Statement implements AutoCloseable {
   public Step step() {
     connection.enter();
     int code = (int) api.step.call(handle);
+    if ((code == ResultCode.ROW || code == ResultCode.DONE) && connection.hasFailedCallback()) {
+      // SQLite carried on regardless, as an integrity check does past a page that it cannot read.
+      SqliteException failure = connection.error(ResultCode.INTERRUPT);
+      if (code == ResultCode.ROW) {
+        abort();
+      }
+      throw failure;
+    }
     return switch (code) {
       case ResultCode.ROW -> Step.ROW;
       case ResultCode.DONE -> Step.DONE;

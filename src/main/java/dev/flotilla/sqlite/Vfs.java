@@ -159,6 +159,9 @@ final class Vfs {
     if (operation != FCNTL_COMMIT_PHASETWO) {
       return NOTFOUND;
     }
+    if (CallingThread.caller().hasFailedCallback()) {
+      return IOERR; // What SQLite computed after that failure must not be kept.
+    }
     resolve(file).commit();
     return OK;
   }

@@ -23,7 +23,9 @@ final class MemoryDatabase {
   Runnable beforeNextWrite;
 
   private List<byte[]> head = List.of();
+  private long headVersion;
   boolean rationed;
+  long account;
   private Backing writer;
   private int readers;
 
@@ -50,11 +52,18 @@ final class MemoryDatabase {
     }
 
     private List<byte[]> snapshot;
+    private long version;
 
     @Override
     public void beginRead() {
       readers += snapshot == null ? 1 : 0;
       snapshot = head;
+      version = headVersion;
+    }
+
+    @Override
+    public long version() {
+      return version;
     }
 
     @Override
@@ -108,6 +117,7 @@ final class MemoryDatabase {
       if (!pages.isEmpty()) {
         head = next;
         snapshot = next;
+        version = ++headVersion;
       }
       commits.add(rowsWritten);
     }
@@ -116,6 +126,11 @@ final class MemoryDatabase {
     public void endWrite() {
       checkState(writer == this);
       writer = null;
+    }
+
+    @Override
+    public long account() {
+      return account;
     }
 
     @Override

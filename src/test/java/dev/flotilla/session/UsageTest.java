@@ -97,6 +97,7 @@ class UsageTest extends SessionFixture {
             "INSERT INTO k VALUES (2, 0) ON CONFLICT DO UPDATE SET a = 0",
             "INSERT INTO r VALUES (1, 0, 1)",
             "UPDATE t SET a = zeroblob(9000)",
+            "DELETE FROM t",
             "CREATE TABLE u (a)",
             "CREATE INDEX i ON t (a)")) {
       assertThat(client.error(growth)).as(growth).startsWith("BLOCKED");
@@ -122,9 +123,26 @@ class UsageTest extends SessionFixture {
         "REPLACE INTO t VALUES (1, 'd')",
         "CREATE TABLE IF NOT EXISTS t (a)");
     client.run("BEGIN", "SAVEPOINT s", "INSERT INTO t VALUES (3, 0)", "ROLLBACK TO s");
-    client.run("DROP TABLE IF EXISTS u", "DELETE FROM r", "DELETE FROM t", "COMMIT");
-    client.run("DROP TABLE log", "VACUUM");
+    client.run("DROP TABLE IF EXISTS u", "DELETE FROM r", "DELETE FROM k", "COMMIT");
+    client.run("DROP TRIGGER logged", "DELETE FROM t", "DROP TABLE log", "VACUUM");
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void overItsLimitADeleteIsJudgedByWhatItsTriggersDo() {
+    Client client =
+        connect(
+            """
+            CREATE TABLE files (data); CREATE TABLE audit (n); CREATE VIEW v AS SELECT 1;
+            INSERT INTO files VALUES (zeroblob(90000)), (0);
+            CREATE TRIGGER a AFTER DELETE ON files BEGIN INSERT INTO audit VALUES (1), (2); END;
+            CREATE TRIGGER b INSTEAD OF DELETE ON v BEGIN INSERT INTO audit VALUES (3); END;
+            """);
+    database.overLimit = true;
+    assertThat(client.error("DELETE FROM v")).startsWith("BLOCKED");
+    assertThat(client.error("DELETE FROM files WHERE data = 0")).startsWith("BLOCKED");
+    client.run("DELETE FROM files");
+    assertThat(client.query("SELECT sum(n) FROM audit")).isEqualTo("6");
   }
 
   /** SQLite keeps the rows of the second trigger without counting them. */
