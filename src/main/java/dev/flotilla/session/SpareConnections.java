@@ -35,7 +35,8 @@ final class SpareConnections {
         ByteString settings = Header.settings(backing.header());
         return earlier != null && earlier.settings.equals(settings)
             ? Optional.of(earlier)
-            : Schema.hashIfPlain(backing).map(schema -> new Kind(backing.account(), settings, schema));
+            : Schema.hashIfPlain(backing)
+                .map(schema -> new Kind(backing.account(), settings, schema));
       } catch (RuntimeException unreadable) {
         return Optional.empty(); // The statement that needs the page will say so.
       } finally {

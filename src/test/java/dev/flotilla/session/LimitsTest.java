@@ -62,6 +62,17 @@ class LimitsTest extends SessionFixture {
   }
 
   @Test
+  void checkThatRunsOutOfTimeFailsAndReportsNoDamage() {
+    Client client = connect("CREATE TABLE t (a); CREATE TABLE found (a);" + fill(5));
+    nanosPerClockReading = REQUEST_NANOS / 500;
+    for (String check :
+        List.of("PRAGMA quick_check", "INSERT INTO found SELECT * FROM pragma_quick_check")) {
+      assertThat(client.error(check)).startsWith("SQLITE_INTERRUPT").contains("out of time");
+    }
+    assertThat(database.commits).isEmpty();
+  }
+
+  @Test
   void answerLimitCoversTheWholePipeline() {
     limits = SMALL;
     String half = "SELECT zeroblob(600000)";
