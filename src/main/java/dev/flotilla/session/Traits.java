@@ -153,9 +153,9 @@ final class Traits {
 
   /** Whether it may leave anything new in the database, if it writes at all. */
   boolean doesMoreThanDelete() {
-    return kind == Kind.DELETE || kind == Kind.DROP
-        ? mayInsert || mayUpdate
-        : !kind.controlsTransaction() && !writesOnlyTemporaryTables();
+    return (kind == Kind.DELETE || kind == Kind.DROP)
+        ? (mayInsert || mayUpdate)
+        : (!kind.controlsTransaction() && !writesOnlyTemporaryTables());
   }
 
   boolean writesStatistics() {

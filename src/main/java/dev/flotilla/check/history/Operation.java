@@ -179,6 +179,8 @@ public sealed interface Operation {
       FREE,
       /** Adds a small row. */
       GROW,
+      /** The same, from the trigger of a DELETE. */
+      GROW_BY_DELETE,
       /** Deletes the small rows. */
       SHRINK,
       READ
@@ -245,6 +247,9 @@ public sealed interface Operation {
 
   /** The closing of a stream of the object {@code id}, after a cursor or a failed statement. */
   record Close(Exchange exchange, String id) implements Call {}
+
+  /** A COMMIT that succeeded, sent again with the same baton as if its answer had been lost. */
+  record RepeatedCommit(Exchange exchange, String id) implements Call {}
 
   /** A call that only prepares. */
   record Chore(Exchange exchange, String purpose) implements Call {}

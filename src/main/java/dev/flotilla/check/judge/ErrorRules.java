@@ -14,6 +14,7 @@ import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
+import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Transaction;
@@ -112,6 +113,19 @@ final class ErrorRules {
     }
   }
 
+  /** The client cannot tell this answer from that to a first COMMIT, and would act on a denial. */
+  static void repeatedCommits(Evidence evidence, Verdict verdict) {
+    for (RepeatedCommit repeat : evidence.all(RepeatedCommit.class)) {
+      Exchange exchange = repeat.exchange();
+      if (!exchange.ok() && (exchange.answered() || exchange.status() == 400)) {
+        verdict.expect(
+            exchange.message().contains("unknown") && !exchange.message().contains("rolled back"),
+            "a COMMIT that was applied is denied: %s",
+            repeat);
+      }
+    }
+  }
+
   static void rotation(Evidence evidence, Verdict verdict) {
     for (TokenUse use : evidence.all(TokenUse.class)) {
       if (use.revoked()) {
@@ -180,6 +194,7 @@ final class ErrorRules {
         switch (operation) {
           case Transaction transaction -> transaction.id();
           case Operation.Close close -> close.id();
+          case RepeatedCommit repeat -> repeat.id();
           default -> "";
         };
     Life old = lives.withId(id);

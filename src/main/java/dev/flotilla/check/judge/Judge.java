@@ -18,6 +18,7 @@ public enum Judge {
   IDEMPOTENCY(CatalogRules::idempotency),
   NOT_FOUND(ErrorRules::notFound),
   REFUSALS(ErrorRules::refusals),
+  REPEATED_COMMITS(ErrorRules::repeatedCommits),
   KNOWN_ERRORS(ErrorRules::knownErrors),
   ROTATION(ErrorRules::rotation),
   USAGE_EXACT(UsageRules::exact),

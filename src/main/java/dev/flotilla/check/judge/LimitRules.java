@@ -24,7 +24,7 @@ final class LimitRules {
               .toList();
       RangeMap<Long, Boolean> over = whenOver(probes);
       for (LimitProbe probe : probes) {
-        if (probe.action() == Action.GROW) {
+        if (probe.action() == Action.GROW || probe.action() == Action.GROW_BY_DELETE) {
           judgeGrowth(probe.exchange(), over, evidence.timeline(), verdict);
         } else if (probe.action() != Action.FILL) {
           verdict.expect(!probe.exchange().blocked(), "refused, though it adds nothing: %s", probe);

@@ -44,7 +44,13 @@ final class LimitCycle {
             """,
             CYCLES));
     tenant.prepare(
-        probes, setUp, Sql.of("CREATE TABLE IF NOT EXISTS probe (n INTEGER PRIMARY KEY)"));
+        probes,
+        setUp,
+        Sql.of("CREATE TABLE IF NOT EXISTS probe (n INTEGER PRIMARY KEY)"),
+        Sql.of("CREATE VIEW IF NOT EXISTS back_door AS SELECT 1"),
+        Sql.of(
+            "CREATE TRIGGER IF NOT EXISTS grow INSTEAD OF DELETE ON back_door BEGIN INSERT INTO"
+                + " probe VALUES (NULL); END"));
   }
 
   Name anyDatabase() {
@@ -68,6 +74,7 @@ final class LimitCycle {
     Deadline phase = Deadline.after(PHASE);
     while (!phase.passed() && !end.passed()) {
       send(probes, Action.GROW, Sql.of("INSERT INTO probe DEFAULT VALUES"));
+      send(probes, Action.GROW_BY_DELETE, Sql.of("DELETE FROM back_door"));
       send(probes, Action.READ, Sql.of("SELECT count(*) FROM probe"));
       Deadline.dawdle(PROBE_MILLIS);
     }

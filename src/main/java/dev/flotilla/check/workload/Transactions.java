@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Close;
+import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
@@ -230,8 +231,15 @@ final class Transactions {
         beforeBody.run();
         if (stream(body, /* close= */ false)) {
           beforeCommit.run();
-          stream(List.of(COMMIT), /* close= */ true);
+          String spent = baton;
+          boolean committed = stream(List.of(COMMIT), /* close= */ true);
           finish(outcomeOfCommit());
+          if (committed && !appends.isEmpty()) {
+            var again =
+                Edges.send(
+                    edges.any(), via -> database.at(via).stream(spent, List.of(COMMIT), true));
+            edges.record(new RepeatedCommit(again.exchange(), database.id()));
+          }
           return;
         }
       }

@@ -20,6 +20,7 @@ import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
+import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.TokenUse;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,17 @@ class ErrorRulesTest {
   @Test
   void a404MayFollowADeleteWithAnUnknownOutcome() {
     story.delete(status(1, 504), 0, "key").lookUp(status(2, 404), "").isSound();
+  }
+
+  @Test
+  void aRepeatedCommitMayBeUnknownButNotRolledBack() {
+    story.add(repeatedCommit("the outcome is unknown")).isSound();
+    story.add(repeatedCommit("it has been rolled back")).breaks(Judge.REPEATED_COMMITS, "denied");
+  }
+
+  private static RepeatedCommit repeatedCommit(String message) {
+    return new RepeatedCommit(
+        new Exchange(EDGE, SECOND, SECOND + 1, 400, "STREAM_EXPIRED", message, "", false), "id");
   }
 
   @Test

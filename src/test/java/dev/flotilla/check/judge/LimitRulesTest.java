@@ -47,6 +47,11 @@ class LimitRulesTest {
   }
 
   @Test
+  void growthThroughADelete() {
+    story.add(probe(ok(16), Action.GROW_BY_DELETE)).breaks(Judge.STORAGE_LIMITS, "grew");
+  }
+
+  @Test
   void createOverTheLimit() {
     story
         .add(new Create(ok(16), new Name(ACCOUNT, "extra"), 0, "key", "second"))
