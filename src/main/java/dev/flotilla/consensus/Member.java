@@ -96,6 +96,12 @@ final class Member implements Replica {
     return current == null ? failedFuture(notLeader()) : current.confirm(turns.now());
   }
 
+  @Override
+  public boolean hasLease() {
+    Tenure current = currentTenure();
+    return current != null && current.hasLease(turns.now());
+  }
+
   /** The core's role, while the state machine leads under it. */
   @Nullable Leader leader() {
     Tenure current = currentTenure();
@@ -269,6 +275,7 @@ final class Member implements Replica {
     if (entry.hasCommand()) {
       machine.apply(index, entry.getCommand(), batch);
     }
+    machine.checkpoint(batch);
     raft.log.markApplied(batch);
     context.store().write(batch);
     if (entry.hasScrub()) {

@@ -31,7 +31,8 @@ final class Outsider implements Role {
   /** The sender takes this node for a member, and only the group can say whether it is. */
   @Override
   public void receive(String from, RaftMessage message) {
-    if (isAbandoned()) {
+    boolean isFromLoneVoter = raft.tryAnswerLoneVoter(from, message.getProbe());
+    if (isAbandoned() || isFromLoneVoter) {
       return;
     }
     if (message.hasHeartbeat() || message.hasProbe() || message.hasVoteRequest()) {

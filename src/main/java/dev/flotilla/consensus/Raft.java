@@ -18,6 +18,7 @@ import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,8 +27,13 @@ import java.util.random.RandomGenerator;
  * what outlives a {@link Role}, and the rules about terms and votes that all roles share.
  */
 final class Raft {
-  /** What all the cores of a node have in common. */
-  record Node(String name, long incarnation, Tuning tuning, RandomGenerator random) {}
+  /** What all the cores of a node have in common. {@code hosts} names the fleet's, as known now. */
+  record Node(
+      String name,
+      long incarnation,
+      Tuning tuning,
+      RandomGenerator random,
+      Supplier<List<String>> hosts) {}
 
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
 
@@ -296,6 +302,18 @@ final class Raft {
       leader.forget(from);
     }
     sendAfterSync(from, message().setStanding(standing));
+  }
+
+  /**
+   * If the probe is a lone voter's, answers for a node that has no log of the shard, and returns
+   * true. A lone voter counts on nobody's promises, and asks only whether its shard has grown.
+   */
+  boolean tryAnswerLoneVoter(String from, Probe probe) {
+    if (probe.getNonce() == 0 || !probe.getCommitted().getVotersList().equals(List.of(from))) {
+      return false;
+    }
+    send(from, message().setStanding(committedStanding().setNonce(probe.getNonce())));
+    return true;
   }
 
   /** Tells a node that may have been removed who the members are. */

@@ -8,6 +8,7 @@ import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.Standing;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
  * their best log covers its acknowledgements. It takes that term as already voted in, and that log
  * position as its floor: it will support no candidate below it. Nothing is stored before then, so a
  * second restart starts over.
+ *
+ * <p>A lone voter has no other voters, but its disk may date from before the shard grew. So it asks
+ * every host of the fleet.
  */
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;
@@ -35,6 +39,10 @@ final class Recovering implements Role {
   private final Set<String> informants = new LinkedHashSet<>();
 
   private final Map<String, Standing> answers = new LinkedHashMap<>();
+
+  /** Hosts that have answered a lone voter that they have no log. That vouches for no promise. */
+  private final Set<String> strangers = new LinkedHashSet<>();
+
   private Membership committed;
   private long highestTerm;
   private int ticks;
@@ -82,6 +90,8 @@ final class Recovering implements Role {
     // "I have nothing" is no answer: this node may have held the only other copy of an entry.
     if (message.hasProbe() && !raft.promises.isBlank()) {
       raft.answerProbe(from, message.getProbe().getNonce());
+    } else if (message.hasProbe() && committed.getVotersCount() <= 1) {
+      raft.tryAnswerLoneVoter(from, message.getProbe());
     }
   }
 
@@ -123,6 +133,11 @@ final class Recovering implements Role {
   private void onStanding(String from, long term, Standing standing) {
     learn(standing.getCommitted());
     if (standing.getNonce() != nonce) {
+      return;
+    }
+    if (!standing.hasLast()) {
+      strangers.add(from);
+      finishIfAllAnswered();
       return;
     }
     answers.put(from, standing);
@@ -202,6 +217,11 @@ final class Recovering implements Role {
   private Set<String> witnesses() {
     Set<String> witnesses = new LinkedHashSet<>();
     memberships().forEach(each -> witnesses.addAll(Memberships.witnesses(each, raft.node.name())));
+    if (committed.getVotersList().equals(List.of(raft.node.name()))) {
+      raft.node.hosts().get().stream()
+          .filter(host -> !host.equals(raft.node.name()) && !strangers.contains(host))
+          .forEach(witnesses::add);
+    }
     return witnesses;
   }
 

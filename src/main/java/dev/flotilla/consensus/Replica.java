@@ -37,6 +37,9 @@ public interface Replica {
    */
   CompletableFuture<Void> confirmLeadership();
 
+  /** Whether {@link #confirmLeadership} would complete at once. It allocates nothing. */
+  boolean hasLease();
+
   /**
    * For the next minutes, leaves leading to any other member that is fit for it and has not asked
    * the same.

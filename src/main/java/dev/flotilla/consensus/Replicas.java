@@ -1,10 +1,12 @@
 package dev.flotilla.consensus;
 
+import static dev.flotilla.fleet.Role.HOST;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -59,7 +61,12 @@ public final class Replicas {
     this.context = context;
     this.factory = factory;
     this.node =
-        new Raft.Node(context.name(), context.store().incarnation(), tuning, context.random());
+        new Raft.Node(
+            context.name(),
+            context.store().incarnation(),
+            tuning,
+            context.random(),
+            () -> context.topology().with(HOST).stream().map(Topology.Node::name).toList());
     this.cache = new Entries.Budget(tuning.cacheBytes());
     this.turns = new Turns(context, tuning);
     this.sender = new SnapshotSender(context, tuning);

@@ -9,8 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * What a Raft group replicates. Every method runs on the loop.
  *
  * <p>All of its durable state is in {@link Space#STATE}, under keys that start with the shard's
- * number, and only {@link #apply} changes them. A snapshot is a copy of that key range, so a state
- * machine has no snapshot code: it is closed before one is installed, and opened anew afterward.
+ * number, and only {@link #apply} and {@link #checkpoint} change them. A snapshot is a copy of that
+ * key range, so a state machine has no snapshot code: it is closed before one is installed, and
+ * opened anew afterward.
  */
 public interface StateMachine {
   /** Opens a shard's state machine on what the store holds for it, which may be nothing. */
@@ -24,11 +25,17 @@ public interface StateMachine {
   }
 
   /**
-   * Applies a committed command by adding its changes to {@code batch}. The batch is written, with
-   * the applied index, before anything else happens on the loop. Every replica must make the same
-   * changes.
+   * Applies a committed command by adding its changes to {@code batch}. The store shows them before
+   * anything else happens on the loop. Every replica must make the same changes.
    */
   void apply(long index, ByteString command, Batch batch);
+
+  /**
+   * Adds the changes that {@link #apply} has so far kept in memory only. It is called before the
+   * state is stored, copied, hashed or closed, and so at other entries on each replica. The state
+   * that results must not depend on when it was called before.
+   */
+  default void checkpoint(Batch batch) {}
 
   /** This member leads, and has applied every entry of earlier terms. */
   void onLeading();

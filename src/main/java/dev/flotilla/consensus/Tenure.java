@@ -40,8 +40,12 @@ final class Tenure {
     return result;
   }
 
+  boolean hasLease(long now) {
+    return now < leader.leaseEnd() && reads.isEmpty();
+  }
+
   CompletableFuture<Void> confirm(long now) {
-    if (now < leader.leaseEnd() && reads.isEmpty()) {
+    if (hasLease(now)) {
       return completedFuture(null);
     }
     reads.add(new Waiter(now, new CompletableFuture<>()));

@@ -1,8 +1,6 @@
 package dev.flotilla.storage;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /**
  * Keeps RocksDB from a kind of damage on which it never finishes opening. Its logs and manifests
@@ -27,32 +27,36 @@ final class RecordTypes {
   private static final int LENGTH_OFFSET = 4;
   private static final int TYPE_OFFSET = 6;
   private static final int HEADER_BYTES = 7;
-  private static final byte WHOLE_RECORD = 1;
 
   private RecordTypes() {}
 
-  /** Gives each such record an ordinary type, and so leaves the verdict to its checksum. */
-  static void defuse(Path folder) throws IOException {
+  /** Reports such a record as corruption. It changes no file. */
+  static void check(Path folder) throws IOException, RocksDBException {
     try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "{*.log,MANIFEST-*}")) {
       for (Path log : logs) {
-        try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
-          defuse(file);
+        if (hasRecycledRecord(log)) {
+          String reason = log.getFileName() + " has a record of an impossible type";
+          throw new RocksDBException(
+              reason, new Status(Status.Code.Corruption, Status.SubCode.None, reason));
         }
       }
     }
   }
 
-  private static void defuse(FileChannel file) throws IOException {
-    ByteBuffer block = ByteBuffer.allocateDirect(BLOCK_BYTES).order(LITTLE_ENDIAN);
-    for (long start = 0; file.read(block.clear(), start) > 0; start += BLOCK_BYTES) {
-      for (int at = 0;
-          at + HEADER_BYTES <= block.position();
-          at += HEADER_BYTES + block.getChar(at + LENGTH_OFFSET)) {
-        if (isRecycled(Byte.toUnsignedInt(block.get(at + TYPE_OFFSET)))) {
-          file.write(ByteBuffer.wrap(new byte[] {WHOLE_RECORD}), start + at + TYPE_OFFSET);
+  private static boolean hasRecycledRecord(Path log) throws IOException {
+    ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(LITTLE_ENDIAN);
+    try (FileChannel file = FileChannel.open(log)) {
+      for (long start = 0; file.read(block.clear(), start) > 0; start += BLOCK_BYTES) {
+        for (int at = 0;
+            at + HEADER_BYTES <= block.position();
+            at += HEADER_BYTES + block.getChar(at + LENGTH_OFFSET)) {
+          if (isRecycled(Byte.toUnsignedInt(block.get(at + TYPE_OFFSET)))) {
+            return true;
+          }
         }
       }
     }
+    return false;
   }
 
   private static boolean isRecycled(int type) {

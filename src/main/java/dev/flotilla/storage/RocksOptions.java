@@ -12,14 +12,11 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
-import org.rocksdb.SstFileManager;
 
 /**
  * RocksDB's options for a node of 4 GiB, and the native objects behind them. The cache takes 256
@@ -36,13 +33,12 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache = own(new LRUCache(256 * MIB));
   private final Filter bloom = own(new BloomFilter(10));
 
-  DBOptions database() throws RocksDBException {
+  DBOptions database() {
     Properties withoutSetters = new Properties();
     // A log file that has gone missing is then corruption, and not a silent hole in the history.
     withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
     return own(DBOptions.getDBOptionsFromProps(withoutSetters))
         .setCreateMissingColumnFamilies(true)
-        .setSstFileManager(own(slowDeleter()))
         .setManualWalFlush(true)
         .setMaxTotalWalSize(256 * MIB)
         .setAllowConcurrentMemtableWrite(false)
@@ -55,19 +51,6 @@ final class RocksOptions implements AutoCloseable {
         .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
         .setMaxLogFileSize(4 * MIB)
         .setKeepLogFileNum(4);
-  }
-
-  /**
-   * Shortens a file piece by piece before it deletes it. The file system frees blocks within the
-   * next fsync, and for a few whole logs that takes 100 ms.
-   */
-  private static SstFileManager slowDeleter() throws RocksDBException {
-    return new SstFileManager(
-        Env.getDefault(),
-        /* logger= */ null,
-        /* rateBytesPerSec= */ 128 * MIB,
-        /* maxTrashDbRatio= */ 4,
-        /* bytesMaxDeleteChunk= */ 2 * MIB);
   }
 
   ColumnFamilyOptions family(Space space) {

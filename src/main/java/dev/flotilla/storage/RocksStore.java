@@ -7,9 +7,13 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -39,7 +43,15 @@ public final class RocksStore implements Store, AutoCloseable {
    */
   public record Settings(Path dataDir, String owner, boolean onlyCopy, Path sharedMemory) {}
 
+  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(20);
+
   private final StoreFolder folder;
+  private final DiskReserve reserve;
+  private final Compactor compactor;
+  private final ScheduledExecutorService sweepThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("compactor").daemon().factory());
+  private final AtomicBoolean reclaiming = new AtomicBoolean();
   private final Mark mark;
   private final Rocks rocks;
   private final Consumer<? super StoreFailure> halt;
@@ -65,9 +77,11 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       try {
         mark = Mark.open(settings.sharedMemory(), settings.owner());
+        DiskReserve reserve = new DiskReserve(PrivateFiles.createFolder(settings.dataDir()));
         rocks = folder.open(mark.read());
         SyncPoint first = claim(rocks, mark, settings);
-        return new RocksStore(folder, mark, rocks, first, loop, metrics, halt);
+        reserve.adjust();
+        return new RocksStore(folder, reserve, mark, rocks, first, loop, metrics, halt);
       } catch (IOException | RocksDBException | StoreFailure e) {
         release(rocks, mark);
         throw e;
@@ -106,6 +120,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private RocksStore(
       StoreFolder folder,
+      DiskReserve reserve,
       Mark mark,
       Rocks rocks,
       SyncPoint first,
@@ -113,6 +128,10 @@ public final class RocksStore implements Store, AutoCloseable {
       MeterRegistry metrics,
       Consumer<? super StoreFailure> halt) {
     this.folder = folder;
+    this.reserve = reserve;
+    this.compactor = new Compactor(rocks);
+    long period = SWEEP_PERIOD.toSeconds();
+    sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, TimeUnit.SECONDS);
     this.mark = mark;
     this.rocks = rocks;
     this.halt = halt;
@@ -136,6 +155,7 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       writeBatch.clear();
       for (Batch.Change change : batch.changes()) {
+        compactor.note(change);
         switch (change) {
           case Batch.Put(Space space, byte[] key, byte[] value) ->
               writeBatch.put(rocks.family(space), key, value);
@@ -169,6 +189,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private void makeDurable(SyncPoint point) {
     try {
+      reserve.adjust();
       rocks.db().flushWal(/* sync= */ true);
       mark.write(point);
     } catch (IOException | RocksDBException e) {
@@ -196,6 +217,30 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public Room room() {
+    return reserve.room();
+  }
+
+  @Override
+  public void reclaim() {
+    if (reclaiming.compareAndSet(false, true)) {
+      sweepThread.execute(() -> {
+        sweep(true);
+        reclaiming.set(false);
+      });
+    }
+  }
+
+  private void sweep(boolean isUrgent) {
+    try {
+      reserve.adjust();
+      compactor.sweep(isUrgent);
+    } catch (IOException | RocksDBException e) {
+      LOG.warn("Cannot free the space of deleted records yet: {}", e.getMessage());
+    }
+  }
+
+  @Override
   public long incarnation() {
     return incarnation;
   }
@@ -214,6 +259,7 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void close() throws IOException {
     syncThread.close();
+    sweepThread.close();
     writeBatch.close();
     writeOptions.close();
     release(rocks, mark);

@@ -16,6 +16,9 @@ public interface Store extends View {
     void close();
   }
 
+  /** The disk's size, and what is left of it beyond the store's own reserve. */
+  record Room(long freeBytes, long capacityBytes) {}
+
   /** Makes the batch visible at once, and durable at the next sync. Call it on the loop. */
   void write(Batch batch);
 
@@ -23,6 +26,15 @@ public interface Store extends View {
   CompletableFuture<Void> sync();
 
   Snapshot snapshot();
+
+  /** The room on the disk, a moment ago. It is cheap, and any thread may ask. */
+  Room room();
+
+  /**
+   * Starts to give back the space of deleted records now, also where that is little. The store does
+   * so by itself, but later, and only where it is worth the work.
+   */
+  void reclaim();
 
   /**
    * A random number, never 0, that stays the same for only as long as the store can prove that it

@@ -52,8 +52,8 @@ final class StoreFolder {
       return create();
     }
     if (Files.notExists(condemnation)) {
-      RecordTypes.defuse(path);
       try {
+        RecordTypes.check(path);
         return recover(mark);
       } catch (RocksDBException e) {
         if (onlyCopy || !isCorruption(e)) {

@@ -157,7 +157,8 @@ final class RaftTest {
     ReplicaRecord stored = Records.get(store, Space.LOG, Keys.record(1), ReplicaRecord.parser());
     ReplicaRecord record = stored == null ? ReplicaRecord.getDefaultInstance() : stored;
     Log log = new Log(1, record, store, new Entries.Budget(1 << 20), 1 << 20);
-    Raft.Node node = new Raft.Node("a", incarnation, Tuning.DEFAULT, new SplittableRandom(1));
+    Raft.Node node =
+        new Raft.Node("a", incarnation, Tuning.DEFAULT, new SplittableRandom(1), () -> VOTERS);
     raft = new Raft(1, node, record, log, now);
   }
 

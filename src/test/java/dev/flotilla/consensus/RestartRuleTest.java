@@ -183,6 +183,35 @@ final class RestartRuleTest {
   }
 
   @Test
+  void aDiskFromWhenTheShardHadOneMemberDoesNotServeItsOldState() {
+    Rig grown = new Rig(1, Rig.SMALL, "a", "b", "c", "d");
+    grown.found(SHARD, "a");
+    grown.write(3);
+    Image old = grown.machine("a").disk().copy();
+    grown.moveTo(SHARD, List.of("a", "b", "c"));
+    grown.write(5);
+    grown.loseMessagesOf("a");
+    grown.machine("a").crash();
+    grown.machine("a").disk().restore(old);
+    grown.machine("a").restart();
+    grown.runSeconds(10);
+    assertThat(grown.replica("a").getRole()).isEqualTo("recovering");
+    grown.loseNoMessages();
+    grown.awaitAgreement("a", "b", "c");
+    assertThat(grown.tally("a").count()).isEqualTo(8);
+  }
+
+  @Test
+  void aLoneVoterGoesOnAfterARebootOnceTheOtherHostsKnowOfNoOtherMembers() {
+    Rig lone = new Rig(1, Rig.SMALL, "a", "b", "c");
+    lone.found(SHARD, "a");
+    lone.write(3);
+    lone.reboot("a");
+    assertThat(lone.world.await(lone.tally(lone.awaitLeader()).read())).isEqualTo(3);
+    assertThat(lone.status("b").getReplicasList()).isEmpty();
+  }
+
+  @Test
   void twoEmptyDisksDoNotVouchForEachOther() {
     rig.restartEmpty("b");
     rig.restartEmpty("c");

@@ -1,6 +1,7 @@
 package dev.flotilla.sim;
 
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ public final class Disk {
   private final List<Image> images = new ArrayList<>(List.of(Image.EMPTY));
 
   private Consumer<Batch> observer = _ -> {};
+  private Store.Room room = new Store.Room(1L << 40, 1L << 40);
   private long batchesWritten;
   private long incarnation;
   private long syncNanos = 400_000;
@@ -68,6 +70,11 @@ public final class Disk {
     this.failing = failing;
   }
 
+  /** What the store reports from now on. The default is an empty terabyte. */
+  public void setRoom(long freeBytes, long capacityBytes) {
+    room = new Store.Room(freeBytes, capacityBytes);
+  }
+
   /** How many syncs have completed. Calls that wait together share one. */
   public long syncs() {
     return syncs;
@@ -76,6 +83,10 @@ public final class Disk {
   /** Shows {@code observer} each batch as it is written, in place of any earlier observer. */
   public void observe(Consumer<Batch> observer) {
     this.observer = observer;
+  }
+
+  Store.Room room() {
+    return room;
   }
 
   boolean isFailing() {

@@ -107,6 +107,14 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public Room room() {
+    return disk.room();
+  }
+
+  @Override
+  public void reclaim() {}
+
+  @Override
   public long incarnation() {
     return disk.incarnation();
   }

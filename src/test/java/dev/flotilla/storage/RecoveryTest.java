@@ -130,12 +130,15 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(bytes = {5, 6, 7, 8, 11, (byte) 131})
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void tornTailThatLooksRecycledIsCutOffToo(byte type) throws IOException {
+  void onlyCopyWithARecordThatLooksRecycledIsRefusedUntouched(byte type) throws IOException {
+    onlyCopy = true;
     rig.stop();
     byte[] record = {1, 2, 3, 4, /* length */ 9, 0, type};
     Files.write(newest(".log"), Arrays.copyOf(record, 40), StandardOpenOption.APPEND);
+    byte[] damaged = Files.readAllBytes(newest(".log"));
 
-    assertOpens("disk", /* sameIncarnation= */ true, WRITES);
+    assertRefused("is corrupt", "impossible type");
+    assertThat(newest(".log")).hasBinaryContent(damaged);
   }
 
   @ParameterizedTest

@@ -108,6 +108,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
+  public boolean hasLease() {
+    return isLeading();
+  }
+
+  @Override
   public void avoidLeading() {
     throw new UnsupportedOperationException();
   }

@@ -1,0 +1,95 @@
+package dev.flotilla.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskSpaceTest {
+  private static final int RECORDS = 8_000;
+  private static final int MIB = 1 << 20;
+
+  @AutoClose private final RocksRig rig = new RocksRig();
+  @TempDir private Path dataDir;
+
+  @TempDir(factory = RocksRig.SharedMemory.class)
+  private Path sharedMemory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedRecordsGiveTheirSpaceBack(boolean asRange) throws Exception {
+    open();
+    Batch puts = new Batch().put(Space.STATE, key(2, 0), new byte[] {7});
+    Batch deletes = new Batch();
+    Random random = new Random(1);
+    for (int i = 0; i < RECORDS; i++) {
+      byte[] value = new byte[4096];
+      random.nextBytes(value);
+      puts.put(Space.STATE, key(1, i), value);
+      deletes.delete(Space.STATE, key(1, i));
+    }
+    write(puts);
+    open();
+    assertThat(bytesIn(".sst")).isGreaterThan(30 * MIB);
+
+    write(asRange ? new Batch().deleteRange(Space.STATE, key(1, 0), key(1, RECORDS)) : deletes);
+
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+    while (bytesIn(".sst") + bytesIn(".trash") > MIB && Instant.now().isBefore(deadline)) {
+      rig.store().reclaim();
+      Thread.sleep(100);
+    }
+    assertThat(bytesIn(".sst") + bytesIn(".trash")).isLessThan(MIB);
+    assertThat(rig.store().get(Space.STATE, key(2, 0))).containsExactly(7);
+  }
+
+  @Test
+  void aReleasedReserveIsTakenAgainWhenThereIsRoom() throws IOException {
+    DiskReserve reserve = new DiskReserve(dataDir);
+    reserve.adjust();
+    assertThat(bytesIn("reserve")).isPositive();
+
+    assertThat(reserve.release()).isTrue();
+    assertThat(bytesIn("reserve")).isZero();
+    reserve.adjust();
+    assertThat(bytesIn("reserve")).isPositive();
+  }
+
+  private void open() throws IOException {
+    rig.open(new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ true, sharedMemory));
+  }
+
+  private void write(Batch batch) {
+    rig.onLoop(() -> {
+      rig.store().write(batch);
+      return rig.store().sync();
+    });
+  }
+
+  private static byte[] key(long database, int page) {
+    return new Key().int32(1).tag('p').int64(database).int32(page).bytes();
+  }
+
+  private long bytesIn(String ending) {
+    try (Stream<Path> files = Files.walk(dataDir, 1)) {
+      return files
+          .flatMap(
+              path -> Files.isDirectory(path) ? Stream.of(path.toFile().listFiles()) : Stream.of())
+          .filter(file -> file.getName().endsWith(ending))
+          .mapToLong(file -> file.length())
+          .sum();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
