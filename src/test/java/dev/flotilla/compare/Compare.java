@@ -36,7 +36,7 @@ final class Compare implements Callable<Integer> {
       split = ",",
       defaultValue = "flotilla,postgresql,workerd",
       description =
-          "Also: pipelined, which is PostgreSQL on a quarter of the connections; and NAME=FOLDER,"
+          "Also: pg-tuned, which is PostgreSQL on 16 shared connections; and NAME=FOLDER,"
               + " the build of Flotilla in another checkout.")
   List<String> systems;
 
@@ -103,8 +103,8 @@ final class Compare implements Callable<Integer> {
     }
     return switch (system.toLowerCase(Locale.ROOT)) {
       case "flotilla" -> flotilla(system, ROOT);
-      case "postgresql" -> postgres(system, PostgresTarget.POOLED);
-      case "pipelined" -> postgres(system, PostgresTarget.PIPELINED);
+      case "postgresql" -> postgres(system, PostgresTarget.USUAL_CONNECTIONS);
+      case "pg-tuned" -> postgres(system, PostgresTarget.TUNED_CONNECTIONS);
       case "workerd" ->
           new Contender(
               system,
@@ -113,9 +113,9 @@ final class Compare implements Callable<Integer> {
     };
   }
 
-  private static Contender postgres(String name, Pool.Limits eachPool) {
+  private static Contender postgres(String name, int connections) {
     return new Contender(
-        name, (servers, clients) -> new PostgresTarget(servers, clients, eachPool));
+        name, (servers, clients) -> new PostgresTarget(servers, clients, connections));
   }
 
   /** Nodes with no AOT cache would make one while they are measured, so that is done first. */

@@ -16,17 +16,18 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * PostgreSQL with a schema for each tenant, fsync on, one copy and no router. A tenant always uses
- * the same small pool, so each backend keeps the plans and catalog entries of few tenants. No query
- * waits in this process: one that finds its pool busy is pipelined.
+ * the same connection, so each backend keeps the plans and catalog entries of only its own. No
+ * query waits in this process: one that finds its connection busy is pipelined.
  */
 final class PostgresTarget implements Target {
-  private static final int POOLS = 64;
+  /** About one for each client, as over HTTP. */
+  static final int USUAL_CONNECTIONS = 256;
 
-  /** 256 connections in all, so that most queries have one to themselves, as over HTTP. */
-  static final Pool.Limits POOLED = new Pool.Limits(4, Integer.MAX_VALUE);
+  /** Its fastest on 4 cores, but only clients in one process can share so few without a pooler. */
+  static final int TUNED_CONNECTIONS = 16;
 
-  /** 64 in all. It costs PostgreSQL less, but only clients in one process can share so. */
-  static final Pool.Limits PIPELINED = new Pool.Limits(1, Integer.MAX_VALUE);
+  private static final int MOST_FOR_ONE_TENANT = 64;
+  private static final Pool.Limits ONE_PIPELINE = new Pool.Limits(1, Integer.MAX_VALUE);
 
   /** Autovacuum and checkpoints come in bursts that a short run would catch or miss by chance. */
   private static final List<String> SETTINGS =
@@ -44,10 +45,10 @@ final class PostgresTarget implements Target {
   private final Servers servers;
   private final Path data;
   private final ProcessHandle postmaster;
-  private final List<Pool<Row>> pools = new ArrayList<>();
-  private volatile int poolsPerTenant = 1;
+  private final List<Pool<Row>> backends = new ArrayList<>();
+  private volatile int backendsPerTenant = 1;
 
-  PostgresTarget(Servers servers, Clients clients, Pool.Limits eachPool) throws IOException {
+  PostgresTarget(Servers servers, Clients clients, int connections) throws IOException {
     this.servers = servers;
     Files.setPosixFilePermissions(servers.dir(), PosixFilePermissions.fromString("rwxrwxrwx"));
     this.data = servers.dir().resolve("data");
@@ -56,12 +57,12 @@ final class PostgresTarget implements Target {
     run("pg_ctl", "start", "-w", "-o", options);
     long pid = Long.parseLong(Files.readAllLines(data.resolve("postmaster.pid")).getFirst());
     this.postmaster = ProcessHandle.of(pid).orElseThrow();
-    for (int i = 0; i < POOLS; i++) {
-      pools.add(
+    for (int i = 0; i < connections; i++) {
+      backends.add(
           new Pool<>(
               clients.loop(i),
               servers.firstPort(),
-              eachPool,
+              ONE_PIPELINE,
               Row.class,
               pipeline -> pipeline.addLast(new PostgresCodec())));
     }
@@ -80,10 +81,10 @@ final class PostgresTarget implements Target {
         .thenApply(_ -> database);
   }
 
-  /** A few databases get several pools each, or they could not use all the cores. */
+  /** A few databases get several backends each, or they could not use all the cores. */
   @Override
   public void expect(int activeDatabases) {
-    poolsPerTenant = Math.max(1, POOLS / activeDatabases);
+    backendsPerTenant = Math.clamp(backends.size() / activeDatabases, 1, MOST_FOR_ONE_TENANT);
   }
 
   @Override
@@ -98,9 +99,9 @@ final class PostgresTarget implements Target {
 
   private CompletableFuture<List<String>> send(Tenant tenant, Request request) {
     CompletableFuture<Row> row = new CompletableFuture<>();
-    int each = poolsPerTenant;
-    int pool = tenant.number() * each + ThreadLocalRandom.current().nextInt(each);
-    pools.get(pool % POOLS).send(request, row);
+    int each = backendsPerTenant;
+    int backend = tenant.number() * each + ThreadLocalRandom.current().nextInt(each);
+    backends.get(backend % backends.size()).send(request, row);
     return row.thenApply(Row::values);
   }
 

@@ -1,0 +1,107 @@
+package dev.flotilla.compare;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpServer;
+import dev.flotilla.compare.Meter.Measured;
+import dev.flotilla.compare.Meter.Sent;
+import dev.flotilla.compare.Target.Item;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** The ways in which the comparison could flatter a system. */
+final class HarnessTest {
+  private static final Tenant TENANT = new Tenant(0, false);
+
+  @Test
+  void aLostWriteIsAWrongAnswer() {
+    Workload workload = new Workload(answering(id -> new Item(0, TENANT.label(id))), 1);
+    workload.create(TENANT).join();
+
+    assertThatThrownBy(workload.query(0, true)::join).hasMessageContaining("a wrong answer");
+  }
+
+  @Test
+  void anotherTenantsRowIsAWrongAnswer() {
+    Tenant other = new Tenant(0, true);
+    Workload workload = new Workload(answering(id -> new Item(0, other.label(id))), 1);
+
+    assertThatThrownBy(workload.create(TENANT)::join).hasMessageContaining("a wrong answer");
+  }
+
+  @Test
+  void anOpenLoopKeepsToItsConnectionsAndCountsTheWaitForThem() throws IOException {
+    Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          connections.add(exchange.getRemoteAddress());
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+          exchange.sendResponseHeaders(200, 2);
+          exchange.getResponseBody().write("{}".getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try (Clients clients = new Clients(1, 2)) {
+      JsonPort port = new JsonPort(clients, server.getAddress().getPort());
+
+      // About 100 requests are due in 0.1 s, and the server needs at least a second for them.
+      Measured measured =
+          OpenLoop.run(
+              new Meter(List.of()),
+              clients,
+              1000,
+              Duration.ofMillis(100),
+              () -> new Sent(false, port.post("/", "none", "")));
+
+      assertThat(connections).hasSize(2);
+      assertThat(measured.reads().p99Millis()).isGreaterThan(300);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void theCpuOfAChildThatHasEndedIsCounted() throws IOException {
+    String script = "(ulimit -t 1; while :; do :; done) 2>/dev/null; echo; read";
+    Process parent = new ProcessBuilder("bash", "-c", script).start();
+    try {
+      assertThat(parent.getInputStream().read()).isEqualTo('\n');
+
+      assertThat(Cpu.micros(List.of(parent.toHandle()))).isGreaterThan(500_000);
+    } finally {
+      parent.destroy();
+    }
+  }
+
+  private static Target answering(IntFunction<Item> row) {
+    return new Target() {
+      @Override
+      public CompletableFuture<Database> create(Tenant tenant) {
+        return completedFuture((_, id) -> completedFuture(row.apply(id)));
+      }
+
+      @Override
+      public List<ProcessHandle> processes() {
+        return List.of();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}
