@@ -51,6 +51,15 @@ public final class AccountMap {
     return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
   }
 
+  /** The location of every group of every account that has one. */
+  public List<String> locations() {
+    return subjects
+        .range(Keys.GROUPS, it -> !it.getGroupCreated().getLocation().isEmpty(), Integer.MAX_VALUE)
+        .stream()
+        .map(entry -> entry.getGroupCreated().getLocation())
+        .toList();
+  }
+
   /** The sequence number of the last entry about an account or any of its groups, or 0. */
   public long lastChange(long account) {
     List<Entry> groups = subjects.range(Keys.group(account, ""), _ -> true, Integer.MAX_VALUE);

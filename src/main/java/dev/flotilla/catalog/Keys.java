@@ -27,6 +27,7 @@ final class Keys {
   static final byte[] END = Key.after(tag('z'));
   static final byte[] HEADER = tag('h');
   static final byte[] NAMES = tag('n');
+  static final byte[] GROUPS = tag('g');
   static final byte[] TALLIES = tag('t');
   static final byte[] PLACEMENTS = tag('p');
   static final byte[] CHECKPOINT = tag('c');

@@ -30,8 +30,10 @@ final class Accounts {
   private final AccountMap accounts;
   private final Sequencer sequencer;
   private final ShardChooser chooser;
+  private final Pins pins;
 
-  Accounts(Term term, Sequencer sequencer, ShardChooser chooser) {
+  Accounts(Term term, Sequencer sequencer, ShardChooser chooser, Pins pins) {
+    this.pins = pins;
     this.term = term;
     this.map = term.log.map();
     this.accounts = map.accounts();
@@ -155,6 +157,9 @@ final class Accounts {
       request.refuse(
           null, Code.BLOCKED.because("an organization can have " + MAX_GROUPS + " groups"));
     } else {
+      if (!wanted.getLocation().isEmpty()) {
+        pins.add(wanted.getLocation());
+      }
       Group group = wanted.toBuilder().setId(Ids.random(term.context.random())).build();
       request.carryOut(Entry.newBuilder().setGroupCreated(group), group);
     }
@@ -184,6 +189,7 @@ final class Accounts {
     } else {
       Group group = latest.getGroupCreated();
       request.carryOut(Sequencer.replacing(latest).setGroupDeleted(group), group);
+      pins.remove(group.getLocation());
     }
   }
 

@@ -32,10 +32,12 @@ final class Healer {
   private final Courier courier;
   private final Census census;
   private final Policy policy;
+  private final Pins pins;
   private final Relocations relocations;
   private long nextBalanceNanos;
 
-  Healer(Term term, Sequencer sequencer, Census census, Policy policy) {
+  Healer(Term term, Sequencer sequencer, Census census, Policy policy, Pins pins) {
+    this.pins = pins;
     this.term = term;
     this.courier = sequencer.courier();
     this.census = census;
@@ -59,15 +61,28 @@ final class Healer {
                 census.tooManyAreSilent()
                     ? host + " is lost, but so many hosts are silent that none is being replaced"
                     : host
-                        + " is lost; each of its shards needs a leader and a spare host to replace"
-                        + " it"));
+                        + " is lost; each of its shards needs a leader and a spare host"
+                        + whereFor(host)
+                        + " to replace it"));
     for (Placement placement : placements) {
+      List<String> astray = pins.forbidden(placement, Spread.target(placement));
+      if (!astray.isEmpty()) {
+        status.addStuck(
+            "shard %d has replicas on %s, though groups are pinned to the region of %s"
+                .formatted(
+                    placement.getShard(), String.join(" and ", astray), placement.getHomeSite()));
+      }
       if (Relocations.isUnderWay(placement)) {
         status.addChanges(
             "shard %d is moving to %s"
                 .formatted(placement.getShard(), String.join(", ", Spread.target(placement))));
       }
     }
+  }
+
+  private String whereFor(String lostHost) {
+    String region = term.context.topology().node(lostHost).region();
+    return pins.confine(region) ? " in " + region + ", to which groups are pinned," : "";
   }
 
   /** Call it after a roll call. It completes once the changes that it began are published. */
@@ -154,6 +169,7 @@ final class Healer {
       List<String> wanted = next.stream().map(Node::name).toList();
       List<String> newcomers = newcomers(Spread.target(placement), wanted);
       if (relocations.mayBegin(shard)
+          && pins.forbidden(placement, newcomers).isEmpty()
           && !courier.isStuck(shard)
           && newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST)) {
         LOG.info("Moving shard {} from {} to {}", shard, Spread.target(placement), wanted);

@@ -48,11 +48,13 @@ final class Moves {
   private final Term term;
   private final CatalogMap map;
   private final Sequencer sequencer;
+  private final Pins pins;
 
   /** The moves that are being called off, by the sequence number of their start. */
   private final Map<Long, CompletableFuture<Void>> ending = new HashMap<>();
 
-  Moves(Term term, Sequencer sequencer) {
+  Moves(Term term, Sequencer sequencer, Pins pins) {
+    this.pins = pins;
     this.term = term;
     this.map = term.log.map();
     this.sequencer = sequencer;
@@ -166,9 +168,10 @@ final class Moves {
     }
     Group group = map.accounts().group(database.getAccount(), database.getGroup());
     String site = group == null ? "" : group.getLocation();
-    if (!site.isEmpty() && !site.equals(placed.getPlacement().getHomeSite())) {
+    if (!site.isEmpty() && !pins.shardsFor(site).contains(shard)) {
       throw Code.BAD_REQUEST.because(
-          "its group is pinned to %s, which is not the home of shard %d".formatted(site, shard));
+          "its group is pinned to %s, which is not the home of shard %d, or the shard has a replica outside that region"
+              .formatted(site, shard));
     }
     int source = database.getRoute().getShard();
     if (sequencer.courier().isStuck(source)) {

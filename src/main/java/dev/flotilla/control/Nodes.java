@@ -29,11 +29,13 @@ final class Nodes {
   private final Term term;
   private final Sequencer sequencer;
   private final FleetMap map;
+  private final Pins pins;
 
   /** Each decision waits for the one before it to settle. */
   private CompletableFuture<Void> settled = completedFuture(null);
 
-  Nodes(Term term, Sequencer sequencer) {
+  Nodes(Term term, Sequencer sequencer, Pins pins) {
+    this.pins = pins;
     this.term = term;
     this.sequencer = sequencer;
     this.map = term.log.map().fleet();
@@ -118,7 +120,23 @@ final class Nodes {
         return Optional.of("site %s is in the region %s".formatted(node.site(), other.getRegion()));
       }
     }
-    return next.getState() == State.DRAINING ? shortOfRole(node, others) : Optional.empty();
+    return next.getState() == State.DRAINING
+        ? shortOfRole(node, others).or(() -> shortOfRegion(node, others))
+        : Optional.empty();
+  }
+
+  private Optional<String> shortOfRegion(Node leaver, List<NodeRecord> others) {
+    long staying =
+        others.stream()
+            .filter(it -> it.getState() == State.ACTIVE && it.getRegion().equals(leaver.region()))
+            .filter(it -> Node.of(it).has(Role.HOST))
+            .count();
+    if (!leaver.has(Role.HOST) || staying >= Shards.MEMBERS || !pins.confine(leaver.region())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "draining %s would leave %d hosts in the region %s, to which groups are pinned, and their replicas need %d; add one there first, or delete those groups"
+            .formatted(leaver.name(), staying, leaver.region(), Shards.MEMBERS));
   }
 
   private static Optional<String> shortOfRole(Node leaver, List<NodeRecord> others) {

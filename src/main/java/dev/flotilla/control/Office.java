@@ -20,17 +20,18 @@ final class Office {
   /** The sequencer must have opened its epoch. */
   Office(Term term, Sequencer sequencer, int operationsPerSecond, Policy policy) {
     Census census = new Census(term, policy);
-    ShardChooser chooser = new ShardChooser(term, sequencer.courier(), census, policy);
+    Pins pins = new Pins(term);
+    ShardChooser chooser = new ShardChooser(term, sequencer.courier(), census, policy, pins);
     this.term = term;
     this.sequencer = sequencer;
     this.admission = new Admission(term, sequencer, operationsPerSecond);
     this.succession = new Succession(term, admission);
-    this.accounts = new Accounts(term, sequencer, chooser);
-    this.moves = new Moves(term, sequencer);
+    this.accounts = new Accounts(term, sequencer, chooser, pins);
+    this.moves = new Moves(term, sequencer, pins);
     this.databases = new Databases(term, sequencer, chooser, moves);
     this.repairs = new Repairs(term, sequencer);
 
-    this.steward = new Steward(term, sequencer, census, policy, moves::move, succession);
+    this.steward = new Steward(term, sequencer, census, policy, pins, moves::move, succession);
     this.scrubber = new Scrubber(term);
   }
 

@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
@@ -26,12 +27,15 @@ final class ShardChooser {
   private final Courier courier;
   private final Census census;
   private final Policy policy;
+  private final Pins pins;
+  private final Map<String, List<Integer>> shardsByPin = new HashMap<>();
   private final Map<String, List<String>> sitesNearestFirst = new HashMap<>();
   private final ListMultimap<String, Integer> dataShardsBySite = ArrayListMultimap.create();
   private final List<Integer> ledgerShards = new ArrayList<>();
   private long version;
 
-  ShardChooser(Term term, Courier courier, Census census, Policy policy) {
+  ShardChooser(Term term, Courier courier, Census census, Policy policy, Pins pins) {
+    this.pins = pins;
     this.census = census;
     this.policy = policy;
     this.term = term;
@@ -39,28 +43,43 @@ final class ShardChooser {
   }
 
   /**
-   * A branch is born beside its source. Any other database goes to its group's site, or else to the
-   * nearest site that has a shard that answers and has room. A group whose site has been drained
-   * falls back on the sites nearest to that.
+   * A database goes to its group's site, or else to the nearest site that has a shard that answers
+   * and has room. A branch is born beside its seed. If its group forbids that, the failure is
+   * {@code MOVED}, and its hint names a shard to copy the seed to.
    */
   int forDatabase(CreateDatabase create, Group group) {
     refresh();
+    String pinned = group.getLocation();
     if (create.hasSeed()) {
       int shard = create.getSeed().getShard();
       if (Shards.isLedger(shard) || !term.log.map().placementEntries().containsKey(shard)) {
         throw Code.BAD_REQUEST.because("the seed names no data shard");
       }
+      if (!pinned.isEmpty() && !shardsFor(pinned).contains(shard)) {
+        throw new Failure(
+            Code.MOVED,
+            "the source has not been copied to " + pinned + " yet",
+            Integer.toString(at(pinned)));
+      }
       return shard;
     }
-    String pinned = group.getLocation();
-    if (dataShardsBySite.containsKey(pinned)) {
-      return choose(
-          List.of(dataShardsBySite.get(pinned)), "no shard of " + pinned + " has a leader");
-    }
-    List<String> sites =
-        sitesNearestFirst.computeIfAbsent(
-            pinned.isEmpty() ? create.getNearSite() : pinned, this::sitesNearestTo);
+    return pinned.isEmpty() ? near(create.getNearSite()) : at(pinned);
+  }
+
+  int near(String site) {
+    refresh();
+    List<String> sites = sitesNearestFirst.computeIfAbsent(site, this::sitesNearestTo);
     return choose(Lists.transform(sites, dataShardsBySite::get), "no shard has a leader");
+  }
+
+  private int at(String pinned) {
+    return choose(
+        List.of(shardsFor(pinned)),
+        "no shard of " + pinned + " has a leader, and all of its replicas in that region");
+  }
+
+  private List<Integer> shardsFor(String pinned) {
+    return shardsByPin.computeIfAbsent(pinned, pins::shardsFor);
   }
 
   int ledger() {
@@ -127,6 +146,7 @@ final class ShardChooser {
     version = term.log.map().placementsVersion();
     List<Placement> placements = term.log.map().placements();
     sitesNearestFirst.clear();
+    shardsByPin.clear();
     ledgerShards.clear();
     dataShardsBySite.clear();
     for (Placement placement : placements) {

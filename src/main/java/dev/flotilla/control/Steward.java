@@ -24,14 +24,15 @@ final class Steward {
       Sequencer sequencer,
       Census census,
       Policy policy,
+      Pins pins,
       Relief.Mover mover,
       Succession succession) {
     this.term = term;
     this.census = census;
-    this.nodes = new Nodes(term, sequencer);
+    this.nodes = new Nodes(term, sequencer, pins);
     this.electorate = new Electorate(term, sequencer);
     this.placer = new Placer(term, sequencer, census, policy);
-    this.healer = new Healer(term, sequencer, census, policy);
+    this.healer = new Healer(term, sequencer, census, policy, pins);
     this.relief = new Relief(term, census, policy, mover, this::homeSite);
     this.drains = new Drains(term, nodes, placer, succession);
   }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,7 @@ public final class Topology {
 
   private final Map<String, NodeRecord> records = new LinkedHashMap<>();
   private final Map<String, Node> byName = new LinkedHashMap<>();
+  private final Map<String, String> regions = new HashMap<>();
   private final List<Node> inService;
   private final Map<Role, List<Node>> byRole = new EnumMap<>(Role.class);
 
@@ -80,6 +82,9 @@ public final class Topology {
       String name = record.getName();
       checkArgument(records.put(name, record) == null, "two nodes are named %s", name);
       byName.put(name, Node.of(record));
+      if (isInService(name) || !regions.containsKey(record.getSite())) {
+        regions.put(record.getSite(), record.getRegion());
+      }
     }
     inService = byName.values().stream().filter(node -> isInService(node.name())).toList();
     for (Role role : Role.values()) {
@@ -106,6 +111,11 @@ public final class Topology {
     Node node = byName.get(name);
     checkArgument(node != null, "the topology has no node named %s", name);
     return node;
+  }
+
+  /** Also of a site that has been drained. Empty for one that the fleet never had. */
+  public String regionOf(String site) {
+    return regions.getOrDefault(site, "");
   }
 
   /** A node that was never heard of counts as removed. */

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.manage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.edge.locate.AccountCache;
@@ -10,10 +11,13 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.control.CreateDatabaseOrBuilder;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.shard.Grant;
@@ -21,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Turns the source of a branch into the seed that it is born from. */
 final class Branches {
@@ -41,6 +46,14 @@ final class Branches {
   private final Cache<Wanted, SharedRun<Snapshot>> snapshots =
       Caches.bounded(TRACKED_SOURCES).build();
 
+  private record Attempt(DatabaseName name, String idempotencyKey, Wanted wanted) {}
+
+  /**
+   * The snapshots of keyed calls that ended unknown while they were being copied. A repeat goes on
+   * with the same one, or a busy source could never be branched to another site.
+   */
+  private final Cache<Attempt, Snapshot> unfinished = Caches.bounded(TRACKED_SOURCES).build();
+
   private final Loop loop;
   private final Reads reads;
   private final Locator locator;
@@ -53,24 +66,72 @@ final class Branches {
     this.templates = new Templates(context, reads, accounts);
   }
 
-  /** The seed holds every write to the source that was acknowledged before this call. */
-  CompletableFuture<Seed> seed(long account, String group, NewDatabase.Source source) {
-    Wanted wanted = new Wanted(new DatabaseName(account, source.name()), source.at());
-    CompletableFuture<Seed> seed =
-        requireNonNull(
-                snapshots.get(
-                    wanted, _ -> new SharedRun<>(loop, SNAPSHOT_PAUSE, () -> take(wanted))))
-            .join()
-            .thenApply(snapshot -> templates.choose(account, group, snapshot))
-            .thenApply(chosen -> chosen.toBuilder().setParent(source.name()).build());
-    Loop.Timer timer =
-        loop.schedule(
-            PATIENCE,
-            () ->
-                seed.completeExceptionally(
-                    Code.UNAVAILABLE.because(
-                        "the source, " + source.name() + ", is out of reach")));
-    return seed.whenComplete((_, _) -> timer.cancel());
+  /**
+   * One call's search for its seed, which holds every write to the source that was acknowledged
+   * before the call.
+   */
+  final class Branch {
+    private final Attempt attempt;
+    private final String group;
+    private final long startNanos;
+    private final CompletableFuture<Snapshot> snapshot;
+
+    Branch(CreateDatabaseOrBuilder create, NewDatabase.Source source, long startNanos) {
+      Wanted wanted = new Wanted(new DatabaseName(create.getAccount(), source.name()), source.at());
+      this.attempt =
+          new Attempt(
+              new DatabaseName(create.getAccount(), create.getName()),
+              create.getIdempotencyKey(),
+              wanted);
+      this.group = create.getGroup();
+      this.startNanos = startNanos;
+      Snapshot earlier = unfinished.asMap().remove(attempt);
+      this.snapshot =
+          earlier != null
+              ? completedFuture(earlier)
+              : requireNonNull(
+                      snapshots.get(
+                          wanted, _ -> new SharedRun<>(loop, SNAPSHOT_PAUSE, () -> take(wanted))))
+                  .join();
+    }
+
+    CompletableFuture<Seed> seed() {
+      return inTime(
+          snapshot.thenApply(taken -> templates.choose(attempt.name().account(), group, taken)),
+          () -> Code.UNAVAILABLE.because("the source, " + sourceName() + ", is out of reach"));
+    }
+
+    /** For a group that is pinned away from the first seed. The copy goes on if time runs out. */
+    CompletableFuture<Seed> seedInstead(Seed refused, int shard) {
+      return inTime(
+          Futures.unavailableIfLost(templates.instead(refused, group, snapshot.join(), shard)),
+          this::stillCopying);
+    }
+
+    private Failure stillCopying() {
+      String state =
+          sourceName() + " is still being copied to the group's location; repeat the call";
+      if (attempt.idempotencyKey().isEmpty()) {
+        return Code.UNAVAILABLE.because(
+            state + ", with an Idempotency-Key or a timestamp if the source is being written to");
+      }
+      unfinished.put(attempt, snapshot.join());
+      return Code.OUTCOME_UNKNOWN.because(state + " with the same Idempotency-Key");
+    }
+
+    private CompletableFuture<Seed> inTime(CompletableFuture<Seed> found, Supplier<Failure> late) {
+      CompletableFuture<Seed> seed =
+          found.thenApply(chosen -> chosen.toBuilder().setParent(sourceName()).build());
+      Loop.Timer timer =
+          loop.schedule(
+              PATIENCE.minusNanos(Math.min(PATIENCE.toNanos(), loop.nanoTime() - startNanos)),
+              () -> seed.completeExceptionally(late.get()));
+      return seed.whenComplete((_, _) -> timer.cancel());
+    }
+
+    private String sourceName() {
+      return attempt.wanted().source().name();
+    }
   }
 
   private CompletableFuture<Snapshot> take(Wanted wanted) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
@@ -18,6 +19,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
@@ -89,8 +91,22 @@ public final class Databases {
 
   private CompletableFuture<Database> branch(
       CreateDatabase.Builder request, NewDatabase.Source source, long startNanos) {
-    return branches
-        .seed(request.getAccount(), request.getGroup(), source)
+    Branches.Branch branch = branches.new Branch(request, source, startNanos);
+    return createFrom(branch.seed(), request, startNanos)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return failure.code() == Code.MOVED && request.hasSeed()
+              ? createFrom(
+                  branch.seedInstead(request.getSeed(), Integer.parseInt(failure.hint())),
+                  request,
+                  startNanos)
+              : failedFuture(failure);
+        });
+  }
+
+  private CompletableFuture<Database> createFrom(
+      CompletableFuture<Seed> found, CreateDatabase.Builder request, long startNanos) {
+    return found
         .handle((seed, thrown) ->
             thrown == null
                 ? sequencer.call(

@@ -8,6 +8,7 @@ import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Futures;
@@ -55,6 +56,9 @@ final class Templates {
     boolean spreading;
     int turn;
 
+    /** The copy that branches wait for, since their group forbids the source's shard. */
+    CompletableFuture<?> required = completedFuture(null);
+
     Template(long nowNanos) {
       this.windowStartNanos = nowNanos;
       this.nextSpreadNanos = nowNanos;
@@ -75,8 +79,7 @@ final class Templates {
   /** Counts one more branch of {@code snapshot} into {@code group}, and says where to seed it. */
   Seed choose(long account, String group, Snapshot snapshot) {
     long now = context.loop().nanoTime();
-    Key key = new Key(snapshot.getRoute().getId(), snapshot.getRevision().getVersion(), group);
-    Template template = requireNonNull(templates.get(key, _ -> new Template(now)));
+    Template template = template(group, snapshot);
     if (now - template.windowStartNanos > WINDOW.toNanos()) {
       template.windowStartNanos = now;
       template.branches = 0;
@@ -88,6 +91,31 @@ final class Templates {
         && now - template.nextSpreadNanos >= 0) {
       spread(template, snapshot, accounts.group(account, group));
     }
+    return next(template, snapshot);
+  }
+
+  /**
+   * A seed on a shard that the group allows, such as {@code shard}, in place of one that it
+   * refused.
+   */
+  CompletableFuture<Seed> instead(Seed refused, String group, Snapshot snapshot, int shard) {
+    Template template = template(group, snapshot);
+    template.copies.remove(refused.getShard());
+    if (template.copies.isEmpty() && template.required.isDone()) {
+      template.required = copy(template, snapshot, shard);
+    }
+    return template.copies.isEmpty()
+        ? template.required.thenApply(_ -> next(template, snapshot))
+        : completedFuture(next(template, snapshot));
+  }
+
+  private Template template(String group, Snapshot snapshot) {
+    Key key = new Key(snapshot.getRoute().getId(), snapshot.getRevision().getVersion(), group);
+    return requireNonNull(templates.get(key, _ -> new Template(context.loop().nanoTime())));
+  }
+
+  private Seed next(Template template, Snapshot snapshot) {
+    long now = context.loop().nanoTime();
     template.copies.values().removeIf(copy -> now - copy.madeAtNanos() > USABLE.toNanos());
     if (template.copies.isEmpty()) {
       return besideSource(snapshot);
@@ -108,14 +136,29 @@ final class Templates {
         });
   }
 
-  /** Data shards of the site where the group's databases go. The newest have the most room. */
+  /**
+   * Data shards of the site where the group's databases go. The newest have the most room. A group
+   * that this edge has not heard of yet may be pinned anywhere.
+   */
   private List<Integer> targets(Group group) {
+    if (group.getName().isEmpty()) {
+      return List.of();
+    }
     String site = group.getLocation().isEmpty() ? context.self().site() : group.getLocation();
     return reads.knownShards().reversed().stream()
         .filter(shard -> !Shards.isLedger(shard.getShard()) && shard.getHomeSite().equals(site))
+        .filter(shard -> group.getLocation().isEmpty() || isWithinOneRegion(shard))
         .map(Placement::getShard)
         .limit(MAX_COPIES)
         .toList();
+  }
+
+  private boolean isWithinOneRegion(Placement shard) {
+    Topology topology = context.topology();
+    String region = topology.regionOf(shard.getHomeSite());
+    return shard.getMembersList().stream()
+        .allMatch(member ->
+            topology.isInService(member) && topology.node(member).region().equals(region));
   }
 
   private CompletableFuture<?> copy(Template template, Snapshot snapshot, int shard) {

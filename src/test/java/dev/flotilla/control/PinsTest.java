@@ -1,0 +1,127 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.NodeRecord.State;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteGroup;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A group that is pinned to west-1, in a fleet of two regions of three hosts and one of one. */
+class PinsTest {
+  private final Node spare = ElasticRig.site("west-4", "west");
+  private final ElasticRig fleet = new ElasticRig(founders(), List.of(spare));
+  private final CatalogRig rig = fleet.rig;
+
+  @Test
+  void aBranchIsNotBornBesideASourceThatIsElsewhere() {
+    pin("west-1");
+    Route source =
+        rig.world.await(rig.send(rig.creating("source").setNearSite("east-1"))).getRoute();
+    CreateDatabase.Builder branch =
+        rig.creating("branch")
+            .setGroup("pinned")
+            .setSeed(Seed.newBuilder().setShard(source.getShard()));
+
+    Failure refusal = rig.world.awaitFailure(rig.send(branch));
+    assertThat(refusal.code()).isEqualTo(Code.MOVED);
+    branch.getSeedBuilder().setShard(Integer.parseInt(refusal.hint()));
+
+    assertThat(rig.shards.of(rig.world.await(rig.send(branch))).members)
+        .startsWith("west-1-a")
+        .allMatch(host -> host.startsWith("west"));
+  }
+
+  @Test
+  void aLostHostIsReplacedOnlyWithinTheRegion() {
+    pin("west-1");
+    Database database = createPinned("app");
+    rig.world.machine("west-2-a").powerLoss();
+    rig.world.runFor(CatalogRig.LOST_AFTER.multipliedBy(3));
+
+    assertThat(rig.shards.of(database).members).allMatch(host -> host.startsWith("west"));
+    assertThat(rig.stuck())
+        .anyMatch(line -> line.contains("a spare host in west, to which groups are pinned"));
+
+    fleet.add(List.of(spare));
+    rig.await(() -> rig.shards.of(database).members.contains(spare.name()));
+  }
+
+  @Test
+  void aRegionWithNoPinnedGroupIsStillRepairedFromOutside() {
+    pin("east-1");
+    rig.world.machine("west-2-a").powerLoss();
+
+    rig.await(
+        () -> rig.placements().stream().noneMatch(it -> it.getMembersList().contains("west-2-a")));
+  }
+
+  @Test
+  void aDrainThatWouldTakeReplicasOutIsRefusedUntilTheGroupIsDeleted() {
+    pin("west-1");
+    assertThatThrownBy(() -> fleet.put("west-3-a", State.DRAINING))
+        .hasMessageContaining("groups are pinned");
+
+    rig.manage(
+        ControlCalls.DELETE_GROUP,
+        DeleteGroup.newBuilder().setAccount(rig.account.getId()).setName("pinned").build());
+
+    fleet.drain(List.of("west-3-a"));
+  }
+
+  @Test
+  void theRegionTakesOverFromADrainedSite() {
+    pin("west-1");
+    Database before = createPinned("before");
+    fleet.add(List.of(spare));
+    fleet.drain(List.of("west-1-a"));
+
+    for (Database database : List.of(before, createPinned("after"))) {
+      assertThat(rig.shards.of(database).members)
+          .hasSize(3)
+          .allMatch(host -> host.startsWith("west"));
+    }
+  }
+
+  @Test
+  void aRegionThatCannotHoldThreeReplicasIsNoLocation() {
+    assertThatThrownBy(() -> pin("lone-1")).hasMessageContaining("need 3 hosts in the region lone");
+  }
+
+  private void pin(String site) {
+    rig.manage(
+        ControlCalls.CREATE_GROUP,
+        Group.newBuilder()
+            .setAccount(rig.account.getId())
+            .setName("pinned")
+            .setLocation(site)
+            .build());
+  }
+
+  private Database createPinned(String name) {
+    return rig.world.await(rig.send(rig.creating(name).setGroup("pinned").setNearSite("east-1")));
+  }
+
+  private static Topology founders() {
+    List<Node> nodes = new ArrayList<>(Topologies.fleet(0, 0, 1).nodes());
+    for (int i = 1; i <= 3; i++) {
+      nodes.add(ElasticRig.site("west-" + i, "west"));
+      nodes.add(ElasticRig.site("east-" + i, "east"));
+    }
+    nodes.add(ElasticRig.site("lone-1", "lone"));
+    return new Topology(nodes);
+  }
+}
