@@ -45,7 +45,7 @@ final class Repairs {
           && Changes.isLiveDatabase(latest)
           && Changes.database(latest).getRoute().equals(missing.getRoute())) {
         Database database = Changes.database(latest);
-        append(Entry.newBuilder().setObjectRestored(database), database, "Repeating the create");
+        append(Entry.newBuilder().setObjectRestored(database), database, "Reporting the loss");
       }
     }
   }

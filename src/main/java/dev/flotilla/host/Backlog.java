@@ -1,10 +1,9 @@
 package dev.flotilla.host;
 
 import com.google.common.collect.ImmutableSortedSet;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.wire.move.Progress;
-import dev.flotilla.wire.pages.Commit;
-import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Receipt;
 import java.util.NavigableSet;
@@ -40,18 +39,17 @@ final class Backlog {
     this.wholeAfter = volume.getHead().getVersion() + (volume.getStagedParts() > 0 ? 1 : 0);
   }
 
-  void add(Commit commit, Receipt receipt) {
-    long version = commit.getRevision().getVersion();
-    for (PageChange change : commit.getPagesList()) {
-      pages.put(change.getPage(), version);
-      stagedBytes += LayerCopy.costOf(change);
-    }
-    if (!receipt.getKey().isEmpty()) {
+  void add(CommitEntry commit) {
+    long version = commit.version();
+    commit.forEachPage(page -> pages.put(page, version));
+    stagedBytes += LayerCopy.costOf(commit);
+    if (commit.isKeyed()) {
+      Receipt receipt = Receipts.of(commit);
       keys.put(receipt.getKey(), version);
       stagedBytes += LayerCopy.costOf(receipt);
     }
-    if (!commit.getMore()) {
-      bytes += stagedBytes + LayerCopy.costOf(commit.getRevision());
+    if (!commit.hasMore()) {
+      bytes += stagedBytes;
       stagedBytes = 0;
     }
     if (pages.size() + keys.size() > MAX_ITEMS) {

@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.Replica;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
@@ -12,11 +13,8 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.ShardLoad;
-import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.shard.ObjectPage;
-import dev.flotilla.wire.shard.Receipt;
-import dev.flotilla.wire.usage.Total;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     super(services.context(), replica);
     this.services = services;
     this.recentWrites = new RecentWrites(context.loop());
-    this.state = new ShardState(context.store(), replica.shard(), this);
+    this.state = new ShardState(context.store(), replica.shard(), services.cachedRecords(), this);
   }
 
   /**
@@ -73,7 +71,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   CompletableFuture<ObjectPage> listObjects(long after) {
     return readLatest(() -> {
       List<Route> routes =
-          state.records.after(after, PAGE_OBJECTS).stream()
+          state.records.stored.after(after, PAGE_OBJECTS).stream()
               .filter(record -> !ObjectRecords.isTemplate(record))
               .map(record -> record.getDatabase().getRoute())
               .toList();
@@ -83,6 +81,21 @@ final class DataShard extends Shard implements ShardState.Listener {
           .setMore(routes.size() == PAGE_OBJECTS)
           .build();
     });
+  }
+
+  @Override
+  public void apply(long index, ByteString command, Batch batch) {
+    if (CommitEntry.isOne(command)) {
+      state.commit(index, new CommitEntry(command), batch);
+    } else {
+      super.apply(index, command, batch);
+    }
+  }
+
+  @Override
+  public void checkpoint(Batch batch) {
+    super.checkpoint(batch);
+    state.checkpoint(batch);
   }
 
   @Override
@@ -104,7 +117,7 @@ final class DataShard extends Shard implements ShardState.Listener {
         state.moves.vacate(index, entry.getMoveEnded(), batch);
         endArrival(entry.getMoveEnded().getVacated(), batch);
       }
-      case OBJECT_RESTORED -> state.restore(index, entry.getObjectRestored(), batch);
+      case OBJECT_RESTORED -> state.markLost(index, entry.getObjectRestored(), batch);
       case OBJECT_REMOVED -> state.delete(index, entry.getObjectRemoved(), batch);
       default -> {}
     }
@@ -128,7 +141,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     leadership = new Leadership(services, this);
     leadership.inherit(bequest);
     bequest = Bequest.getDefaultInstance();
-    state.totals.forEach(services.meter()::record);
+    state.totals.forEach(leadership.totals::report);
   }
 
   @Override
@@ -149,22 +162,21 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void close() {}
 
   @Override
-  public void onTotal(Total total) {
+  public void onTotal(Totals.Running total) {
     if (leadership != null) {
-      services.meter().record(total);
+      leadership.totals.onChanged(total);
     }
   }
 
   @Override
-  public void onCommit(Commit commit, Receipt receipt) {
-    if (leadership != null) {
-      leadership.moves.departures.onCommit(commit, receipt);
+  public void onCommit(CommitEntry commit) {
+    ByteString receipt = commit.receipt();
+    if (!receipt.isEmpty()) {
+      recentWrites.add(receipt);
     }
-  }
-
-  @Override
-  public void onReceipt(Receipt receipt) {
-    recentWrites.add(receipt);
+    if (leadership != null) {
+      leadership.moves.departures.onCommit(commit);
+    }
   }
 
   @Override
@@ -182,7 +194,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public void onRejected(Commit commit) {
+  public void onRejected(CommitEntry commit) {
     if (leadership != null) {
       leadership.onRejected(commit);
     }

@@ -5,6 +5,7 @@ import static dev.flotilla.host.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -15,8 +16,6 @@ import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
-import dev.flotilla.wire.pages.Commit;
-import dev.flotilla.wire.shard.Receipt;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -63,10 +62,10 @@ final class Departures {
         .thenApply(_ -> recordOf(depart).getDeparture());
   }
 
-  void onCommit(Commit commit, Receipt receipt) {
-    Leaving database = leaving.isEmpty() ? null : leaving.get(commit.getLayer());
+  void onCommit(CommitEntry commit) {
+    Leaving database = leaving.isEmpty() ? null : leaving.get(commit.layer());
     if (database != null) {
-      database.backlog().add(commit, receipt);
+      database.backlog().add(commit);
     }
   }
 

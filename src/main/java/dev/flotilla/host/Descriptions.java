@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static dev.flotilla.host.ObjectRecords.sequenceOf;
 
+import dev.flotilla.pages.History;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.shard.ObjectInfo;
@@ -15,8 +16,7 @@ record Descriptions(String leader, DataShard shard, ReadTally reads) {
   }
 
   CompletableFuture<ObjectInfo> named(long account, String name) {
-    return shard.readLatest(
-        () -> info(shard.state.records.named(account, name).orElseThrow(ObjectRecords::notFound)));
+    return shard.readLatest(() -> info(shard.state.records.named(account, name)));
   }
 
   private ObjectInfo info(ObjectRecord record) {
@@ -28,6 +28,7 @@ record Descriptions(String leader, DataShard shard, ReadTally reads) {
                 .setRowsWritten(record.getRowsWritten())
                 .setRowsRead(record.getRowsRead() + reads.unflushed(sequenceOf(record)))
                 .setStorageBytes(ShardState.storageBytes(record.getVolume()))
+                .setHistoryBytes(History.bytes(record.getVolume()))
                 .setDatabases(1))
         .setLeader(leader)
         .addAllReplicas(shard.replica().members())

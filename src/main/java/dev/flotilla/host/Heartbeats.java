@@ -9,6 +9,7 @@ import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.host.Summary;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.routing.Heartbeat;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.routing.ShardDigest;
@@ -77,7 +78,7 @@ final class Heartbeats {
   }
 
   private static ShardDigest digestOf(Shard shard) {
-    Summary summary =
+    SummaryOrBuilder summary =
         shard instanceof DataShard data ? data.state.summary() : Summary.getDefaultInstance();
     return ShardDigest.newBuilder()
         .setShard(shard.replica().shard())

@@ -49,6 +49,9 @@ public final class Host {
 
   private static final Duration TICK = Duration.ofSeconds(1).dividedBy(PHASES);
 
+  /** A cached record takes about 512 bytes, so all of them a quarter as much as the objects. */
+  private static final long HEAP_PER_CACHED_RECORD = 2_048;
+
   private final NodeContext context;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final Services services;
@@ -78,6 +81,7 @@ public final class Host {
             meter,
             new Retention(context.loop(), routing),
             new Quarantine(context),
+            () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
@@ -108,6 +112,12 @@ public final class Host {
         replica.setDatabases(data.state.summary().getDatabases());
         replica.setBytes(data.state.summary().getBytes());
         if (data.replica().isLeading()) {
+          long lost = data.state.summary().getLost();
+          if (lost > 0) {
+            status.addStuck(
+                "shard %d has lost the data of %d databases, which answer 503 until they are deleted"
+                    .formatted(replica.getShard(), lost));
+          }
           replica.setRequestsPerSecond((double) data.load().getRequestsPerSecond());
           if (!data.leadership().outdated().isEmpty()) {
             status.addStuck("in shard " + replica.getShard() + ", " + data.leadership().outdated());

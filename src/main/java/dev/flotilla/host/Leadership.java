@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Home;
 import dev.flotilla.object.Proposal;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.RoutingCalls;
@@ -18,14 +19,13 @@ import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
-import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
-import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.routing.EntriesQuery;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Receipt;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +44,7 @@ final class Leadership implements Home {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
 
   final Restrictions restrictions;
+  final TotalReports totals;
   final Reclaimer reclaimer;
   final Snapshots snapshots;
   final Templates templates;
@@ -79,6 +80,7 @@ final class Leadership implements Home {
     this.farewell = new Farewell(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context().loop(), shard.state);
     this.reclaimer = new Reclaimer(services, shard, this);
+    this.totals = new TotalReports(services.context().loop(), services.meter());
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 
@@ -203,21 +205,23 @@ final class Leadership implements Home {
   /**
    * After a delete this is routine, and the object is gone. Otherwise its replies must not leave.
    */
-  void onRejected(Commit commit) {
-    DatabaseObject object = awake.get(commit.getLayer());
+  void onRejected(CommitEntry commit) {
+    DatabaseObject object = awake.get(commit.layer());
     if (object != null) {
       object.stop(
-          Failure.of(new IllegalStateException("the log rejected " + commit.getRevision())));
+          Failure.of(new IllegalStateException("the log rejected version " + commit.version())));
     }
   }
 
   @Override
   public CompletableFuture<Void> replicate(Proposal proposal) {
-    DataCommand.Builder command = DataCommand.newBuilder().setCommit(proposal.commit());
-    if (proposal.receipt() != null) {
-      command.setReceipt(proposal.receipt());
-    }
-    return ended ? failedFuture(shard.replica().notLeader()) : shard.propose(command);
+    CommitEntry commit = proposal.commit();
+    Receipt receipt = proposal.receipt();
+    return ended
+        ? failedFuture(shard.replica().notLeader())
+        : shard
+            .replica()
+            .propose(receipt == null ? commit.command() : Receipts.attach(receipt, commit));
   }
 
   @Override

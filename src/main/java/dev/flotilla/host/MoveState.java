@@ -5,6 +5,7 @@ import static dev.flotilla.host.ShardState.storageBytes;
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Longs;
+import dev.flotilla.pages.History;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
@@ -19,6 +20,7 @@ import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.move.Handover;
 import dev.flotilla.wire.move.Parcel;
 import dev.flotilla.wire.move.Unpack;
+import dev.flotilla.wire.pages.Volume;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,7 +30,8 @@ import java.util.List;
  * <p>A database joins and leaves the shard's digest with entries of the feed, as the catalog counts
  * it. A move changes no total of its account: the source keeps what it has counted, and the target
  * counts what happens afterward, which can take its own total below zero. So the ledger's sum is
- * right whichever of the two reports first.
+ * right whichever of the two reports first. Only the count of history moves, as each shard bounds
+ * its own.
  *
  * <pre>
  * m sequence   the number again: a move to this shard that the catalog has not ended
@@ -54,13 +57,13 @@ record MoveState(View store, int shard, ShardState state) {
     ObjectRecord record =
         ObjectRecord.newBuilder().setDatabase(database).setArrival(arrival).build();
     state.records.add(record, batch);
-    state.list(database, 1, batch);
+    state.sums.list(database, 1);
     batch.put(STATE, openKey(sequence), Longs.toByteArray(sequence));
     return record;
   }
 
   /** On the target. The parcel with the handover starts the database. */
-  void unpack(Unpack unpack, Batch batch) {
+  void unpack(long index, Unpack unpack, Batch batch) {
     long layer = unpack.getLayer();
     ObjectRecord before = state.records.get(layer).filter(ObjectRecord::hasArrival).orElse(null);
     if (before == null) {
@@ -78,7 +81,7 @@ record MoveState(View store, int shard, ShardState state) {
           .setWrites(handover.getWrites())
           .setRowsWritten(handover.getRowsWritten())
           .setRowsRead(handover.getRowsRead());
-      state.addBytes(storageBytes(handover.getVolume()), batch);
+      count(index, before.getDatabase(), handover.getVolume(), 1);
     } else {
       after.getArrivalBuilder().setProgress(parcel.getNext());
     }
@@ -86,7 +89,7 @@ record MoveState(View store, int shard, ShardState state) {
   }
 
   /** On the source, whose log thus decides between a move's freeze and its bar. */
-  void depart(Depart depart, Batch batch) {
+  void depart(long index, Depart depart, Batch batch) {
     ObjectRecord before = state.records.find(depart.getSource()).orElse(null);
     if (before == null || !mayFollow(before, depart.getDeparture())) {
       return;
@@ -97,7 +100,7 @@ record MoveState(View store, int shard, ShardState state) {
             .setRowsRead(before.getRowsRead() + depart.getRowsRead())
             .build();
     if (isFrozen(after)) {
-      state.addBytes(-storageBytes(before.getVolume()), batch);
+      count(index, before.getDatabase(), before.getVolume(), -1);
     }
     state.records.update(after, batch);
   }
@@ -113,6 +116,11 @@ record MoveState(View store, int shard, ShardState state) {
   /** On the target, with its next entry about the database after the move's start. */
   void close(long sequence, Batch batch) {
     batch.delete(STATE, openKey(sequence));
+  }
+
+  private void count(long index, Database database, Volume volume, int sign) {
+    state.sums.addBytes(sign * storageBytes(volume), 0);
+    state.addHistory(index, database, sign * History.bytes(volume));
   }
 
   private static boolean mayFollow(ObjectRecord record, Departure next) {

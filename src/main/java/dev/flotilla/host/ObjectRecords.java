@@ -7,20 +7,18 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.Key;
-import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Departure.Stage;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A data shard's databases, in a store or a snapshot of one. After the shard's number, the keys
- * are:
+ * A data shard's databases, as of the last entry applied. For its loop only. A commit changes a
+ * record in memory, and any other entry stores it at once. After the shard's number, the keys are:
  *
  * <pre>
  * d sequence       ObjectRecord
@@ -28,12 +26,45 @@ import java.util.Optional;
  * v residue        nothing: a database whose number has this residue has moved away
  * </pre>
  */
-record ObjectRecords(View view, int shard) {
+final class ObjectRecords {
   /** It bounds what moves leave behind. A shared residue costs a caller a look at the catalog. */
   private static final int VACANCY_RESIDUES = 65_521;
 
+  final StoredRecords stored;
+  private final View view;
+  private final int shard;
+  private final WriteBackCache<ObjectState> cache;
+
+  ObjectRecords(View view, int shard, IntSupplier capacity) {
+    this.view = view;
+    this.shard = shard;
+    this.stored = new StoredRecords(view, shard);
+    this.cache = new WriteBackCache<>(this::load, capacity);
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  /**
+   * It loads nothing into memory, so that reads do not crowd out the databases that are written.
+   */
   Optional<ObjectRecord> get(long sequence) {
-    return Optional.ofNullable(Records.get(view, STATE, key(sequence), ObjectRecord.parser()));
+    ObjectState object = cache.peek(sequence);
+    return object == null ? stored.get(sequence) : Optional.of(object.toRecord());
+  }
+
+  /** For the caller to change in place, and then {@link #markChanged}. */
+  @Nullable ObjectState state(long sequence) {
+    return cache.get(sequence);
+  }
+
+  void markChanged(ObjectState object) {
+    cache.markChanged(object);
+  }
+
+  void checkpoint(Batch batch) {
+    cache.checkpoint(batch);
   }
 
   /** The database that a route means, if it is here and has been born. */
@@ -53,7 +84,11 @@ record ObjectRecords(View view, int shard) {
   }
 
   private Failure absence(long sequence) {
-    if (get(sequence).filter(ObjectRecord::hasArrival).isPresent()) {
+    ObjectRecord record = get(sequence).orElse(ObjectRecord.getDefaultInstance());
+    if (record.getLost()) {
+      return lost();
+    }
+    if (record.hasArrival()) {
       return Failure.Code.UNAVAILABLE.because("the database has not arrived at this shard yet");
     }
     return view.get(STATE, vacancyKey(sequence)) == null ? notFound() : Forwarding.deletedOrMoved();
@@ -63,27 +98,16 @@ record ObjectRecords(View view, int shard) {
     batch.put(STATE, vacancyKey(sequence), new byte[0]);
   }
 
-  Optional<ObjectRecord> named(long account, String name) {
-    return Optional.ofNullable(view.get(STATE, nameKey(account, name)))
-        .flatMap(sequence -> get(Longs.fromByteArray(sequence)))
-        .filter(record -> record.hasVolume() && !isFrozen(record));
-  }
-
-  /** Up to {@code limit} records, in order of sequence number. */
-  List<ObjectRecord> after(long sequence, int limit) {
-    List<ObjectRecord> records = new ArrayList<>();
-    byte[] end = Key.after(Shard.key(shard, 'd').bytes());
-    try (View.Scan scan = view.scan(STATE, key(sequence + 1), end)) {
-      while (records.size() < limit && scan.next()) {
-        records.add(Records.parse(ObjectRecord.parser(), scan.value()));
-      }
+  /** The database that has a name. If it does not answer here, the failure says why. */
+  ObjectRecord named(long account, String name) {
+    ObjectRecord record =
+        Optional.ofNullable(view.get(STATE, nameKey(account, name)))
+            .flatMap(sequence -> get(Longs.fromByteArray(sequence)))
+            .orElseThrow(ObjectRecords::notFound);
+    if (!record.hasVolume() || isFrozen(record)) {
+      throw record.getLost() ? lost() : notFound();
     }
-    return records;
-  }
-
-  /** The copies of templates, whose negative numbers sort after every database's. */
-  List<ObjectRecord> templates() {
-    return after(Long.MAX_VALUE, Integer.MAX_VALUE);
+    return record;
   }
 
   void add(ObjectRecord record, Batch batch) {
@@ -94,13 +118,16 @@ record ObjectRecords(View view, int shard) {
   }
 
   void update(ObjectRecord record, Batch batch) {
-    batch.put(STATE, key(sequenceOf(record)), record.toByteArray());
+    ObjectState object = new ObjectState(shard, record);
+    cache.put(object.sequence, object);
+    object.store(batch);
   }
 
   void remove(ObjectRecord record, Batch batch) {
     Database database = record.getDatabase();
     batch.delete(STATE, nameKey(database.getAccount(), database.getName()));
-    batch.delete(STATE, key(sequenceOf(record)));
+    batch.delete(STATE, StoredRecords.key(shard, sequenceOf(record)));
+    cache.remove(sequenceOf(record));
   }
 
   static Failure notFound() {
@@ -108,7 +135,11 @@ record ObjectRecords(View view, int shard) {
   }
 
   static boolean isTemplate(ObjectRecord record) {
-    return sequenceOf(record) < 0;
+    return isTemplate(sequenceOf(record));
+  }
+
+  static boolean isTemplate(long sequence) {
+    return sequence < 0;
   }
 
   /** Whether a move to another shard is copying it, or has frozen it. */
@@ -124,8 +155,13 @@ record ObjectRecords(View view, int shard) {
     return record.getDatabase().getRoute().getSequence();
   }
 
-  private byte[] key(long sequence) {
-    return Shard.key(shard, 'd').int64(sequence).bytes();
+  private static Failure lost() {
+    return Failure.Code.UNAVAILABLE.because(
+        "the database's shard has lost its data; delete it to use its name again");
+  }
+
+  private @Nullable ObjectState load(long sequence) {
+    return stored.get(sequence).map(record -> new ObjectState(shard, record)).orElse(null);
   }
 
   private byte[] vacancyKey(long sequence) {

@@ -33,11 +33,7 @@ final class Packer {
     this.at = parcel.setNext(from).getNextBuilder();
     this.copy =
         new LayerCopy(
-            store,
-            state.records.shard(),
-            state.volumes.reader(layer, volume),
-            volume.getFloor(),
-            parcel);
+            store, state.records.shard(), state.volumes.reader(layer, volume), volume, parcel);
   }
 
   Parcel pack() {
@@ -75,7 +71,12 @@ final class Packer {
     if (ObjectRecords.isFrozen(record) && at.getThrough().equals(volume.getHead())) {
       parcel.setHandover(
           Handover.newBuilder()
-              .setVolume(volume.toBuilder().clearIsBranch().clearStagedParts())
+              .setVolume(
+                  volume.toBuilder()
+                      .clearIsBranch()
+                      .clearStagedParts()
+                      .clearStagedHistoryBytes()
+                      .clearRecent())
               .setWrites(record.getWrites())
               .setRowsWritten(record.getRowsWritten())
               .setRowsRead(record.getRowsRead()));

@@ -3,6 +3,8 @@ package dev.flotilla.host;
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -49,6 +51,15 @@ final class Receipts {
     byte[] stored = store.get(STATE, Shard.key(shard, 'e').bytes());
     this.age = stored == null ? PERIODS_A_DAY : Longs.fromByteArray(stored);
     loadFences();
+  }
+
+  /** The command for the last part of a commit, with its request's receipt. */
+  static ByteString attach(Receipt receipt, CommitEntry commit) {
+    return commit.commandWith(receipt.toByteArray(), !receipt.getKey().isEmpty());
+  }
+
+  static Receipt of(CommitEntry commit) {
+    return Records.parse(Receipt.parser(), commit.receipt());
   }
 
   boolean isFenced(Attempt attempt) {

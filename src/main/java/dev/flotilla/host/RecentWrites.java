@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.shard.Attempt;
@@ -21,8 +22,8 @@ final class RecentWrites {
   private static final int BLOCK_BYTES = 16 << 10;
   private static final int MAX_BYTES = 2 << 20;
 
-  /** Each receipt follows its edge, its number and its length. */
-  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  /** Each receipt follows its length. */
+  private static final int HEADER_BYTES = Integer.BYTES;
 
   private static final class Block {
     final ByteBuffer entries;
@@ -48,19 +49,19 @@ final class RecentWrites {
     this.wholeSinceNanos = clock.nanoTime();
   }
 
-  void add(Receipt receipt) {
-    byte[] encoded = receipt.toByteArray();
-    Block block = blockWithRoomFor(HEADER_BYTES + encoded.length);
-    Attempt attempt = receipt.getAttempt();
-    block.entries.putLong(attempt.getEdge()).putLong(attempt.getNumber());
-    block.entries.putInt(encoded.length).put(encoded);
+  /** Takes a {@link Receipt} as it was logged. */
+  void add(ByteString receipt) {
+    Block block = blockWithRoomFor(HEADER_BYTES + receipt.size());
+    receipt.copyTo(block.entries.putInt(receipt.size()));
     block.lastNanos = clock.nanoTime();
   }
 
   /** From the attempt's last receipt, if it has any here. */
   Settlement settle(Attempt attempt) {
+    // The attempt is a receipt's first field, so a search compares bytes and parses nothing.
+    byte[] start = Receipt.newBuilder().setAttempt(attempt).build().toByteArray();
     for (Block block : blocks.reversed()) {
-      byte[] found = lastIn(block.entries.duplicate().flip(), attempt);
+      byte[] found = lastIn(block.entries.duplicate().flip(), start);
       if (found.length > 0) {
         return Settlement.newBuilder().setApplied(Records.parse(Receipt.parser(), found)).build();
       }
@@ -83,17 +84,17 @@ final class RecentWrites {
     return blocks.getLast();
   }
 
-  private static byte[] lastIn(ByteBuffer entries, Attempt attempt) {
+  private static byte[] lastIn(ByteBuffer entries, byte[] start) {
     byte[] found = {};
+    ByteBuffer wanted = ByteBuffer.wrap(start);
     while (entries.hasRemaining()) {
-      long edge = entries.getLong();
-      long number = entries.getLong();
-      int end = entries.getInt() + entries.position();
-      if (edge == attempt.getEdge() && number == attempt.getNumber()) {
-        found = new byte[end - entries.position()];
-        entries.get(found);
+      int length = entries.getInt();
+      int at = entries.position();
+      if (entries.slice(at, Math.min(length, start.length)).equals(wanted)) {
+        found = new byte[length];
+        entries.get(at, found);
       }
-      entries.position(end);
+      entries.position(at + length);
     }
     return found;
   }

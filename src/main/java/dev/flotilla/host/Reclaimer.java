@@ -70,7 +70,7 @@ final class Reclaimer {
     return context
         .offload(() -> findGarbage(from))
         .thenCompose(found -> {
-          if (leadership.hasEnded() || found.garbage().getKeysCount() == 0) {
+          if (leadership.hasEnded() || found.garbage().getSerializedSize() == 0) {
             return goOn(found);
           }
           return shard
@@ -91,7 +91,7 @@ final class Reclaimer {
   private GarbageFinder.Result findGarbage(Position from) {
     int number = shard.replica().shard();
     try (Store.Snapshot snapshot = context.store().snapshot()) {
-      ObjectRecords records = new ObjectRecords(snapshot, number);
+      StoredRecords records = new StoredRecords(snapshot, number);
       return new GarbageFinder(
               snapshot, number, layer -> records.get(layer).map(ObjectRecord::getVolume))
           .find(from);
@@ -101,7 +101,7 @@ final class Reclaimer {
   private CompletableFuture<Void> sweep() {
     long after = sweptUpTo;
     return context
-        .offload(() -> shard.state.records.after(after, SWEPT_PER_TICK))
+        .offload(() -> shard.state.records.stored.after(after, SWEPT_PER_TICK))
         .thenCompose(records -> {
           sweptUpTo = records.size() < SWEPT_PER_TICK ? 0 : sequenceOf(records.getLast());
           leadership.load.onSwept(records);
@@ -148,7 +148,8 @@ final class Reclaimer {
         shard
             .state
             .volumes
-            .revisionAt(layer, volume, now - period)
+            .history(layer, volume)
+            .at(now - period)
             .ifPresent(at -> floors.put(layer, at));
       }
     }
@@ -159,7 +160,8 @@ final class Reclaimer {
     return shard
         .state
         .volumes
-        .revisionAt(layer, volume, timeMillis)
+        .history(layer, volume)
+        .at(timeMillis)
         .filter(at -> at.getVersion() > volume.getFloor().getVersion())
         .isPresent();
   }

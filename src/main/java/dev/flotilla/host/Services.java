@@ -7,10 +7,12 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 
 /**
  * What a host's data shards share.
  *
+ * @param cachedRecords how many records each may keep in memory
  * @param rebuild discards this node's copy of a shard, and fetches it again from a peer
  */
 record Services(
@@ -22,4 +24,5 @@ record Services(
     Meter meter,
     Retention retention,
     Quarantine quarantine,
+    IntSupplier cachedRecords,
     IntConsumer rebuild) {}

@@ -1,14 +1,12 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.storage.Space.STATE;
-import static java.util.Objects.requireNonNullElse;
-
-import dev.flotilla.catalog.Digests;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
+import dev.flotilla.pages.VolumeState;
 import dev.flotilla.pages.Volumes;
-import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Seed;
@@ -16,35 +14,32 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.RowsRead;
-import dev.flotilla.wire.host.Summary;
-import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
-import dev.flotilla.wire.shard.Receipt;
-import dev.flotilla.wire.shard.Usage;
-import dev.flotilla.wire.usage.Total;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * What a data shard replicates, and how each log entry changes it. Nothing here depends on which
- * replica runs it, so replicas hold the same bytes.
+ * replica runs it, so replicas hold the same bytes after a {@link #checkpoint} at the same entry.
+ *
+ * <p>A commit puts only its pages. Heads, counts and sums change in memory until the checkpoint.
  */
 final class ShardState {
   /** Hears of changes as they are applied, before they reach the store. */
   interface Listener {
-    void onTotal(Total total);
+    void onTotal(Totals.Running total);
 
-    void onCommit(Commit commit, Receipt receipt);
-
-    void onReceipt(Receipt receipt);
+    void onCommit(CommitEntry commit);
 
     void onChanged(Database database);
 
     void onDeleted(ObjectRecord last);
 
     /** A commit did not follow on from its database's head, and was left out. */
-    void onRejected(Commit commit);
+    void onRejected(CommitEntry commit);
 
     void onGarbage();
   }
@@ -52,32 +47,35 @@ final class ShardState {
   final ObjectRecords records;
   final Volumes volumes;
   final Totals totals;
+  final ShardSums sums;
   final Receipts receipts;
   final MoveState moves;
-
-  private final byte[] summaryKey;
   private final Listener listener;
-  private Summary summary;
 
-  ShardState(View store, int shard, Listener listener) {
-    this.records = new ObjectRecords(store, shard);
+  /** {@code capacity} is how many unchanged records, and totals, to keep in memory. */
+  ShardState(View store, int shard, IntSupplier capacity, Listener listener) {
+    this.records = new ObjectRecords(store, shard, capacity);
     this.volumes = new Volumes(store, shard);
-    this.totals = new Totals(store, shard);
+    this.totals = new Totals(store, shard, capacity);
+    this.sums = new ShardSums(store, shard);
     this.receipts = new Receipts(store, shard);
     this.moves = new MoveState(store, shard, this);
     this.listener = listener;
-    this.summaryKey = Shard.key(shard, 's').bytes();
-    this.summary =
-        requireNonNullElse(
-            Records.get(store, STATE, summaryKey, Summary.parser()), Summary.getDefaultInstance());
   }
 
-  Summary summary() {
-    return summary;
+  SummaryOrBuilder summary() {
+    return sums.get();
   }
 
   static long storageBytes(Volume volume) {
     return (long) volume.getHead().getPagesInUse() * Page.BYTES;
+  }
+
+  /** Stores what has changed in memory. */
+  void checkpoint(Batch batch) {
+    records.checkpoint(batch);
+    totals.checkpoint(batch);
+    sums.checkpoint(batch);
   }
 
   void create(long index, Database database, Batch batch) {
@@ -88,21 +86,19 @@ final class ShardState {
       record.setVolume(Volumes.empty(database.getCreatedAtMillis()));
     }
     if (!record.hasVolume()) {
-      summary = summary.toBuilder().addUnborn(database).build();
+      sums.addUnborn(database);
     }
-    records.add(record.build(), batch);
-    list(database, 1, batch);
-    charge(index, database, 1, storageBytes(record.getVolume()), batch);
+    add(index, record.build(), batch);
   }
 
   /**
-   * Makes the object of a live database, if it has none. While pages of the lost one remain it is
-   * left missing, because they would show through the new one's.
+   * Notes a live database that has no record here. What it held is not known, so it answers only
+   * that it is lost, until it is deleted. Any pages of it stay until then.
    */
-  void restore(long index, Database database, Batch batch) {
-    long sequence = database.getRoute().getSequence();
-    if (records.get(sequence).isEmpty() && !volumes.hasPages(sequence)) {
-      create(index, database, batch);
+  void markLost(long index, Database database, Batch batch) {
+    if (records.state(database.getRoute().getSequence()) == null) {
+      sums.addLost(1);
+      add(index, ObjectRecord.newBuilder().setDatabase(database).setLost(true).build(), batch);
     }
   }
 
@@ -119,34 +115,73 @@ final class ShardState {
     if (record == null) {
       return;
     }
-    if (!record.hasVolume()) {
-      var others =
-          summary.getUnbornList().stream().filter(it -> !it.getRoute().equals(database.getRoute()));
-      summary = summary.toBuilder().clearUnborn().addAllUnborn(others.toList()).build();
+    if (record.getLost()) {
+      sums.addLost(-1);
+    } else if (!record.hasVolume()) {
+      sums.removeUnborn(database.getRoute());
     }
     drop(index, record, batch);
-    list(database, -1, batch);
+    sums.list(database, -1);
     if (!record.hasArrival() && !ObjectRecords.isFrozen(record)) {
-      charge(index, database, -1, -storageBytes(record.getVolume()), batch);
+      Volume volume = record.getVolume();
+      charge(index, database, -1, -storageBytes(volume), -History.bytes(volume));
     }
     listener.onDeleted(record);
   }
 
+  void commit(long index, CommitEntry commit, Batch batch) {
+    ObjectState object = records.state(commit.layer());
+    VolumeState volume = object == null || object.isFrozen() ? null : object.volume;
+    if (object == null || volume == null || !volume.isContinuedBy(commit)) {
+      listener.onRejected(commit);
+      return;
+    }
+    long storageBefore = volume.storageBytes();
+    long historyBefore = volume.historyBytes();
+    volumes.commit(volume, commit, batch);
+    records.markChanged(object);
+    if (!commit.hasMore() && !ObjectRecords.isTemplate(object.sequence)) {
+      object.writes++;
+      object.rowsWritten += commit.rowsWritten();
+      Totals.Running total = totals.change(index, object.account, object.ledgerShard);
+      total.writes++;
+      total.rowsWritten += commit.rowsWritten();
+      grow(total, volume.storageBytes() - storageBefore, volume.historyBytes() - historyBefore);
+    }
+    if (commit.isKeyed()) {
+      receipts.keep(commit.layer(), Receipts.of(commit), batch);
+    }
+    listener.onCommit(commit);
+  }
+
   void apply(long index, DataCommand command, Batch batch) {
     switch (command.getKindCase()) {
-      case COMMIT -> commit(index, command, batch);
+      case COMMIT -> commit(index, convert(command), batch);
       case FENCE -> receipts.fence(command.getFence(), batch);
       case OLDER -> receipts.growOlder(batch);
-      case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
+      case ROWS_READ -> addRowsRead(index, command.getRowsRead());
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
       case DROP_TEMPLATE ->
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
-      case DEPART -> moves.depart(command.getDepart(), batch);
-      case UNPACK -> moves.unpack(command.getUnpack(), batch);
+      case DEPART -> moves.depart(index, command.getDepart(), batch);
+      case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
+  }
+
+  private static CommitEntry convert(DataCommand format1) {
+    CommitEntry commit = CommitWriter.convert(format1.getCommit());
+    return format1.hasReceipt()
+        ? new CommitEntry(Receipts.attach(format1.getReceipt(), commit))
+        : commit;
+  }
+
+  private void add(long index, ObjectRecord record, Batch batch) {
+    records.add(record, batch);
+    sums.list(record.getDatabase(), 1);
+    charge(index, record.getDatabase(), 1, storageBytes(record.getVolume()), 0);
   }
 
   /** Empty if the source has been deleted, or has given up that revision. */
@@ -175,112 +210,52 @@ final class ShardState {
     listener.onGarbage();
   }
 
-  private void commit(long index, DataCommand command, Batch batch) {
-    Commit commit = command.getCommit();
-    ObjectRecord before = records.get(commit.getLayer()).orElse(null);
-    if (before == null
-        || ObjectRecords.isFrozen(before)
-        || !Volumes.continues(before.getVolume(), commit)) {
-      listener.onRejected(commit);
-      return;
-    }
-    Volume volume = volumes.commit(before.getVolume(), commit, batch);
-    ObjectRecord.Builder after = before.toBuilder().setVolume(volume);
-    if (!commit.getMore() && !ObjectRecords.isTemplate(before)) {
-      long rows = commit.getRowsWritten();
-      long grown = storageBytes(volume) - storageBytes(before.getVolume());
-      after.setWrites(before.getWrites() + 1).setRowsWritten(before.getRowsWritten() + rows);
-      changeTotal(
-          index,
-          before.getDatabase(),
-          usage ->
-              usage
-                  .setWrites(usage.getWrites() + 1)
-                  .setRowsWritten(usage.getRowsWritten() + rows)
-                  .setStorageBytes(usage.getStorageBytes() + grown),
-          batch);
-      if (grown != 0) {
-        storeSummary(summary.toBuilder().setBytes(summary.getBytes() + grown), batch);
-      }
-    }
-    records.update(after.build(), batch);
-    listener.onCommit(commit, command.getReceipt());
-    if (command.hasReceipt()) {
-      listener.onReceipt(command.getReceipt());
-      if (!command.getReceipt().getKey().isEmpty()) {
-        receipts.keep(commit.getLayer(), command.getReceipt(), batch);
-      }
-    }
-  }
-
-  private void addRowsRead(long index, RowsRead read, Batch batch) {
+  private void addRowsRead(long index, RowsRead read) {
     for (RowsRead.OfAccount account : read.getAccountsList()) {
-      listener.onTotal(
-          totals.change(
-              index,
-              account.getAccount(),
-              account.getLedgerShard(),
-              usage -> usage.setRowsRead(usage.getRowsRead() + account.getRows()),
-              batch));
+      Totals.Running total = totals.change(index, account.getAccount(), account.getLedgerShard());
+      total.rowsRead += account.getRows();
+      listener.onTotal(total);
     }
-    read.getDatabasesMap()
-        .forEach((sequence, rows) ->
-            records
-                .get(sequence)
-                .map(record -> record.toBuilder().setRowsRead(record.getRowsRead() + rows))
-                .ifPresent(record -> records.update(record.build(), batch)));
+    for (Map.Entry<Long, Long> rows : read.getDatabasesMap().entrySet()) {
+      ObjectState object = records.state(rows.getKey());
+      if (object != null) {
+        object.rowsRead += rows.getValue();
+        records.markChanged(object);
+      }
+    }
   }
 
   private void expire(long index, Expiry expiry, Batch batch) {
-    expiry
-        .getFloorsMap()
-        .forEach((sequence, floor) ->
-            records
-                .get(sequence)
-                .filter(record -> !ObjectRecords.isLeaving(record))
-                .ifPresent(record -> {
-                  Volume volume = volumes.expire(index, sequence, record.getVolume(), floor, batch);
-                  records.update(record.toBuilder().setVolume(volume).build(), batch);
-                }));
+    for (Map.Entry<Long, Revision> floor : expiry.getFloorsMap().entrySet()) {
+      ObjectRecord record = records.get(floor.getKey()).orElse(null);
+      if (record != null && !ObjectRecords.isLeaving(record)) {
+        Volume before = record.getVolume();
+        Volume after = volumes.expire(index, floor.getKey(), before, floor.getValue(), batch);
+        records.update(record.toBuilder().setVolume(after).build(), batch);
+        addHistory(index, record.getDatabase(), History.bytes(after) - History.bytes(before));
+      }
+    }
     listener.onGarbage();
   }
 
-  /** Counts a database in or out of what the catalog expects here. */
-  void list(Database database, int databases, Batch batch) {
-    storeSummary(
-        summary.toBuilder()
-            .setDigest(summary.getDigest() ^ Digests.of(database.getRoute()))
-            .setDatabases(summary.getDatabases() + databases),
-        batch);
-  }
-
-  void addBytes(long bytes, Batch batch) {
+  void addHistory(long index, Database database, long bytes) {
     if (bytes != 0) {
-      storeSummary(summary.toBuilder().setBytes(summary.getBytes() + bytes), batch);
+      charge(index, database, 0, 0, bytes);
     }
   }
 
-  /** Counts a database in or out of its account's usage. */
-  private void charge(long index, Database database, int databases, long bytes, Batch batch) {
-    addBytes(bytes, batch);
-    changeTotal(
-        index,
-        database,
-        usage ->
-            usage
-                .setDatabases(usage.getDatabases() + databases)
-                .setStorageBytes(usage.getStorageBytes() + bytes),
-        batch);
+  /** Counts a database, or some of its bytes, in or out of its account's usage. */
+  private void charge(
+      long index, Database database, int databases, long storageBytes, long historyBytes) {
+    Totals.Running total = totals.change(index, database.getAccount(), database.getLedgerShard());
+    total.databases += databases;
+    grow(total, storageBytes, historyBytes);
   }
 
-  private void changeTotal(
-      long index, Database database, Consumer<Usage.Builder> change, Batch batch) {
-    listener.onTotal(
-        totals.change(index, database.getAccount(), database.getLedgerShard(), change, batch));
-  }
-
-  private void storeSummary(Summary.Builder changed, Batch batch) {
-    summary = changed.build();
-    batch.put(STATE, summaryKey, summary.toByteArray());
+  private void grow(Totals.Running total, long storageBytes, long historyBytes) {
+    total.storageBytes += storageBytes;
+    total.historyBytes += historyBytes;
+    sums.addBytes(storageBytes, historyBytes);
+    listener.onTotal(total);
   }
 }

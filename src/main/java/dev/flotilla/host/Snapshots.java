@@ -5,6 +5,7 @@ import static dev.flotilla.host.ObjectRecords.sequenceOf;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
@@ -97,15 +98,14 @@ final class Snapshots {
   private Revision revisionAt(ObjectRecord record, long atMillis) {
     Volume volume = record.getVolume();
     long now = context.loop().wallMillis();
-    if (shard.state.volumes.isInDoubt(sequenceOf(record), volume, atMillis, now)) {
+    History history = shard.state.volumes.history(sequenceOf(record), volume);
+    if (history.isInDoubt(atMillis, now)) {
       throw Code.BAD_REQUEST.because(
           "a clock jumped, so it is not known which writes to %s came before %s"
               .formatted(record.getDatabase().getName(), Instant.ofEpochMilli(atMillis)));
     }
-    return shard
-        .state
-        .volumes
-        .revisionAt(sequenceOf(record), volume, atMillis)
+    return history
+        .at(atMillis)
         .orElseThrow(() ->
             Code.BAD_REQUEST.because(
                 "the history of %s starts at %s"
@@ -129,8 +129,8 @@ final class Snapshots {
   private static Pages pagesOf(PageReader reader, ReadPages request) {
     long version = request.getSnapshot().getRevision().getVersion();
     ByteBuffer bytes = ByteBuffer.allocate(request.getCount() * Page.BYTES);
-    for (int number = request.getFirst(); bytes.hasRemaining(); number++) {
-      bytes.put(reader.read(number, version).bytes());
+    for (Page page : reader.read(request.getFirst(), request.getCount(), version)) {
+      bytes.put(page.bytes());
     }
     return Pages.newBuilder().setBytes(UnsafeByteOperations.unsafeWrap(bytes.array())).build();
   }

@@ -50,7 +50,7 @@ final class Templates {
     this.shards = services.shards();
     this.shard = shard;
     this.leadership = leadership;
-    for (ObjectRecord record : shard.state.records.templates()) {
+    for (ObjectRecord record : shard.state.records.stored.templates()) {
       touch(sequenceOf(record));
     }
   }

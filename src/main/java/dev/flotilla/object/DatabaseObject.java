@@ -214,7 +214,7 @@ public final class DatabaseObject {
     }
     Request request = turn.request();
     if (!turn.commits().isEmpty()) {
-      long first = turn.commits().getFirst().getRevision().getVersion();
+      long first = turn.commits().getFirst().version();
       request.firstCommit = Math.min(request.firstCommit, first);
       gate.submit(Proposal.of(turn));
     }

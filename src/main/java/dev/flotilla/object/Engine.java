@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.object.Turn.After;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Configuration;
-import dev.flotilla.wire.pages.Commit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,7 +49,7 @@ final class Engine {
 
   // What the current turn has done.
   private Workers.Pace pace = Workers.Pace.FREE;
-  private List<Commit> commits = List.of();
+  private List<CommitEntry> commits = List.of();
   private @Nullable DamagedPageException damage;
 
   // The loop reads the first of these and writes the second.
@@ -137,7 +137,8 @@ final class Engine {
   }
 
   void commit(SortedMap<Integer, byte[]> written, int pageCount, long rows) {
-    List<Commit> parts = pages.commit(written, pageCount, rows, node.context.loop().wallMillis());
+    List<CommitEntry> parts =
+        pages.commit(written, pageCount, rows, node.context.loop().wallMillis());
     if (commits.isEmpty()) {
       commits = new ArrayList<>(parts.size());
     }

@@ -1,6 +1,6 @@
 package dev.flotilla.object;
 
-import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.pages.CommitEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -36,11 +36,11 @@ final class OutputGate {
     }
 
     /** The engine counts its own commits, as it may ask for room before the loop has seen them. */
-    void expect(Commit commit) {
+    void expect(CommitEntry commit) {
       backlog.addAndGet(weight(commit));
     }
 
-    private void remove(Commit commit) {
+    private void remove(CommitEntry commit) {
       backlog.addAndGet(-weight(commit));
       nodeBacklog.addAndGet(-weight(commit));
     }
@@ -100,8 +100,8 @@ final class OutputGate {
   private void send() {
     while (!unsent.isEmpty() && bytesInLog < WINDOW_BYTES) {
       Proposal proposal = unsent.removeFirst();
-      Commit commit = proposal.commit();
-      bytesInLog += commit.getSerializedSize();
+      CommitEntry commit = proposal.commit();
+      bytesInLog += commit.size();
       home.replicate(proposal).whenComplete((_, lost) -> onSettled(commit, lost == null));
     }
   }
@@ -109,16 +109,16 @@ final class OutputGate {
   /**
    * A commit that is lost needs nothing here: the shard has been deposed, and stops its objects.
    */
-  private void onSettled(Commit commit, boolean stored) {
-    bytesInLog -= commit.getSerializedSize();
+  private void onSettled(CommitEntry commit, boolean stored) {
+    bytesInLog -= commit.size();
     progress.remove(commit);
     if (closed) {
       if (bytesInLog == 0) {
         whenDrained.run();
       }
     } else if (stored) {
-      if (!commit.getMore()) {
-        unstored.markStored(commit.getRevision().getVersion());
+      if (!commit.hasMore()) {
+        unstored.markStored(commit.version());
       }
       while (!held.isEmpty() && held.getFirst().version() <= unstored.storedVersion()) {
         held.removeFirst().release().run();
@@ -131,7 +131,7 @@ final class OutputGate {
    * The working copy holds whole pages until their commit is stored, however small the deltas. A
    * commit that changes rows but no page still takes a log entry, so it weighs as one page.
    */
-  private static long weight(Commit commit) {
-    return (long) Math.max(1, commit.getPagesCount()) * Connection.PAGE_BYTES;
+  private static long weight(CommitEntry commit) {
+    return (long) Math.max(1, commit.pages()) * Connection.PAGE_BYTES;
   }
 }

@@ -1,6 +1,6 @@
 package dev.flotilla.object;
 
-import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Receipt;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One log entry of an object's. The last part of each commit has a receipt, so that the shard can
  * tell from its log alone whether a request wrote.
  */
-public record Proposal(Commit commit, @Nullable Receipt receipt) {
+public record Proposal(CommitEntry commit, @Nullable Receipt receipt) {
   /** A larger answer is not kept, and a repeat learns only that the request was applied. */
   private static final int MAX_ANSWER_BYTES = 64 << 10;
 
@@ -25,7 +25,7 @@ public record Proposal(Commit commit, @Nullable Receipt receipt) {
     Receipt.Builder receipt =
         Receipt.newBuilder().setAttempt(query.getAttempt()).setKey(query.getIdempotencyKey());
     List<Proposal> proposals = new ArrayList<>(turn.commits().size());
-    for (Commit commit : turn.commits()) {
+    for (CommitEntry commit : turn.commits()) {
       boolean last = proposals.size() == turn.commits().size() - 1;
       if (last && turn.outcome() instanceof Turn.Finished finished) {
         Answer answer = answerOf(finished);
@@ -33,7 +33,7 @@ public record Proposal(Commit commit, @Nullable Receipt receipt) {
           receipt.setAnswer(answer.toByteString());
         }
       }
-      proposals.add(new Proposal(commit, commit.getMore() ? null : receipt.build()));
+      proposals.add(new Proposal(commit, commit.hasMore() ? null : receipt.build()));
     }
     return proposals;
   }

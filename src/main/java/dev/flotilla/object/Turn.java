@@ -1,9 +1,9 @@
 package dev.flotilla.object;
 
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.hrana.StreamResult;
-import dev.flotilla.wire.pages.Commit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Turn(
     Request request,
-    List<Commit> commits,
+    List<CommitEntry> commits,
     long headVersion,
     Outcome outcome,
     @Nullable DamagedPageException damage) {

@@ -2,13 +2,11 @@ package dev.flotilla.object;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import dev.flotilla.consensus.Replica;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
-import dev.flotilla.pages.Volumes;
-import dev.flotilla.wire.pages.Commit;
-import dev.flotilla.wire.pages.PageChange;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -17,14 +15,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A database's pages as its leader sees them: what the store holds, under the commits that are
  * still being replicated. It belongs to the object's engine.
  */
 final class WorkingCopy {
-  private static final int PART_BYTES = Replica.MAX_COMMAND_BYTES / 2;
+  private static final ThreadLocal<CommitWriter> WRITERS =
+      ThreadLocal.withInitial(CommitWriter::new);
   private static final byte[] ZEROS = new byte[Page.BYTES];
 
   private static final byte[] UNKNOWN = {};
@@ -76,40 +74,38 @@ final class WorkingCopy {
   }
 
   /** Moves the head on, and gives the log entries that do the same on every replica. */
-  List<Commit> commit(
+  List<CommitEntry> commit(
       SortedMap<Integer, byte[]> written, int pageCount, long rows, long nowMillis) {
-    long version = head.getVersion() + 1;
+    byte[] first = pageCount == 0 ? ZEROS : written.get(1);
+    int freePages = Header.freePages(first != null ? first : stored(1, head.getVersion()).bytes());
+    Revision next = CommitWriter.next(head, pageCount, pageCount - freePages, nowMillis);
+    long version = next.getVersion();
+    CommitWriter writer = WRITERS.get();
+    writer.begin(reader, next, nowMillis);
     Map<Integer, Page> pages = new HashMap<>();
-    List<PageChange> changes = new ArrayList<>();
+    List<CommitEntry> parts = new ArrayList<>(1);
     for (var entry : written.headMap(head.getPageCount() + 1).entrySet()) {
       int number = entry.getKey();
       Page before = stored(number, head.getVersion());
       byte[] after = toStore(number, entry.getValue(), version);
       if (!Arrays.equals(before.bytes(), after)) {
-        changes.add(rewrite(number, before, after, pages));
+        pages.put(number, withRoom(writer, parts).add(number, before, after));
       }
     }
     // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
     // damage, and so that nothing shows through from before the file was last shortened.
     for (int number = head.getPageCount() + 1; number <= pageCount; number++) {
       byte[] bytes = toStore(number, written.getOrDefault(number, ZEROS), version);
-      changes.add(rewrite(number, null, bytes, pages));
+      pages.put(number, withRoom(writer, parts).add(number, null, bytes));
     }
-    byte[] first = pageCount == 0 ? ZEROS : written.get(1);
-    int freePages = Header.freePages(first != null ? first : stored(1, head.getVersion()).bytes());
+    parts.add(writer.end(rows));
 
     // Nothing has changed up to here, so a damaged page has left the copy as it was.
-    Commit.Builder commit = Commit.newBuilder().setLayer(reader.layer()).setFamily(reader.family());
-    commit
-        .getRevisionBuilder()
-        .setVersion(version)
-        .setPageCount(pageCount)
-        .setPagesInUse(pageCount - freePages);
-    head = Volumes.stamp(commit, head, nowMillis).getRevision();
+    head = next;
     header = written.containsKey(1) ? Arrays.copyOf(written.get(1), Header.END) : UNKNOWN;
     unstored.add(version, pages);
     pages.forEach((number, page) -> cache.put(owner, number, page));
-    return split(commit, changes, rows);
+    return parts;
   }
 
   private Page load(int number, long version) {
@@ -132,26 +128,10 @@ final class WorkingCopy {
     return number == 1 ? Header.addToCounters(page, -version) : page;
   }
 
-  private PageChange rewrite(
-      int number, @Nullable Page before, byte[] bytes, Map<Integer, Page> into) {
-    Page.Rewrite rewrite = Page.rewrite(number, before, head.getVersion() + 1, bytes);
-    into.put(number, rewrite.page());
-    return rewrite.change();
-  }
-
-  private static List<Commit> split(Commit.Builder part, List<PageChange> changes, long rows) {
-    List<Commit> parts = new ArrayList<>(1);
-    int bytes = 0;
-    for (PageChange change : changes) {
-      if (bytes >= PART_BYTES) {
-        parts.add(part.setMore(true).build());
-        part.clearPages().setPart(parts.size());
-        bytes = 0;
-      }
-      part.addPages(change);
-      bytes += change.getSerializedSize();
+  private static CommitWriter withRoom(CommitWriter writer, List<CommitEntry> parts) {
+    if (writer.isFull()) {
+      parts.add(writer.endPart());
     }
-    parts.add(part.setMore(false).setRowsWritten(rows).build());
-    return parts;
+    return writer;
   }
 }

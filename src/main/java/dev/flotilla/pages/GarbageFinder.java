@@ -1,9 +1,9 @@
 package dev.flotilla.pages;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static dev.flotilla.storage.Space.STATE;
 import static java.util.Comparator.comparingLong;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
@@ -11,6 +11,8 @@ import dev.flotilla.wire.pages.Ancestry;
 import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -24,8 +26,15 @@ import java.util.function.LongFunction;
  * store is garbage for good.
  */
 public final class GarbageFinder {
-  /** The keys that one pass removes or looks at. It keeps the result within one log entry. */
-  private static final int MAX_STEPS = 8_192;
+  /** The keys that one pass removes or looks at. Applying the result takes about a millisecond. */
+  private static final int MAX_STEPS = 1_024;
+
+  /**
+   * A longer run is removed as a range, which costs little to apply but slows reads for a while.
+   */
+  private static final int MAX_RUN = 256;
+
+  private static final int RANGE_STEPS = 16;
 
   /** Where a pass starts: a place in the queue of visits, and a page of that visit's layer. */
   public record Position(byte[] visit, int page) {
@@ -84,28 +93,34 @@ public final class GarbageFinder {
     needed.removeIf(revision -> revision.getVersion() > newest);
     needed.sort(comparingLong(Revision::getVersion).reversed());
 
+    boolean isRoot = layer == family;
+    if (isRoot && needed.isEmpty()) {
+      removeAll(keys.records(family));
+      removeAll(keys.written(layer));
+      removeAll(keys.history(layer));
+      return true;
+    }
     Optional<Lineage.Heir> heir = floor.isEmpty() ? lineage.soleHeirOf(layer) : Optional.empty();
     int firstPage = page;
-    byte[] allPages = keys.written(layer);
-    try (View.Scan pages = snapshot.scan(STATE, keys.written(layer, page), Key.after(allPages))) {
-      while (pages.next()) {
-        page = PageKeys.pageOfWritten(pages.key());
+    try (WrittenPages pages = new WrittenPages(snapshot, keys, family, layer);
+        View.Scan records = snapshot.scanPrefix(STATE, keys.records(family))) {
+      for (int next = pages.from(page); next != WrittenPages.NONE; next = pages.from(page + 1)) {
+        page = next;
         List<Revision> readers =
             heir.isEmpty() || heir.get().reads(layer, page) ? needed : List.of();
-        if (!prunePage(family, layer, newest, readers)) {
+        if (isFull() || !prunePage(records, family, layer, newest, readers)) {
           return false;
         }
-        if (readers.isEmpty()) {
-          remove(pages.key());
+        if (readers.isEmpty() && !isRoot) {
+          remove(keys.written(layer, page));
         }
-        page++;
       }
     }
-    byte[] history = keys.history(layer);
-    if (!removeRange(
-        floor.map(at -> keys.history(layer, at)).orElse(history), Key.after(history))) {
-      return false;
+    if (isRoot) {
+      removeAll(keys.written(layer));
     }
+    floor.ifPresentOrElse(at -> pruneHistory(layer, at), () -> removeAll(keys.history(layer)));
+
     // If the layer was deleted during this visit, the delete's own visit still needs its ancestry.
     if (needed.isEmpty() && ancestry != null && !hasPagesBefore(layer, firstPage)) {
       leaveSource(layer, ancestry);
@@ -122,27 +137,48 @@ public final class GarbageFinder {
   }
 
   /** Removes the page's records, up to {@code newest}, that no needed revision is made of. */
-  private boolean prunePage(long family, long layer, long newest, List<Revision> needed) {
-    byte[] from = keys.record(family, page, layer, newest);
-    try (View.Scan records =
-        snapshot.scan(STATE, from, Key.after(keys.records(family, page, layer)))) {
-      int passed = 0;
-      boolean inChain = false;
-      while (!isFull() && records.next()) {
-        byte[] key = records.key();
-        long version = PageKeys.versionOfRecord(key);
-        for (; passed < needed.size() && needed.get(passed).getVersion() >= version; passed++) {
-          inChain |= page <= needed.get(passed).getPageCount();
-        }
-        if (inChain) {
-          inChain = !PageCodec.isImage(records.value());
-        } else {
-          remove(key);
+  private boolean prunePage(
+      View.Scan records, long family, long layer, long newest, List<Revision> needed) {
+    byte[] end = Key.after(keys.records(family, page, layer));
+    int passed = 0;
+    boolean inChain = false;
+    steps++;
+    for (boolean more = records.seek(keys.record(family, page, layer, newest));
+        more && isBefore(records.key(), end);
+        more = records.next()) {
+      if (passed == needed.size() && !inChain) {
+        removeRest(records, end);
+        break;
+      }
+      long version = PageKeys.versionOfRecord(records.key());
+      for (; passed < needed.size() && needed.get(passed).getVersion() >= version; passed++) {
+        inChain |= page <= needed.get(passed).getPageCount();
+      }
+      if (inChain) {
+        inChain = !PageCodec.isImage(records.value());
+      } else {
+        remove(records.key());
+        if (isFull()) {
+          return false;
         }
       }
     }
-    steps++;
-    return !isFull();
+    return true;
+  }
+
+  /** Removes the records that hold no revision above the floor. */
+  private void pruneHistory(long layer, Revision floor) {
+    byte[] end = Key.after(keys.history(layer));
+    try (View.Scan scan = snapshot.scan(STATE, keys.history(layer, floor), end)) {
+      boolean more = scan.next();
+      if (more
+          && PackedRevisions.unpack(scan.value()).getLast().getVersion() > floor.getVersion()) {
+        more = scan.next();
+      }
+      if (more) {
+        removeRest(scan, end);
+      }
+    }
   }
 
   /** The source no longer has to keep the revision that this layer left from. */
@@ -160,17 +196,38 @@ public final class GarbageFinder {
     }
   }
 
-  private boolean removeRange(byte[] from, byte[] until) {
-    try (View.Scan scan = snapshot.scan(STATE, from, until)) {
-      while (!isFull() && scan.next()) {
-        remove(scan.key());
+  private void removeAll(byte[] prefix) {
+    try (View.Scan scan = snapshot.scanPrefix(STATE, prefix)) {
+      if (scan.next()) {
+        removeRest(scan, Key.after(prefix));
       }
     }
-    return !isFull();
+  }
+
+  /** Removes the scan's key and all the later ones before {@code end}. */
+  private void removeRest(View.Scan scan, byte[] end) {
+    List<byte[]> run = new ArrayList<>();
+    do {
+      byte[] key = scan.key();
+      if (!isBefore(key, end)) {
+        break;
+      }
+      run.add(key);
+    } while (run.size() <= MAX_RUN && scan.next());
+    if (run.size() > MAX_RUN) {
+      garbage.addRangesBuilder().setFrom(unsafeWrap(run.getFirst())).setUntil(unsafeWrap(end));
+      steps += RANGE_STEPS;
+    } else {
+      run.forEach(this::remove);
+    }
+  }
+
+  private static boolean isBefore(byte[] key, byte[] end) {
+    return Arrays.compareUnsigned(key, end) < 0;
   }
 
   private void remove(byte[] key) {
-    garbage.addKeys(UnsafeByteOperations.unsafeWrap(key));
+    garbage.addKeys(unsafeWrap(key));
     steps++;
   }
 

@@ -6,13 +6,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.move.PageRecord;
 import dev.flotilla.wire.move.Parcel;
 import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
 import java.util.NavigableSet;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +30,13 @@ public final class LayerCopy {
   /** What it costs to look at an item, as a number of bytes. It bounds the time for a parcel. */
   private static final int ITEM_COST = 128;
 
-  private static final int NO_PAGE = 0;
+  private static final int NO_PAGE = WrittenPages.NONE;
   private static final byte[] NOTHING = {};
 
   private final View store;
   private final PageKeys keys;
   private final PageReader reader;
+  private final History history;
   private final Revision floor;
   private final Parcel.Builder parcel;
   private final Progress.Builder at;
@@ -42,14 +44,19 @@ public final class LayerCopy {
   private int room = PARCEL_BYTES;
 
   /** Packing moves the parcel's {@code next} on, which says where to start. */
-  public LayerCopy(
-      View store, int shard, PageReader reader, Revision floor, Parcel.Builder parcel) {
+  public LayerCopy(View store, int shard, PageReader reader, Volume volume, Parcel.Builder parcel) {
     this.store = store;
     this.keys = new PageKeys(shard);
     this.reader = reader;
-    this.floor = floor;
+    this.history = new History(store, keys, reader.layer(), volume);
+    this.floor = volume.getFloor();
     this.parcel = parcel;
     this.at = parcel.getNextBuilder();
+  }
+
+  /** About what a commit takes of a parcel. */
+  public static int costOf(CommitEntry part) {
+    return ITEM_COST * (part.pages() + 1) + part.size();
   }
 
   /** What an item takes of a parcel. */
@@ -111,17 +118,31 @@ public final class LayerCopy {
 
   /** Packs the round's revisions. False if the parcel filled up first. */
   public boolean packHistory() {
-    byte[] newest = keys.history(reader.layer(), at.getThrough());
-    try (View.Scan scan = resume(newest, keys.history(reader.layer(), after()))) {
-      while (scan.next()) {
-        if (!hasRoom()) {
-          return stopAt(scan);
-        }
-        parcel.addHistory(weighed(Records.parse(Revision.parser(), scan.value())));
-      }
+    byte[] from =
+        at.getKey().isEmpty()
+            ? keys.history(reader.layer(), at.getThrough())
+            : at.getKey().toByteArray();
+    Optional<Revision> next =
+        history
+            .find(PageKeys.timeOfHistory(from), PageKeys.versionOfHistory(from), it -> !pack(it))
+            .filter(this::isInRound);
+    next.ifPresentOrElse(
+        revision -> at.setKey(ByteString.copyFrom(keys.history(reader.layer(), revision))),
+        at::clearKey);
+    return next.isEmpty();
+  }
+
+  /** False if the revision is not for this parcel. */
+  private boolean pack(Revision revision) {
+    boolean belongs = hasRoom() && isInRound(revision);
+    if (belongs) {
+      parcel.addHistory(weighed(revision));
     }
-    at.clearKey();
-    return true;
+    return belongs;
+  }
+
+  private boolean isInRound(Revision revision) {
+    return revision.getVersion() > after().getVersion();
   }
 
   private boolean packRecords(int page) {
@@ -160,10 +181,8 @@ public final class LayerCopy {
       Integer next = changed.ceiling(first);
       return next == null ? NO_PAGE : next;
     }
-    long layer = reader.layer();
-    try (View.Scan written =
-        store.scan(STATE, keys.written(layer, first), keys.written(layer, -1))) {
-      return written.next() ? PageKeys.pageOfWritten(written.key()) : NO_PAGE;
+    try (WrittenPages pages = new WrittenPages(store, keys, reader.family(), reader.layer())) {
+      return pages.from(first);
     }
   }
 

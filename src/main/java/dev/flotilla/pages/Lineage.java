@@ -73,8 +73,14 @@ final class Lineage {
   List<Long> leftTo(Ancestry heir) {
     return heir.getLayersList().stream()
         .takeWhile(layer -> isDeleted(layer) && onlyBranchOf(layer).isPresent())
-        .filter(volumes::hasPages)
+        .filter(layer -> hasPages(heir.getLayersList().getLast(), layer))
         .toList();
+  }
+
+  private boolean hasPages(long family, long layer) {
+    try (WrittenPages pages = new WrittenPages(snapshot, keys, family, layer)) {
+      return pages.from(1) != WrittenPages.NONE;
+    }
   }
 
   private Optional<Heir> asHeir(long layer) {

@@ -1,6 +1,9 @@
 package dev.flotilla.pages;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -24,20 +27,29 @@ final class PageCodec {
   private static final int RUN_HEADER_BYTES = 2 * Short.BYTES;
   private static final byte[] ZEROS = new byte[Page.BYTES];
 
-  /**
-   * A run ends only at a gap as long as a run's header, so no record is longer than a single run.
-   */
-  private static final ThreadLocal<byte[]> SCRATCH =
-      ThreadLocal.withInitial(() -> new byte[HEADER_BYTES + RUN_HEADER_BYTES + Page.BYTES]);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final long LOW_BITS = 0x7f7f_7f7f_7f7f_7f7fL;
+
+  /** A run ends only at a gap as long as a run's header, so no record is longer than one run. */
+  static final int MAX_BYTES = HEADER_BYTES + RUN_HEADER_BYTES + Page.BYTES;
 
   private PageCodec() {}
 
   static byte[] image(int number, byte[] page) {
-    return encode(IMAGE, number, ZEROS, page);
+    byte[] record = new byte[MAX_BYTES];
+    return Arrays.copyOf(record, image(number, page, record, 0));
   }
 
-  static byte[] delta(int number, byte[] before, byte[] after) {
-    return encode(DELTA, number, before, after);
+  /** Writes a record at an offset with room for {@link #MAX_BYTES}, and gives its length. */
+  static int image(int number, byte[] page, byte[] into, int offset) {
+    return encode(IMAGE, number, ZEROS, page, into, offset);
+  }
+
+  static int delta(int number, byte[] before, byte[] after, byte[] into, int offset) {
+    return encode(DELTA, number, before, after, into, offset);
   }
 
   static boolean isImage(byte[] record) {
@@ -71,23 +83,49 @@ final class PageCodec {
     return ByteBuffer.wrap(record).getInt(PAGE_CRC_OFFSET) == checksum(number, page);
   }
 
-  private static byte[] encode(byte format, int number, byte[] before, byte[] after) {
-    ByteBuffer record = ByteBuffer.wrap(SCRATCH.get());
-    record.position(FORMAT_OFFSET).put(format).putInt(checksum(number, after));
+  private static int encode(
+      byte format, int number, byte[] before, byte[] after, byte[] into, int offset) {
+    into[offset + FORMAT_OFFSET] = format;
+    INT.set(into, offset + PAGE_CRC_OFFSET, checksum(number, after));
+    int at = offset + HEADER_BYTES;
     int end = 0;
     int skipped;
     while ((skipped = Arrays.mismatch(before, end, Page.BYTES, after, end, Page.BYTES)) >= 0) {
       int start = end + skipped;
-      end = start + 1;
-      for (int at = end; at < Page.BYTES && at - end < RUN_HEADER_BYTES; at++) {
-        if (before[at] != after[at]) {
-          end = at + 1;
-        }
-      }
-      record.putChar((char) start).putChar((char) (end - start)).put(after, start, end - start);
+      end = endOfRun(before, after, start);
+      INT.set(into, at, (start << Short.SIZE) | (end - start));
+      System.arraycopy(after, start, into, at + RUN_HEADER_BYTES, end - start);
+      at += RUN_HEADER_BYTES + end - start;
     }
-    record.putInt(0, crc(record.array(), FORMAT_OFFSET, record.position()));
-    return Arrays.copyOf(record.array(), record.position());
+    INT.set(into, offset, crc(into, offset + FORMAT_OFFSET, at));
+    return at - offset;
+  }
+
+  /** Where the first four equal bytes after {@code start} begin, found a word at a time. */
+  private static int endOfRun(byte[] before, byte[] after, int start) {
+    int at = start;
+    while (at <= Page.BYTES - Long.BYTES) {
+      long differs = (long) WORD.get(before, at) ^ (long) WORD.get(after, at);
+      // The top bit of each byte that is equal.
+      long equal = ~(((differs & LOW_BITS) + LOW_BITS) | differs | LOW_BITS);
+      if (equal == 0) {
+        at += Long.BYTES;
+        continue;
+      }
+      long gaps = equal & (equal >>> 8) & (equal >>> 16) & (equal >>> 24);
+      if (gaps != 0) {
+        return at + Long.numberOfTrailingZeros(gaps) / Byte.SIZE;
+      }
+      // A gap may begin in the word's last three bytes.
+      at += Long.BYTES - (RUN_HEADER_BYTES - 1);
+    }
+    int end = at;
+    for (; at < Page.BYTES && at - end < RUN_HEADER_BYTES; at++) {
+      if (before[at] != after[at]) {
+        end = at + 1;
+      }
+    }
+    return end;
   }
 
   private static int checksum(int number, byte[] page) {

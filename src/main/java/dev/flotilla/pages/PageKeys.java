@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * p family page ~layer ~version   a page record (PageCodec)
- * i layer page                    nothing: the layer has records of this page
- * h layer ~time ~version          Revision, for each commit above the floor
+ * i layer page                    nothing: the layer has records of this page; optional for a root
+ * h layer ~time ~version          PackedRevisions, or one Revision; the key is of the oldest
  * x layer part                    StagedPart
  * a layer                         Ancestry, if the layer is a branch
  * b layer branch                  Revision at which a branch left this layer
@@ -24,6 +24,10 @@ record PageKeys(int shard) {
 
   byte[] record(long family, int page, long layer, long version) {
     return layerKey(family, page, layer).int64(~version).bytes();
+  }
+
+  byte[] records(long family) {
+    return key('p', family).bytes();
   }
 
   byte[] records(long family, int page) {
@@ -55,17 +59,25 @@ record PageKeys(int shard) {
     return key('i', layer).bytes();
   }
 
-  static int pageOfWritten(byte[] key) {
+  /** For the key of a record, or of a written page. */
+  static int pageOf(byte[] key) {
     return ByteBuffer.wrap(key).getInt(PREFIX_BYTES);
   }
 
   byte[] history(long layer, Revision revision) {
-    return key('h', layer).int64(~revision.getTimeMillis()).int64(~revision.getVersion()).bytes();
+    return history(layer, revision.getTimeMillis(), revision.getVersion());
   }
 
-  /** The start of the history at and before a time. */
-  byte[] history(long layer, long timeMillis) {
-    return key('h', layer).int64(~timeMillis).bytes();
+  byte[] history(long layer, long timeMillis, long version) {
+    return key('h', layer).int64(~timeMillis).int64(~version).bytes();
+  }
+
+  static long timeOfHistory(byte[] key) {
+    return ~ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
+  }
+
+  static long versionOfHistory(byte[] key) {
+    return ~ByteBuffer.wrap(key).getLong(PREFIX_BYTES + Long.BYTES);
   }
 
   byte[] history(long layer) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.Ancestry;
+import dev.flotilla.wire.pages.Revision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,42 +47,87 @@ public final class PageReader {
    * @throws DamagedPageException if a record is missing or the result fails its checksum
    */
   public Page read(int number, long version) {
-    Chain chain = chain(number, version);
-    if (chain == null) {
-      throw new DamagedPageException(layer, number, "has no image");
+    return read(number, 1, version)[0];
+  }
+
+  /** A run of pages, for about the cost of one and then of copying. See {@link #read}. */
+  public Page[] read(int first, int count, long version) {
+    Page[] pages = new Page[count];
+    try (Cursor cursor = new Cursor(first, count)) {
+      for (int i = 0; i < count; i++) {
+        Chain chain = cursor.chain(first + i, version);
+        if (chain == null) {
+          throw new DamagedPageException(layer, first + i, "has no image");
+        }
+        pages[i] = assemble(first + i, chain.newestKey(), chain.records());
+      }
     }
-    return assemble(number, chain.newestKey(), chain.records());
+    return pages;
+  }
+
+  /** Every page of a small database, page 1 first, in one pass over the store. */
+  public Page[] readAll(Revision revision) {
+    int count = revision.getPageCount();
+    return count == 0 ? new Page[0] : read(1, count, revision.getVersion());
   }
 
   /** False if the page is made of records of later layers than {@code ancestor} alone. */
   boolean restsOn(long ancestor, int number, long version) {
-    Chain chain = chain(number, version);
-    return chain == null || PageKeys.layerOfRecord(chain.imageKey()) <= ancestor;
+    try (Cursor cursor = new Cursor(number, 1)) {
+      Chain chain = cursor.chain(number, version);
+      return chain == null || PageKeys.layerOfRecord(chain.imageKey()) <= ancestor;
+    }
   }
 
-  private @Nullable Chain chain(int number, long version) {
-    List<byte[]> chain = new ArrayList<>();
-    byte[] newestKey = null;
-    try (View.Scan scan = store.scanPrefix(Space.STATE, keys.records(family(), number))) {
-      boolean more = scan.seek(keys.record(family(), number, layer, version));
-      while (more) {
-        byte[] key = scan.key();
+  /** One pass over the records of a run of pages. */
+  private final class Cursor implements AutoCloseable {
+    private final View.Scan scan;
+
+    /** Where the scan is. Null before the start and after the end. */
+    private byte @Nullable [] key;
+
+    Cursor(int first, int count) {
+      long family = family();
+      this.scan =
+          store.scan(Space.STATE, keys.records(family, first), keys.records(family, first + count));
+    }
+
+    /** Call it for each page in turn, until one has none. */
+    @Nullable Chain chain(int number, long version) {
+      byte[] newest = keys.record(family(), number, layer, version);
+      // The next page often follows the last one's image, and a step costs far less than a seek.
+      if (key == null || (move(scan.next()) && Arrays.compareUnsigned(key, newest) < 0)) {
+        move(scan.seek(newest));
+      }
+      List<byte[]> records = new ArrayList<>();
+      byte[] newestKey = null;
+      while (key != null && PageKeys.pageOf(key) == number) {
         byte[] target = nextVisible(key, number);
         if (target.length == 0) {
           break;
         } else if (Arrays.compareUnsigned(key, target) < 0) {
-          more = scan.seek(target);
+          move(scan.seek(target));
           continue;
         }
         newestKey = newestKey == null ? key : newestKey;
-        chain.add(scan.value());
-        if (PageCodec.isImage(chain.getLast())) {
-          return new Chain(newestKey, key, chain);
+        records.add(scan.value());
+        if (PageCodec.isImage(records.getLast())) {
+          return new Chain(newestKey, key, records);
         }
-        more = scan.next();
+        move(scan.next());
       }
+      return null;
     }
-    return null;
+
+    private boolean move(boolean found) {
+      key = found ? scan.key() : null;
+      return found;
+    }
+
+    @Override
+    public void close() {
+      scan.close();
+    }
   }
 
   /**
@@ -106,7 +152,7 @@ public final class PageReader {
       if (!PageCodec.apply(record, bytes)) {
         throw new DamagedPageException(layer, number, "has a malformed record");
       }
-      chainCost += PageCodec.isImage(record) ? 0 : Page.costOf(record);
+      chainCost += PageCodec.isImage(record) ? 0 : Page.costOf(record.length);
     }
     if (!PageCodec.describes(chain.getFirst(), number, bytes)) {
       throw new DamagedPageException(layer, number, "fails its checksum");

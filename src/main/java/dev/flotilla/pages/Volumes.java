@@ -7,23 +7,20 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.Ancestry;
-import dev.flotilla.wire.pages.ClockJump;
-import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Garbage;
-import dev.flotilla.wire.pages.PageChange;
+import dev.flotilla.wire.pages.KeyRange;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.StagedPart;
 import dev.flotilla.wire.pages.Volume;
-import java.util.Optional;
 
 /**
  * The changes that a shard's log makes to its databases' pages. Each is the same on every replica,
  * and takes time in proportion to its own size, never the database's. The caller stores the {@link
- * Volume} that comes back, in the same batch.
+ * Volume} that comes back, or the {@link VolumeState} that has changed.
  */
 public final class Volumes {
-  /** Leaders' clocks may differ by this much before it counts as a jump. */
-  private static final long SKEW_MILLIS = 1_000;
+  /** What a record or a revision takes beyond its bytes, as history counts it. */
+  private static final int KEY_BYTES = 32;
 
   private static final byte[] NOTHING = {};
 
@@ -48,41 +45,8 @@ public final class Volumes {
     return new PageReader(store, keys, layer, ancestry(layer, volume));
   }
 
-  /** The last revision made at or before a time, unless that history has expired. */
-  public Optional<Revision> revisionAt(long layer, Volume volume, long timeMillis) {
-    Revision floor = volume.getFloor();
-    if (timeMillis < floor.getTimeMillis()) {
-      return Optional.empty();
-    }
-    byte[] from = keys.history(layer, timeMillis);
-    try (View.Scan scan = store.scan(STATE, from, keys.history(layer, floor))) {
-      return Optional.of(scan.next() ? Records.parse(Revision.parser(), scan.value()) : floor);
-    }
-  }
-
-  /**
-   * Whether a jump of the clock leaves it open which commits came before a time. If the clock has
-   * gone back to some moment, no commit from the last before that moment has a time to rely on.
-   */
-  public boolean isInDoubt(long layer, Volume volume, long timeMillis, long nowMillis) {
-    ClockJump jump = withJump(volume, nowMillis, volume.getHead()).getClockJump();
-    return timeMillis < jump.getUntilMillis()
-        && timeMillis
-            >= revisionAt(layer, volume, jump.getFromMillis())
-                .orElse(volume.getFloor())
-                .getTimeMillis();
-  }
-
-  /** Gives a commit its time, which is never before the head's. */
-  public static Commit.Builder stamp(Commit.Builder commit, Revision head, long nowMillis) {
-    commit.getRevisionBuilder().setTimeMillis(Math.max(nowMillis, head.getTimeMillis()));
-    return commit.setClockMillis(isBehind(nowMillis, head) ? nowMillis : 0);
-  }
-
-  public boolean hasPages(long layer) {
-    try (View.Scan scan = store.scanPrefix(STATE, keys.written(layer))) {
-      return scan.next();
-    }
+  public History history(long layer, Volume volume) {
+    return new History(store, keys, layer, volume);
   }
 
   /** Whether a revision of the volume can still be read and branched. */
@@ -105,40 +69,46 @@ public final class Volumes {
     return startingAt(at.toBuilder().setTimeMillis(nowMillis).build()).setIsBranch(true).build();
   }
 
-  /** Whether the commit is the next thing that the volume can take. */
-  public static boolean continues(Volume volume, Commit commit) {
-    return commit.getRevision().getVersion() == volume.getHead().getVersion() + 1
-        && (commit.getPart() == 0 || commit.getPart() == volume.getStagedParts());
-  }
-
   /**
    * Stores a part of a commit. Its records go straight to their final keys, where no reader looks
    * until the head moves, so the last part costs no more than the others.
+   *
+   * <p>A commit of format 1 is stored as format 1 did, because another replica may have applied it
+   * before the upgrade, and both must hold the same bytes.
    */
-  public Volume commit(Volume volume, Commit commit, Batch batch) {
-    long layer = commit.getLayer();
-    Revision revision = commit.getRevision();
-    if (commit.getPart() == 0) {
-      discardStaged(volume, commit, batch);
+  public void commit(VolumeState volume, CommitEntry commit, Batch batch) {
+    if (commit.part() == 0) {
+      discardStaged(volume.stagedParts(), commit, batch);
     }
-    for (PageChange change : commit.getPagesList()) {
-      byte[] key = keys.record(commit.getFamily(), change.getPage(), layer, revision.getVersion());
-      batch.put(STATE, key, change.getRecord().toByteArray());
-      if (change.getFirst()) {
-        batch.put(STATE, keys.written(layer, change.getPage()), NOTHING);
+    long layer = commit.layer();
+    boolean format1 = commit.has(CommitEntry.FORMAT_1);
+    boolean indexed = format1 || layer != commit.family();
+    long historyBytes = 0;
+    for (int at = CommitEntry.HEADER_BYTES; at < commit.size(); at = commit.after(at)) {
+      int page = commit.pageAt(at);
+      byte[] record = commit.recordAt(at);
+      batch.put(STATE, keys.record(commit.family(), page, layer, commit.version()), record);
+      if (indexed && commit.isFirstAt(at)) {
+        batch.put(STATE, keys.written(layer, page), NOTHING);
       }
+      historyBytes += page <= volume.pageCount() ? KEY_BYTES + record.length : 0;
     }
-    if (commit.getMore()) {
+    if (commit.hasMore()) {
       StagedPart.Builder part = StagedPart.newBuilder();
-      commit.getPagesList().forEach(change -> part.addPages(change.getPage()));
-      batch.put(STATE, keys.staged(layer, commit.getPart()), part.build().toByteArray());
-      return volume.toBuilder().setStagedParts(commit.getPart() + 1).build();
+      commit.forEachPage(part::addPages);
+      batch.put(STATE, keys.staged(layer, commit.part()), part.build().toByteArray());
+      volume.stage(commit, format1 ? 0 : historyBytes);
+      return;
     }
-    forgetStaged(layer, commit.getPart(), batch);
-    batch.put(STATE, keys.history(layer, revision), revision.toByteArray());
-    Volume after =
-        commit.getClockMillis() == 0 ? volume : withJump(volume, commit.getClockMillis(), revision);
-    return after.toBuilder().setHead(revision).clearStagedParts().build();
+    forgetStaged(layer, commit.part(), batch);
+    long cutOff = (long) Math.max(0, volume.pageCount() - commit.pageCount()) * Page.BYTES;
+    volume.stage(commit, format1 ? 0 : historyBytes + cutOff + KEY_BYTES);
+    volume.advance(commit);
+    if (format1 || volume.hasManyRecent()) {
+      byte[] recent = volume.takeRecent();
+      Revision oldest = PackedRevisions.oldest(recent);
+      batch.put(STATE, keys.history(layer, oldest), format1 ? oldest.toByteArray() : recent);
+    }
   }
 
   /** Gives up the history before {@code floor}. */
@@ -170,20 +140,22 @@ public final class Volumes {
   /** Removes what a {@link GarbageFinder} found. */
   public void remove(long index, Garbage garbage, Batch batch) {
     garbage.getKeysList().forEach(key -> batch.delete(STATE, key.toByteArray()));
+    for (KeyRange range : garbage.getRangesList()) {
+      batch.deleteRange(STATE, range.getFrom().toByteArray(), range.getUntil().toByteArray());
+    }
     garbage.getRevisitList().forEach(layer -> visitLater(index, layer, batch));
   }
 
   /** Removes the parts of a commit whose leader was lost, before another takes its version. */
-  private void discardStaged(Volume volume, Commit next, Batch batch) {
-    long layer = next.getLayer();
-    long version = next.getRevision().getVersion();
-    for (int part = 0; part < volume.getStagedParts(); part++) {
+  private void discardStaged(int parts, CommitEntry next, Batch batch) {
+    long layer = next.layer();
+    for (int part = 0; part < parts; part++) {
       StagedPart staged = Records.get(store, STATE, keys.staged(layer, part), StagedPart.parser());
       for (int page : requireNonNull(staged).getPagesList()) {
-        batch.delete(STATE, keys.record(next.getFamily(), page, layer, version));
+        batch.delete(STATE, keys.record(next.family(), page, layer, next.version()));
       }
     }
-    forgetStaged(layer, volume.getStagedParts(), batch);
+    forgetStaged(layer, parts, batch);
   }
 
   private void forgetStaged(long layer, int parts, Batch batch) {
@@ -200,25 +172,6 @@ public final class Volumes {
     return volume.getIsBranch()
         ? requireNonNull(Records.get(store, STATE, keys.ancestry(layer), Ancestry.parser()))
         : Ancestry.getDefaultInstance();
-  }
-
-  /** Jumps that are both within the history count as one. */
-  private static Volume withJump(Volume volume, long clockMillis, Revision revision) {
-    if (!isBehind(clockMillis, revision)) {
-      return volume;
-    }
-    ClockJump earlier = volume.getClockJump();
-    boolean joins = earlier.getUntilMillis() > volume.getFloor().getTimeMillis();
-    return volume.toBuilder()
-        .setClockJump(
-            ClockJump.newBuilder()
-                .setFromMillis(joins ? Math.min(earlier.getFromMillis(), clockMillis) : clockMillis)
-                .setUntilMillis(revision.getTimeMillis()))
-        .build();
-  }
-
-  private static boolean isBehind(long clockMillis, Revision revision) {
-    return clockMillis < revision.getTimeMillis() - SKEW_MILLIS;
   }
 
   private static Volume.Builder startingAt(Revision revision) {

@@ -34,6 +34,8 @@ public abstract class Shard implements StateMachine {
   /** The last entry applied. */
   private long cursor;
 
+  private long storedCursor;
+
   /** On the leader, the last entry proposed, and the proposal that holds it. */
   private long proposedCursor;
 
@@ -44,6 +46,7 @@ public abstract class Shard implements StateMachine {
     this.replica = replica;
     byte[] stored = context.store().get(Space.STATE, key(replica.shard(), CURSOR).bytes());
     this.cursor = stored == null ? 0 : Longs.fromByteArray(stored);
+    this.storedCursor = cursor;
   }
 
   /** The start of a key in a shard's replicated state. */
@@ -98,15 +101,24 @@ public abstract class Shard implements StateMachine {
         Command.newBuilder().setOwn(command.toByteString()).build().toByteString());
   }
 
+  /** A subclass with commands that are not protobuf overrides this, and passes the others on. */
   @Override
-  public final void apply(long index, ByteString bytes, Batch batch) {
+  public void apply(long index, ByteString bytes, Batch batch) {
     Command command = Records.parse(Command.parser(), bytes);
     if (command.hasOwn()) {
       applyOwn(index, command.getOwn(), batch);
     } else if (command.getEntry().getPreviousInShard() == cursor) {
       cursor = command.getEntry().getSequence();
-      batch.put(Space.STATE, key(replica.shard(), CURSOR).bytes(), Longs.toByteArray(cursor));
       applyEntry(index, command.getEntry(), batch);
+    }
+  }
+
+  /** Subclasses that override this call it first. */
+  @Override
+  public void checkpoint(Batch batch) {
+    if (storedCursor != cursor) {
+      storedCursor = cursor;
+      batch.put(Space.STATE, key(replica.shard(), CURSOR).bytes(), Longs.toByteArray(cursor));
     }
   }
 

@@ -140,6 +140,7 @@ public final class LedgerShard extends Shard {
         .setRowsWritten(sum.getRowsWritten() - old.getRowsWritten() + now.getRowsWritten())
         .setRowsRead(sum.getRowsRead() - old.getRowsRead() + now.getRowsRead())
         .setStorageBytes(sum.getStorageBytes() - old.getStorageBytes() + now.getStorageBytes())
+        .setHistoryBytes(sum.getHistoryBytes() - old.getHistoryBytes() + now.getHistoryBytes())
         .setDatabases(sum.getDatabases() - old.getDatabases() + now.getDatabases())
         .build();
   }

@@ -8,6 +8,8 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.Roles;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.PlainServices;
@@ -17,9 +19,6 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.ObjectRecord;
-import dev.flotilla.wire.pages.Commit;
-import dev.flotilla.wire.shard.Receipt;
-import dev.flotilla.wire.usage.Total;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,14 +53,18 @@ class DriftTest implements ShardState.Listener {
   }
 
   @Test
-  void aMissingObjectIsMadeAgain() {
+  void aLostDatabaseIsReportedAndNeverServedEmpty() {
     plant((state, batch) -> state.delete(1, database, batch));
 
     assertThat(world.runUntil(this::isHeld, PATIENCE)).isTrue();
     world.runFor(Duration.ofSeconds(10));
-    assertThat(
-            world.await(management().databases().describe(account, "one")).getDatabase().getRoute())
-        .isEqualTo(database.getRoute());
+    Failure refusal = world.awaitFailure(management().databases().describe(account, "one"));
+    assertThat(refusal.code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(stuck()).singleElement().asString().contains("has lost the data of 1 databases");
+
+    world.await(management().databases().delete(account, "one", ""));
+    world.await(management().databases().create(account, NewDatabases.empty("one")));
+    world.runFor(Duration.ofSeconds(10));
     assertThat(stuck()).isEmpty();
   }
 
@@ -96,8 +99,10 @@ class DriftTest implements ShardState.Listener {
     for (Machine host : hosts) {
       host.crash();
       Batch batch = new Batch();
-      change.accept(
-          new ShardState(host.disk().copy(), database.getRoute().getShard(), this), batch);
+      ShardState state =
+          new ShardState(host.disk().copy(), database.getRoute().getShard(), () -> 1, this);
+      change.accept(state, batch);
+      state.checkpoint(batch);
       host.disk().tamper(batch);
     }
     hosts.forEach(Machine::restart);
@@ -105,8 +110,8 @@ class DriftTest implements ShardState.Listener {
 
   private boolean isHeld() {
     View store = world.context("site-1-a").store();
-    return new ObjectRecords(store, database.getRoute().getShard())
-        .find(database.getRoute())
+    return new StoredRecords(store, database.getRoute().getShard())
+        .get(database.getRoute().getSequence())
         .isPresent();
   }
 
@@ -119,13 +124,10 @@ class DriftTest implements ShardState.Listener {
   }
 
   @Override
-  public void onTotal(Total total) {}
+  public void onTotal(Totals.Running total) {}
 
   @Override
-  public void onCommit(Commit commit, Receipt receipt) {}
-
-  @Override
-  public void onReceipt(Receipt receipt) {}
+  public void onCommit(CommitEntry commit) {}
 
   @Override
   public void onChanged(Database changed) {}
@@ -134,7 +136,7 @@ class DriftTest implements ShardState.Listener {
   public void onDeleted(ObjectRecord last) {}
 
   @Override
-  public void onRejected(Commit commit) {}
+  public void onRejected(CommitEntry commit) {}
 
   @Override
   public void onGarbage() {}

@@ -21,7 +21,8 @@ class DeltaFuzzTest {
           byte[] after = Arrays.copyOf(Mutator.mutate(random, before), Page.BYTES);
           boolean isImage = random.nextInt(4) == 0;
           byte[] base = isImage ? new byte[Page.BYTES] : before;
-          byte[] record = isImage ? PageCodec.image(7, after) : PageCodec.delta(7, before, after);
+          byte[] record =
+              isImage ? PageCodec.image(7, after) : PageCodecTest.delta(7, before, after);
           byte[] page = base.clone();
           assertThat(PageCodec.apply(record, page) && Arrays.equals(page, after)).isTrue();
 

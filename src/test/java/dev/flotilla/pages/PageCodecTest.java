@@ -2,6 +2,7 @@ package dev.flotilla.pages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -20,7 +21,7 @@ class PageCodecTest {
       after[random.nextInt(Page.BYTES)] = (byte) random.nextInt();
     }
 
-    byte[] delta = PageCodec.delta(7, before, after);
+    byte[] delta = delta(7, before, after);
 
     assertThat(PageCodec.apply(delta, before)).isTrue();
     assertThat(before).isEqualTo(after);
@@ -51,5 +52,10 @@ class PageCodecTest {
   void aRecordDoesNotDescribeTheSameBytesOnAnotherPage() {
     byte[] page = new byte[Page.BYTES];
     assertThat(PageCodec.describes(PageCodec.image(2, page), 3, page)).isFalse();
+  }
+
+  static byte[] delta(int number, byte[] before, byte[] after) {
+    byte[] buffer = new byte[3 + PageCodec.MAX_BYTES];
+    return Arrays.copyOfRange(buffer, 3, 3 + PageCodec.delta(number, before, after, buffer, 3));
   }
 }

@@ -9,15 +9,16 @@ import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.View;
-import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +75,7 @@ class VolumesTest {
   }
 
   @Test
-  void expiredHistoryIsRemovedInSeveralPasses() {
+  void aLongExpiredHistoryIsRemoved() {
     Model model = create();
     for (int i = 0; i < 12_000; i++) {
       commit(model, 1, false);
@@ -84,6 +85,36 @@ class VolumesTest {
 
     verify(model);
     assertThat(keyCount()).isLessThanOrEqualTo(17);
+  }
+
+  @Test
+  void aLongHistoryIsDeletedInOnePassOfAFewRanges() {
+    Model model = create();
+    for (int i = 0; i < 12_000; i++) {
+      commit(model, 4, false);
+    }
+    delete(model);
+    GarbageFinder.Result found = collectOnce();
+
+    assertThat(found.garbage().getKeysCount() + found.garbage().getRangesCount()).isEqualTo(3);
+    assertThat(keyCount()).isZero();
+  }
+
+  @Test
+  void aFloorWithinSomeBytesIsTheOldestThatLeavesNoMore() {
+    Model model = create();
+    for (int i = 0; i < 500; i++) {
+      commit(model, 4, false);
+    }
+    History history = volumes.history(model.layer, model.volume);
+    long all = History.bytes(model.volume);
+
+    for (long bytes = 0; bytes < all; bytes += all / 97) {
+      Revision floor = history.floorWithin(bytes);
+      Revision older = history.at(floor.getTimeMillis() - 1).orElseThrow();
+      assertThat(all - floor.getHistoryBytes()).isLessThanOrEqualTo(bytes);
+      assertThat(all - older.getHistoryBytes()).isGreaterThan(bytes);
+    }
   }
 
   @Test
@@ -153,7 +184,7 @@ class VolumesTest {
 
   private Model branch(Model source, long time) {
     now++;
-    Revision at = volumes.revisionAt(source.layer, source.volume, time).orElseThrow();
+    Revision at = volumes.history(source.layer, source.volume).at(time).orElseThrow();
     Volume volume =
         write(batch -> volumes.branch(now, source.layer, source.volume, at, now, batch));
     live.put(now, new Model(now, volume, source.filesByTime.floorEntry(time).getValue()));
@@ -169,8 +200,8 @@ class VolumesTest {
             .setTimeMillis(++now)
             .build();
     PageReader reader = volumes.reader(model.layer, model.volume);
-    Commit.Builder part =
-        Commit.newBuilder().setLayer(model.layer).setFamily(reader.family()).setRevision(next);
+    CommitWriter writer = new CommitWriter();
+    writer.begin(reader, next, now);
     List<byte[]> file = new ArrayList<>();
     int certain = random.nextInt(1, pageCount + 1);
     for (int number = 1; number <= pageCount; number++) {
@@ -178,30 +209,34 @@ class VolumesTest {
       byte[] bytes = before == null ? new byte[Page.BYTES] : before.bytes().clone();
       if (before == null || number == certain || random.nextInt(4) == 0) {
         bytes[random.nextInt(Page.BYTES)] ^= (byte) random.nextInt(1, 256);
-        part.addPages(Page.rewrite(number, before, next.getVersion(), bytes).change());
+        writer.add(number, before, bytes);
       }
       file.add(bytes);
       if (abandon || random.nextInt(8) == 0) {
-        apply(model, part.setMore(true).build());
-        part.clearPages().setPart(part.getPart() + 1);
+        apply(model, writer.endPart());
       }
     }
     if (!abandon) {
-      apply(model, part.setMore(false).build());
+      apply(model, writer.end(0));
       model.filesByTime.put(now, file);
     }
   }
 
-  private void apply(Model model, Commit commit) {
-    assertThat(Volumes.continues(model.volume, commit)).isTrue();
-    model.volume = write(batch -> volumes.commit(model.volume, commit, batch));
+  private void apply(Model model, CommitEntry commit) {
+    VolumeState state = new VolumeState(model.volume);
+    assertThat(state.isContinuedBy(commit)).isTrue();
+    model.volume =
+        write(batch -> {
+          volumes.commit(state, commit, batch);
+          return state.toVolume();
+        });
   }
 
   private void expire(Model model, long time) {
-    Revision floor = volumes.revisionAt(model.layer, model.volume, time).orElseThrow();
+    Revision floor = volumes.history(model.layer, model.volume).at(time).orElseThrow();
     model.volume = write(batch -> volumes.expire(++now, model.layer, model.volume, floor, batch));
     model.filesByTime.headMap(floor.getTimeMillis()).clear();
-    assertThat(volumes.revisionAt(model.layer, model.volume, floor.getTimeMillis() - 1)).isEmpty();
+    assertThat(volumes.history(model.layer, model.volume).at(floor.getTimeMillis() - 1)).isEmpty();
   }
 
   private void delete(Model model) {
@@ -233,8 +268,9 @@ class VolumesTest {
   private void verify(Model model) {
     PageReader reader = volumes.reader(model.layer, model.volume);
     model.filesByTime.forEach((time, file) -> {
-      Revision revision = volumes.revisionAt(model.layer, model.volume, time).orElseThrow();
-      assertThat(revision.getPageCount()).isEqualTo(file.size());
+      Revision revision = volumes.history(model.layer, model.volume).at(time).orElseThrow();
+      assertThat(Stream.of(reader.readAll(revision)).map(page -> ByteBuffer.wrap(page.bytes())))
+          .isEqualTo(file.stream().map(ByteBuffer::wrap).toList());
       for (int number = 1; number <= file.size(); number++) {
         assertThat(reader.read(number, revision.getVersion()).bytes())
             .isEqualTo(file.get(number - 1));

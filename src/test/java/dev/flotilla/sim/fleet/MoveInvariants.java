@@ -167,16 +167,11 @@ final class MoveInvariants {
 
     /** Every revision from the floor up, newest first. */
     List<Revision> history() {
-      Revision floor = record.getVolume().getFloor();
       List<Revision> revisions = new ArrayList<>();
-      byte[] prefix = Shard.key(route.getShard(), 'h').int64(route.getSequence()).bytes();
-      try (View.Scan scan = disk.scanPrefix(Space.STATE, prefix)) {
-        while (scan.next()) {
-          revisions.add(Records.parse(Revision.parser(), scan.value()));
-        }
-      }
-      revisions.removeIf(revision -> revision.getVersion() <= floor.getVersion());
-      revisions.add(floor);
+      volumes()
+          .history(route.getSequence(), record.getVolume())
+          .find(Long.MAX_VALUE, Long.MAX_VALUE, revision -> !revisions.add(revision));
+      revisions.add(record.getVolume().getFloor());
       return revisions;
     }
 

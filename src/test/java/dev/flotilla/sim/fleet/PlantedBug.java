@@ -71,9 +71,7 @@ enum PlantedBug {
   FROZEN_MOVE_IS_CALLED_OFF("control/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
   FREEZE_OVERRIDES_BAR("host/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
   COPY_MISSES_A_CHANGED_PAGE(
-      "host/Backlog",
-      "pages.put(change.getPage(), version);",
-      "pages.putIfAbsent(change.getPage(), version);"),
+      "host/Backlog", "pages.put(page, version)", "pages.putIfAbsent(page, version)"),
   NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG(
       "host/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
   RECEIPTS_STAY_BEHIND("host/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),

@@ -1,0 +1,177 @@
+package dev.flotilla.pages;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+
+/**
+ * A commit, or a part of a large one, as the log holds it. It is flat, so that a replica reads it
+ * in place. {@link CommitWriter} makes one. Numbers are little-endian.
+ *
+ * <pre>
+ *  0  u8   0, which no protobuf command starts with
+ *  1  u8   flags
+ *  2  u16  pages
+ *  4  u32  part
+ *  8  i64  layer
+ * 16  i64  family: the layer at the root of its ancestry
+ * 24  u64  version
+ * 32  u64  time, in milliseconds
+ * 40  u64  the leader's clock if that is well behind the time, or 0
+ * 48  u64  rows written
+ * 56  u32  the file's pages
+ * 60  u32  those of them in use
+ * 64  u32  where the receipt starts
+ * 68  for each page: u32 number, u16 length and FIRST, its record (PageCodec)
+ *     the receipt, if any, which is the caller's
+ * </pre>
+ */
+public final class CommitEntry {
+  static final int FLAGS = 1;
+  static final int PAGES = 2;
+  static final int PART = 4;
+  static final int LAYER = 8;
+  static final int FAMILY = 16;
+  static final int VERSION = 24;
+  static final int TIME = 32;
+  static final int CLOCK = 40;
+  static final int ROWS = 48;
+  static final int PAGE_COUNT = 56;
+  static final int PAGES_IN_USE = 60;
+  static final int RECEIPT = 64;
+  static final int HEADER_BYTES = 68;
+  static final int PAGE_HEADER_BYTES = Integer.BYTES + Short.BYTES;
+
+  /** More parts follow. The head moves only with the last. */
+  static final int MORE = 1;
+
+  /** Format 1 logged it. See {@link Volumes#commit}. */
+  static final int FORMAT_1 = 2;
+
+  /** The receipt has an idempotency key, so replicas store it. */
+  private static final int KEYED = 4;
+
+  /** In a page's length: the layer may have no earlier record of this page. */
+  static final int FIRST = 1 << 15;
+
+  private final ByteString command;
+  private final ByteBuffer bytes;
+
+  public CommitEntry(ByteString command) {
+    this.command = command;
+    this.bytes = command.asReadOnlyByteBuffer().slice().order(LITTLE_ENDIAN);
+  }
+
+  public static boolean isOne(ByteString command) {
+    return command.byteAt(0) == 0;
+  }
+
+  /** What to propose. */
+  public ByteString command() {
+    return command;
+  }
+
+  /** What to propose for a last part that has a receipt. */
+  public ByteString commandWith(byte[] receipt, boolean keyed) {
+    byte[] whole = new byte[size() + receipt.length];
+    bytes.get(0, whole, 0, size());
+    System.arraycopy(receipt, 0, whole, size(), receipt.length);
+    whole[FLAGS] |= (byte) (keyed ? KEYED : 0);
+    return unsafeWrap(whole);
+  }
+
+  /** Without the receipt. */
+  public int size() {
+    return bytes.getInt(RECEIPT);
+  }
+
+  public ByteString receipt() {
+    return command.substring(size());
+  }
+
+  public boolean isKeyed() {
+    return has(KEYED);
+  }
+
+  public boolean hasMore() {
+    return has(MORE);
+  }
+
+  public long layer() {
+    return bytes.getLong(LAYER);
+  }
+
+  public long version() {
+    return bytes.getLong(VERSION);
+  }
+
+  public long rowsWritten() {
+    return bytes.getLong(ROWS);
+  }
+
+  /** How many pages this part changes. */
+  public int pages() {
+    return bytes.getChar(PAGES);
+  }
+
+  public void forEachPage(IntConsumer action) {
+    for (int at = HEADER_BYTES; at < size(); at = after(at)) {
+      action.accept(pageAt(at));
+    }
+  }
+
+  boolean has(int flag) {
+    return (bytes.get(FLAGS) & flag) != 0;
+  }
+
+  int part() {
+    return bytes.getInt(PART);
+  }
+
+  long family() {
+    return bytes.getLong(FAMILY);
+  }
+
+  long timeMillis() {
+    return bytes.getLong(TIME);
+  }
+
+  long clockMillis() {
+    return bytes.getLong(CLOCK);
+  }
+
+  int pageCount() {
+    return bytes.getInt(PAGE_COUNT);
+  }
+
+  int pagesInUse() {
+    return bytes.getInt(PAGES_IN_USE);
+  }
+
+  // A page's change is named by its offset.
+
+  int pageAt(int at) {
+    return bytes.getInt(at);
+  }
+
+  boolean isFirstAt(int at) {
+    return (bytes.getChar(at + Integer.BYTES) & FIRST) != 0;
+  }
+
+  byte[] recordAt(int at) {
+    byte[] record = new byte[lengthAt(at)];
+    bytes.get(at + PAGE_HEADER_BYTES, record);
+    return record;
+  }
+
+  int after(int at) {
+    return at + PAGE_HEADER_BYTES + lengthAt(at);
+  }
+
+  private int lengthAt(int at) {
+    return bytes.getChar(at + Integer.BYTES) & ~FIRST;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.flotilla.pages;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.pages.ClockJump;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The revisions of one volume, from its floor to its head. The latest few are in the volume itself,
+ * and the others in records of the store, each under the key of its oldest. Thread-safe.
+ */
+public final class History {
+  private final View store;
+  private final PageKeys keys;
+  private final long layer;
+  private final Volume volume;
+
+  History(View store, PageKeys keys, long layer, Volume volume) {
+    this.store = store;
+    this.keys = keys;
+    this.layer = layer;
+    this.volume = volume;
+  }
+
+  /**
+   * About what a replica would free if the floor rose to the head: the records that rewrite a page,
+   * each of which leaves as much behind in the long run, and the pages cut off the file's end.
+   */
+  public static long bytes(Volume volume) {
+    return volume.getHead().getHistoryBytes() - volume.getFloor().getHistoryBytes();
+  }
+
+  /** The last revision made at or before a time, unless that history has expired. */
+  public Optional<Revision> at(long timeMillis) {
+    if (timeMillis < volume.getFloor().getTimeMillis()) {
+      return Optional.empty();
+    }
+    return Optional.of(find(timeMillis, Long.MAX_VALUE, _ -> true).orElse(volume.getFloor()));
+  }
+
+  /** A floor that leaves at most {@code bytes} of history, and as much of it as time can tell. */
+  public Revision floorWithin(long bytes) {
+    long least = volume.getHead().getHistoryBytes() - bytes;
+    Revision found = volume.getHead();
+    long from = volume.getFloor().getTimeMillis();
+    while (from < found.getTimeMillis()) {
+      long middle = (from + found.getTimeMillis()) / 2;
+      Revision revision = at(middle).orElseThrow();
+      if (revision.getHistoryBytes() >= least) {
+        found = revision;
+      } else {
+        from = middle + 1;
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Whether a jump of the clock leaves it open which commits came before a time. If the clock has
+   * gone back to some moment, no commit from the last before that moment has a time to rely on.
+   */
+  public boolean isInDoubt(long timeMillis, long nowMillis) {
+    long headMillis = volume.getHead().getTimeMillis();
+    ClockJump jump =
+        VolumeState.isBehind(nowMillis, headMillis)
+            ? VolumeState.joined(volume.getClockJump(), volume.getFloor(), nowMillis, headMillis)
+            : volume.getClockJump();
+    return timeMillis < jump.getUntilMillis()
+        && timeMillis >= at(jump.getFromMillis()).orElse(volume.getFloor()).getTimeMillis();
+  }
+
+  /**
+   * Tests the revisions above the floor that are after neither a time nor a version, newest first,
+   * until one passes.
+   */
+  public Optional<Revision> find(long timeMillis, long version, Predicate<Revision> test) {
+    Search search = new Search(timeMillis, version, test);
+    if (!search.endsIn(volume.getRecent().toByteArray())) {
+      byte[] from = keys.history(layer, timeMillis, version);
+      try (View.Scan scan = store.scan(STATE, from, Key.after(keys.history(layer)))) {
+        boolean ended = false;
+        while (!ended && scan.next()) {
+          ended = search.endsIn(scan.value());
+        }
+      }
+    }
+    return search.found;
+  }
+
+  private final class Search {
+    private final long timeMillis;
+    private final Predicate<Revision> test;
+
+    /** The store may be ahead of the volume, and hold its recent revisions too. */
+    private long newest;
+
+    Optional<Revision> found = Optional.empty();
+
+    Search(long timeMillis, long version, Predicate<Revision> test) {
+      this.timeMillis = timeMillis;
+      this.newest = Math.min(version, volume.getHead().getVersion());
+      this.test = test;
+    }
+
+    boolean endsIn(byte[] record) {
+      long floor = volume.getFloor().getVersion();
+      for (Revision revision : PackedRevisions.unpack(record).reversed()) {
+        long version = revision.getVersion();
+        if (floor < version && version <= newest && revision.getTimeMillis() <= timeMillis) {
+          if (test.test(revision)) {
+            found = Optional.of(revision);
+            return true;
+          }
+        }
+        newest = Math.min(newest, version - 1);
+      }
+      return newest <= floor;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.flotilla.pages;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.wire.pages.ClockJump;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Volume} that commits change in place, so that applying one parses and builds nothing.
+ * {@link Volumes} makes the changes. It belongs to its shard's loop.
+ */
+public final class VolumeState {
+  /** Leaders' clocks may differ by this much before it counts as a jump. */
+  private static final long SKEW_MILLIS = 1_000;
+
+  /** About sixteen revisions. More would be rewritten with every checkpoint. */
+  private static final int RECENT_BYTES = 128;
+
+  // The head.
+  private long version;
+  private long timeMillis;
+  private int pageCount;
+  private int pagesInUse;
+  private long historyBytes;
+
+  private final Revision floor;
+  private final boolean isBranch;
+  private @Nullable ClockJump clockJump;
+  private int stagedParts;
+  private long stagedHistoryBytes;
+
+  /** {@link PackedRevisions} that end with the head, if there are any. */
+  private byte[] recent;
+
+  private int recentLength;
+
+  public VolumeState(Volume volume) {
+    Revision head = volume.getHead();
+    this.version = head.getVersion();
+    this.timeMillis = head.getTimeMillis();
+    this.pageCount = head.getPageCount();
+    this.pagesInUse = head.getPagesInUse();
+    this.historyBytes = head.getHistoryBytes();
+    this.floor = volume.getFloor();
+    this.isBranch = volume.getIsBranch();
+    this.clockJump = volume.hasClockJump() ? volume.getClockJump() : null;
+    this.stagedParts = volume.getStagedParts();
+    this.stagedHistoryBytes = volume.getStagedHistoryBytes();
+    this.recent = volume.getRecent().toByteArray();
+    this.recentLength = recent.length;
+  }
+
+  public Volume toVolume() {
+    Volume.Builder volume =
+        Volume.newBuilder()
+            .setHead(head())
+            .setFloor(floor)
+            .setIsBranch(isBranch)
+            .setStagedParts(stagedParts)
+            .setStagedHistoryBytes(stagedHistoryBytes)
+            .setRecent(ByteString.copyFrom(recent, 0, recentLength));
+    return (clockJump == null ? volume : volume.setClockJump(clockJump)).build();
+  }
+
+  public long storageBytes() {
+    return (long) pagesInUse * Page.BYTES;
+  }
+
+  /** See {@link History#bytes}. */
+  public long historyBytes() {
+    return historyBytes - floor.getHistoryBytes();
+  }
+
+  /** Whether the commit is the next thing that the volume can take. */
+  public boolean isContinuedBy(CommitEntry commit) {
+    return commit.version() == version + 1 && (commit.part() == 0 || commit.part() == stagedParts);
+  }
+
+  Revision head() {
+    return Revision.newBuilder()
+        .setVersion(version)
+        .setTimeMillis(timeMillis)
+        .setPageCount(pageCount)
+        .setPagesInUse(pagesInUse)
+        .setHistoryBytes(historyBytes)
+        .build();
+  }
+
+  int pageCount() {
+    return pageCount;
+  }
+
+  int stagedParts() {
+    return stagedParts;
+  }
+
+  /** Counts a part, and what it has turned into history. */
+  void stage(CommitEntry part, long bytes) {
+    stagedHistoryBytes = (part.part() == 0 ? 0 : stagedHistoryBytes) + bytes;
+    stagedParts = part.part() + 1;
+  }
+
+  /** Moves the head to the commit whose parts are staged, and adds it to the recent revisions. */
+  void advance(CommitEntry commit) {
+    if (recent.length < recentLength + PackedRevisions.START + PackedRevisions.MAX_REVISION_BYTES) {
+      recent = Arrays.copyOf(recent, recentLength + 2 * PackedRevisions.MAX_REVISION_BYTES);
+    }
+    // The first is written as its difference from zeros.
+    long last = recentLength == 0 ? 0 : 1;
+    long history = historyBytes + stagedHistoryBytes;
+    int at = Math.max(recentLength, PackedRevisions.START);
+    at = PackedRevisions.put(recent, at, commit.version() - last * version);
+    at = PackedRevisions.put(recent, at, commit.timeMillis() - last * timeMillis);
+    at = PackedRevisions.put(recent, at, commit.pageCount() - last * pageCount);
+    at = PackedRevisions.put(recent, at, commit.pagesInUse() - last * pagesInUse);
+    recentLength = PackedRevisions.put(recent, at, history - last * historyBytes);
+
+    version = commit.version();
+    timeMillis = commit.timeMillis();
+    pageCount = commit.pageCount();
+    pagesInUse = commit.pagesInUse();
+    historyBytes = history;
+    stagedParts = 0;
+    stagedHistoryBytes = 0;
+    if (commit.clockMillis() != 0) {
+      clockJump = joined(clockJump, floor, commit.clockMillis(), timeMillis);
+    }
+  }
+
+  boolean hasManyRecent() {
+    return recentLength >= RECENT_BYTES;
+  }
+
+  byte[] takeRecent() {
+    byte[] taken = Arrays.copyOf(recent, recentLength);
+    recentLength = 0;
+    return taken;
+  }
+
+  static boolean isBehind(long clockMillis, long timeMillis) {
+    return clockMillis < timeMillis - SKEW_MILLIS;
+  }
+
+  /** Jumps that are both within the history count as one. */
+  static ClockJump joined(
+      @Nullable ClockJump earlier, Revision floor, long clockMillis, long timeMillis) {
+    long fromMillis =
+        earlier != null && earlier.getUntilMillis() > floor.getTimeMillis()
+            ? Math.min(earlier.getFromMillis(), clockMillis)
+            : clockMillis;
+    return ClockJump.newBuilder().setFromMillis(fromMillis).setUntilMillis(timeMillis).build();
+  }
+}
