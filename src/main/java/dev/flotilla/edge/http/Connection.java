@@ -1,22 +1,20 @@
 package dev.flotilla.edge.http;
 
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.util.ReferenceCountUtil;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,43 +26,72 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter implements Occupant {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  /** Longer than clients keep an idle connection, so they never write to one that is closing. */
-  private static final Duration IDLE = Duration.ofMinutes(15);
+  /** A request of up to this size may still take a shortcut if it comes in several reads. */
+  private static final int GATHERED_BYTES = 8 << 10;
 
-  /** How long a client may take to send its first request's head, or the next part of a body. */
-  private static final Duration SENDING = Duration.ofSeconds(15);
-
-  /** How long it may take to take an answer, or a piece of a streamed one. */
-  private static final Duration TAKING = Duration.ofMinutes(2);
+  private enum State {
+    /** It has no request, or only a part of a head. */
+    IDLE,
+    /** It has the head of a request for a shortcut, and a part of the body. */
+    GATHERING,
+    /** A shortcut has its request, or the client has yet to take that one's answer. */
+    SHORTCUT,
+    EXCHANGE
+  }
 
   private final HttpServer server;
   private final Channel channel;
   private final boolean admitted;
-  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private final Patience patience;
+  private final ShortExchange shortExchange;
+
+  private State state = State.IDLE;
   private @Nullable Exchange current;
-  private boolean draining;
+
+  /** What has been read and not used, from {@link #position} on. Usually there is nothing. */
+  private @Nullable Buffer unread;
+
+  private int position;
+  private boolean consuming;
+  private boolean readingPaused;
+  private boolean inputEnded;
+  private @Nullable HangUpProbe probe;
+
+  /** Of a shortcut's answer, which is charged to the budget if the client is slow to take it. */
+  private int untakenBytes;
+
   private boolean resetOnClose;
-  private boolean awaitingClient;
-  private long deadlineNanos;
-  private long awaitedSinceNanos;
   private Occupant occupant = this;
 
   Connection(HttpServer server, Channel channel, boolean admitted) {
     this.server = server;
     this.channel = channel;
     this.admitted = admitted;
-    awaitClient(SENDING);
+    this.patience = new Patience(server.loop());
+    this.shortExchange = new ShortExchange(server, this);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    backlog.add((HttpObject) message);
-    drain();
+    ByteBuf bytes = (ByteBuf) message;
+    Buffer input = unread == null ? server.input().clear() : unread;
+    int at = input.extend(bytes.readableBytes());
+    bytes.readBytes(input.array(), at, input.size() - at).release();
+    consume(input);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      resume();
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    dropBacklog();
+    unread = null;
     if (current != null) {
       current.abort();
     }
@@ -82,58 +109,21 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     return channel;
   }
 
+  Patience patience() {
+    return patience;
+  }
+
   /** False if the server already had too many connections. */
   boolean isAdmitted() {
     return admitted;
   }
 
   boolean isBusy() {
-    return current != null;
+    return state != State.IDLE;
   }
 
   boolean speaksHttp() {
     return occupant == this;
-  }
-
-  void awaitBody() {
-    awaitClient(SENDING);
-  }
-
-  /** Gives more time for a body that is being kept, and so goes on counting as stalled. */
-  void awaitRestOfBody() {
-    deadlineNanos = server.loop().nanoTime() + SENDING.toNanos();
-  }
-
-  /** Gives the client back the time for which the service kept it from sending. */
-  void excuse(long nanos) {
-    deadlineNanos += nanos;
-  }
-
-  void awaitTaking() {
-    awaitClient(TAKING);
-  }
-
-  /** The service bounds its own time. */
-  void awaitService() {
-    awaitingClient = false;
-  }
-
-  /** The current request has been read and answered in full. */
-  void onFinished() {
-    current = null;
-    awaitClient(IDLE);
-    drain();
-  }
-
-  /** Leaves the channel to another protocol. */
-  void handOver(Response.Upgrade upgrade, HttpRequest head) {
-    dropBacklog();
-    current = null;
-    channel.pipeline().remove(this);
-    FullHttpRequest handshake =
-        new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
-    handshake.headers().set(head.headers());
-    occupant = upgrade.take(channel, handshake);
   }
 
   /** This, or what has taken the channel over. */
@@ -141,8 +131,83 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     return occupant;
   }
 
-  boolean isOverdue(long nowNanos) {
-    return awaitingClient && nowNanos - deadlineNanos > 0;
+  /** Makes an exchange of the current request. {@code head} must have bytes of its own. */
+  Exchange open(Head head) {
+    state = State.EXCHANGE;
+    current = new Exchange(server, this, head);
+    return current;
+  }
+
+  /** The current request has been read and answered in full. */
+  void onFinished() {
+    state = State.IDLE;
+    current = null;
+    patience.awaitRequest();
+    resume();
+  }
+
+  /**
+   * Goes on with what has been read, in a task of its own. Whoever has just answered is so never
+   * given the next request before it has returned.
+   */
+  void resume() {
+    if (!consuming && (unread != null || inputEnded)) {
+      consumeLater();
+    }
+  }
+
+  ByteBuf allocate(int bytes) {
+    return channel.alloc().ioBuffer(bytes);
+  }
+
+  /** Writes the first bytes of a response, which the caller flushes. */
+  void beginResponse(ByteBuf bytes) {
+    if (probe != null) {
+      bytes.skipBytes(probe.stop());
+      probe = null;
+    }
+    channel.write(bytes, channel.voidPromise());
+  }
+
+  /** Sends a shortcut's answer. The socket nearly always takes it at once. */
+  void sendWhole(ByteBuf response, boolean isLast) {
+    int length = response.readableBytes();
+    beginResponse(response);
+    channel.flush();
+    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
+    if (!isLast && (backlog == null || backlog.isEmpty())) {
+      onFinished();
+      return;
+    }
+    untakenBytes = length;
+    server.service().budget().hold(length);
+    patience.awaitTaking();
+    ChannelFuture taken = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+    taken.addListener(_ -> {
+      server.service().budget().release(length);
+      untakenBytes = 0;
+      if (isLast || !taken.isSuccess()) {
+        close();
+      } else {
+        onFinished();
+      }
+    });
+  }
+
+  /** Leaves the channel to another protocol, whose handshake needs Netty's codec. */
+  void handOver(Response.Upgrade upgrade, Request request) {
+    state = State.IDLE;
+    current = null;
+    unread = null;
+    patience.awaitService();
+    if (inputEnded) {
+      close();
+      return;
+    }
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    pauseReading(false);
+    channel.pipeline().remove(this).addLast(new HttpServerCodec());
+    occupant = upgrade.take(channel, request.toHandshake());
   }
 
   void timeOut() {
@@ -153,21 +218,24 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     dismiss(
         Code.TOO_SLOW.because(
             "the limit on sending each %d bytes of a body is %d s"
-                .formatted(Exchange.PROGRESS_BYTES, SENDING.toSeconds())));
+                .formatted(Exchange.PROGRESS_BYTES, Patience.SENDING.toSeconds())));
   }
 
   @Override
   public long stalledNanos(long nowNanos) {
-    return awaitingClient ? nowNanos - awaitedSinceNanos : 0;
+    return patience.stalledNanos(nowNanos);
   }
 
   @Override
   public boolean holdsMemory() {
-    return current != null && current.holdsMemory();
+    return untakenBytes > 0 || (current != null && current.holdsMemory());
   }
 
   @Override
   public void dismiss(Failure reason) {
+    if (state == State.GATHERING && unread != null) {
+      open(Head.of(unread));
+    }
     if (current != null) {
       current.cutShort(reason);
     }
@@ -191,41 +259,101 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     }
   }
 
-  private void awaitClient(Duration patience) {
-    awaitingClient = true;
-    awaitedSinceNanos = server.loop().nanoTime();
-    deadlineNanos = awaitedSinceNanos + patience.toNanos();
+  private void consumeLater() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          try {
+            consume(unread == null ? server.input().clear() : unread);
+          } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+          }
+        });
   }
 
-  private void dropBacklog() {
-    backlog.forEach(ReferenceCountUtil::release);
-    backlog.clear();
-  }
-
-  /** Passes on what has been read, as far as it is wanted. */
-  void drain() {
-    if (draining) {
+  /** Uses as much of one request as is wanted. A client that pipelines so waits its turn. */
+  private void consume(Buffer input) {
+    if (!channel.isActive() || !speaksHttp()) {
       return;
     }
-    draining = true;
-    while (!backlog.isEmpty() && (current == null || current.wantsContent())) {
-      HttpObject message = backlog.remove();
-      try {
-        take(message);
-      } finally {
-        ReferenceCountUtil.release(message);
-      }
+    consuming = true;
+    int from = position;
+    int at = state == State.IDLE || state == State.GATHERING ? takeHead(input, from) : from;
+    if (current != null && current.wantsContent()) {
+      at = current.onBytes(input.array(), at, input.size());
     }
-    draining = false;
-    channel.config().setAutoRead(backlog.isEmpty());
+    consuming = false;
+    if (!speaksHttp()) {
+      return;
+    }
+    boolean wantsBytes = current == null ? state != State.SHORTCUT : current.wantsContent();
+    boolean hasNext = wantsBytes && at > from && at < input.size();
+    keep(input, at, /* isPart= */ wantsBytes && !hasNext);
+    pauseReading(unread != null && (hasNext || !wantsBytes));
+    if (hasNext) {
+      consumeLater();
+    } else if (inputEnded) {
+      onInputEnded(wantsBytes);
+    }
   }
 
-  private void take(HttpObject message) {
-    if (message instanceof HttpRequest head) {
-      current = new Exchange(server, this, head);
-      current.begin();
-    } else if (current != null) {
-      current.onContent((HttpContent) message);
+  /** Gives the offset up to which it has used the input. */
+  private int takeHead(Buffer input, int from) {
+    Head head = server.parser();
+    try {
+      if (!head.parse(input.array(), from, input.size())) {
+        return from;
+      }
+    } catch (Failure malformed) {
+      open(Head.unreadable()).onMalformed(malformed);
+      return input.size();
+    }
+    Shortcut shortcut = admitted ? shortExchange.find(head) : null;
+    long end = head.end() + head.contentLength();
+    if (shortcut != null && end <= input.size()) {
+      state = State.SHORTCUT;
+      patience.awaitService();
+      shortExchange.run(
+          shortcut, head, server.body().clear().put(input.array(), head.end(), (int) end));
+      return (int) end;
+    }
+    if (shortcut != null && end - from <= GATHERED_BYTES) {
+      if (state != State.GATHERING) {
+        state = State.GATHERING;
+        patience.awaitBody();
+      }
+      return from;
+    }
+    int body = head.end();
+    open(Head.of(head.copyTo(new Buffer()))).begin();
+    return body;
+  }
+
+  /** Keeps the input from {@code at} on. A part of a request moves to the front, to be added to. */
+  private void keep(Buffer input, int at, boolean isPart) {
+    if (at == input.size()) {
+      unread = null;
+      position = 0;
+    } else if (input != unread || (isPart && at > 0)) {
+      unread = new Buffer().put(input.array(), at, input.size());
+      position = 0;
+    } else {
+      position = at;
+    }
+  }
+
+  private void pauseReading(boolean paused) {
+    if (readingPaused != paused) {
+      readingPaused = paused;
+      channel.config().setAutoRead(!paused);
+    }
+  }
+
+  private void onInputEnded(boolean wantsBytes) {
+    if (wantsBytes) {
+      close();
+    } else if (probe == null && (current == null ? untakenBytes == 0 : current.awaitsAnswer())) {
+      probe = new HangUpProbe(server.loop(), channel);
     }
   }
 }

@@ -1,15 +1,19 @@
 package dev.flotilla.edge.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 
 /** Lets pages of any origin call. That is safe because every call needs a token, not a cookie. */
 final class Cors {
+  /** What {@link #allow} adds, as lines. */
+  static final byte[] ALLOWING_FIELDS =
+      "access-control-allow-origin: *\r\naccess-control-expose-headers: *\r\n".getBytes(US_ASCII);
+
   private Cors() {}
 
-  static boolean isPreflight(HttpRequest request) {
-    return request.method().equals(HttpMethod.OPTIONS);
+  static boolean isPreflight(Request request) {
+    return request.method().equals("OPTIONS");
   }
 
   static Response preflight() {
@@ -20,8 +24,8 @@ final class Cors {
         .with(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "86400");
   }
 
-  static void allow(HttpRequest request, Response response) {
-    if (request.headers().contains(HttpHeaderNames.ORIGIN)) {
+  static void allow(Head request, Response response) {
+    if (request.hasOrigin()) {
       response
           .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
           .with(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");

@@ -81,7 +81,10 @@ final class Crowd {
 
   private void sweep() {
     long now = context.loop().nanoTime();
-    connections.stream().filter(it -> it.isOverdue(now)).toList().forEach(Connection::timeOut);
+    connections.stream()
+        .filter(it -> it.patience().isOverdue(now))
+        .toList()
+        .forEach(Connection::timeOut);
     if (budget.isContended()) {
       Failure reason =
           Code.OVERLOADED.because("this edge needs the memory that this slow client holds");

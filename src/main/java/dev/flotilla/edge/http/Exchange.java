@@ -1,21 +1,14 @@
 package dev.flotilla.edge.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +22,14 @@ final class Exchange {
   /** Each this many bytes of a body earn the client more time. */
   static final int PROGRESS_BYTES = 64 << 10;
 
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+  private static final int NO_CONTENT = 204;
+
   private final HttpServer server;
   private final Connection connection;
-  private final HttpRequest head;
+  private final Head head;
+  private final Request request;
+  private final BodyDecoder decoder;
 
   /** Set while the body is wanted. */
   private Service.@Nullable Handler handler;
@@ -43,11 +41,13 @@ final class Exchange {
   private boolean responding;
   private boolean sent;
 
-  Exchange(HttpServer server, Connection connection, HttpRequest head) {
+  Exchange(HttpServer server, Connection connection, Head head) {
     this.server = server;
     this.connection = connection;
     this.head = head;
-    this.keepAlive = HttpUtil.isKeepAlive(head) && connection.isAdmitted();
+    this.request = new Request(head, connection.channel());
+    this.decoder = new BodyDecoder(head);
+    this.keepAlive = head.keepsAlive() && connection.isAdmitted();
   }
 
   boolean wantsContent() {
@@ -59,16 +59,16 @@ final class Exchange {
     return writing;
   }
 
+  boolean awaitsAnswer() {
+    return !receiving && !responding;
+  }
+
   void begin() {
-    connection.awaitBody();
-    if (head.decoderResult().isFailure()) {
-      onMalformed(head.decoderResult().cause());
-      return;
-    }
-    boolean bodyWithheld = HttpUtil.is100ContinueExpected(head);
+    connection.patience().awaitBody();
+    boolean bodyWithheld = head.expectsContinue();
     try {
       handler = accept();
-      long length = HttpUtil.getContentLength(head, 0L);
+      long length = head.contentLength();
       checkSize(handler, length);
       handler.sink().expect(length);
     } catch (RuntimeException e) {
@@ -79,32 +79,44 @@ final class Exchange {
       return;
     }
     if (bodyWithheld) {
-      connection
-          .channel()
-          .writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      connection.channel().writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
   }
 
-  void onContent(HttpContent content) {
-    if (content.decoderResult().isFailure()) {
-      onMalformed(content.decoderResult().cause());
-      return;
+  /** Answers a request that has been read whole already. */
+  void answer(Response response) {
+    receiving = false;
+    send(response);
+  }
+
+  /** Takes what belongs to the body, and gives the offset at which that ends. */
+  int onBytes(byte[] bytes, int from, int until) {
+    Buffer piece = server.body().clear();
+    int end;
+    try {
+      end = decoder.decode(bytes, from, until, piece);
+    } catch (Failure malformed) {
+      onMalformed(malformed);
+      return until;
     }
-    boolean isLast = content instanceof LastHttpContent;
+    onContent(piece, decoder.isDone());
+    return end;
+  }
+
+  private void onContent(Buffer piece, boolean isLast) {
     writing = true;
     long beganNanos = server.loop().nanoTime();
-    write(content.content())
+    write(piece)
         .whenComplete((_, thrown) -> {
           writing = false;
-          connection.excuse(server.loop().nanoTime() - beganNanos);
+          connection.patience().excuse(server.loop().nanoTime() - beganNanos);
           if (thrown != null) {
             refuse(Failure.of(thrown));
           }
           if (isLast) {
             onBodyEnded();
           }
-          connection.drain();
+          connection.resume();
         });
   }
 
@@ -136,12 +148,12 @@ final class Exchange {
     if (!connection.isAdmitted()) {
       throw Code.OVERLOADED.because("this edge has too many connections");
     }
-    if (!head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").equals("identity")) {
+    if (head.isCompressed()) {
       throw Code.BAD_REQUEST.because("a compressed body (Content-Encoding) is not supported");
     }
-    return Cors.isPreflight(head)
+    return Cors.isPreflight(request)
         ? Service.Handler.of(Cors.preflight())
-        : server.service().accept(new Request(head, connection.channel()));
+        : server.service().accept(request);
   }
 
   private void checkSize(Service.Handler taker, long sizeBytes) {
@@ -152,21 +164,21 @@ final class Exchange {
     }
   }
 
-  private CompletableFuture<?> write(ByteBuf bytes) {
-    if (handler == null || !bytes.isReadable()) {
+  private CompletableFuture<?> write(Buffer bytes) {
+    if (handler == null || bytes.size() == 0) {
       return completedFuture(null);
     }
-    if (bodyBytes % PROGRESS_BYTES + bytes.readableBytes() >= PROGRESS_BYTES) {
+    if (bodyBytes % PROGRESS_BYTES + bytes.size() >= PROGRESS_BYTES) {
       if (keepsBody()) {
-        connection.awaitRestOfBody();
+        connection.patience().awaitRestOfBody();
       } else {
-        connection.awaitBody();
+        connection.patience().awaitBody();
       }
     }
-    bodyBytes += bytes.readableBytes();
+    bodyBytes += bytes.size();
     try {
       checkSize(handler, bodyBytes);
-      return handler.sink().write(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(bytes)));
+      return handler.sink().write(bytes.toByteString());
     } catch (RuntimeException e) {
       return failedFuture(e);
     }
@@ -180,19 +192,19 @@ final class Exchange {
     }
     Service.Sink sink = handler.sink();
     handler = null;
-    connection.awaitService();
+    connection.patience().awaitService();
     completedFuture(sink)
         .thenCompose(Service.Sink::end)
         .whenComplete((response, thrown) ->
             send(thrown == null ? response : Response.of(Failure.of(thrown))));
   }
 
-  private void onMalformed(Throwable cause) {
+  void onMalformed(Failure reason) {
     stopReading();
     if (responding) {
       finishIfDone();
     } else {
-      refuse(Code.BAD_REQUEST.because("the request is not valid HTTP: " + cause.getMessage()));
+      refuse(reason);
     }
   }
 
@@ -211,22 +223,22 @@ final class Exchange {
     responding = true;
     server.countResponse(response.status());
     if (response.status() >= 400) {
-      server.log().onError(new Request(head, connection.channel()), response);
+      server.log().onError(request, response);
     }
     Response.Upgrade upgrade = response.upgrade();
     if (upgrade != null) {
-      connection.handOver(upgrade, head);
+      connection.handOver(upgrade, request);
       return;
     }
     Cors.allow(head, response);
-    if (response.rest() == null) {
+    if (response.rest() == null && response.status() != NO_CONTENT) {
       HttpUtil.setContentLength(response.head(), response.lengthBytes());
-    } else if (!HttpUtil.isContentLengthSet(response.head())) {
+    } else if (response.rest() != null && !HttpUtil.isContentLengthSet(response.head())) {
       markEndOfStream(response);
     }
     keepAlive &= !server.isStopping();
-    HttpUtil.setKeepAlive(response.head().headers(), head.protocolVersion(), keepAlive);
-    Reply.send(server.service().budget(), connection, response)
+    HttpUtil.setKeepAlive(response.head().headers(), request.version(), keepAlive);
+    Reply.send(server.service().budget(), connection, response, request.wantsBody())
         .whenComplete((_, thrown) -> {
           sent = true;
           if (thrown != null) {
@@ -240,7 +252,7 @@ final class Exchange {
 
   /** HTTP/1.0 has no chunks. There a body ends with its connection, and a part with a reset. */
   private void markEndOfStream(Response response) {
-    if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+    if (head.isHttp10()) {
       keepAlive = false;
       connection.resetOnClose(true);
     } else {

@@ -1,16 +1,15 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -36,7 +35,14 @@ public final class HttpServer {
   private final RequestLog log;
 
   private final Crowd crowd;
-  private final Map<Integer, Counter> responses = new HashMap<>();
+  private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
+
+  // What the connections take turns to use, so that it stays in the processor's cache.
+  private final Head parser = new Head();
+  private final Buffer input = new Buffer();
+  private final Buffer body = new Buffer();
+  private final Buffer responseHead = new Buffer();
+
   private boolean stopping;
 
   public HttpServer(NodeContext context, Service service, Headcount headcount) {
@@ -60,11 +66,7 @@ public final class HttpServer {
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
         .maxMessagesPerRead(READS_PER_TURN);
-    channel
-        .pipeline()
-        .addLast(
-            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(Budget.SMALL_BYTES)),
-            connection);
+    channel.pipeline().addLast(connection);
   }
 
   /**
@@ -100,14 +102,29 @@ public final class HttpServer {
     return log;
   }
 
+  Head parser() {
+    return parser;
+  }
+
+  Buffer input() {
+    return input;
+  }
+
+  Buffer body() {
+    return body;
+  }
+
+  Buffer responseHead() {
+    return responseHead;
+  }
+
   void countResponse(int status) {
-    responses
-        .computeIfAbsent(
-            status,
-            _ ->
-                context
-                    .metrics()
-                    .counter("flotilla.edge.responses", "status", Integer.toString(status)))
-        .increment();
+    Counter counter = responses.get(status);
+    if (counter == null) {
+      counter =
+          context.metrics().counter("flotilla.edge.responses", "status", Integer.toString(status));
+      responses.put(status, counter);
+    }
+    counter.increment();
   }
 }

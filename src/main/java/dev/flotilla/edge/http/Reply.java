@@ -1,36 +1,46 @@
 package dev.flotilla.edge.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pieces;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one response to a connection, no faster than the client takes it. */
 final class Reply {
+  private static final byte[] NOTHING = {};
+
   private final Budget budget;
   private final Connection connection;
   private final @Nullable Pieces rest;
+  private final boolean chunked;
   private final CompletableFuture<Void> sent = new CompletableFuture<>();
 
-  private Reply(Budget budget, Connection connection, @Nullable Pieces rest) {
+  private Reply(Budget budget, Connection connection, @Nullable Pieces rest, boolean chunked) {
     this.budget = budget;
     this.connection = connection;
     this.rest = rest;
+    this.chunked = chunked;
   }
 
   /** Fails if the response was cut short, by the client or by its own source. */
-  static CompletableFuture<Void> send(Budget budget, Connection connection, Response response) {
+  static CompletableFuture<Void> send(
+      Budget budget, Connection connection, Response response, boolean withBody) {
     Pieces rest = response.rest();
-    Reply reply = new Reply(budget, connection, rest);
-    connection.channel().write(response.head(), connection.channel().voidPromise());
+    boolean chunked = withBody && HttpUtil.isTransferEncodingChunked(response.head());
+    Reply reply = new Reply(budget, connection, withBody ? rest : null, chunked);
+    connection.beginResponse(Unpooled.wrappedBuffer(encode(response.head())));
     Blocks blocks = response.blocks();
-    if (blocks == null) {
+    if (!withBody) {
+      response.discardBody();
+      reply.write(NOTHING);
+    } else if (blocks == null) {
       reply.write(response.body());
     } else {
       reply.write(blocks);
@@ -38,10 +48,17 @@ final class Reply {
     return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
   }
 
+  private static byte[] encode(HttpResponse head) {
+    StringBuilder text = new StringBuilder("HTTP/1.1 ").append(head.status()).append("\r\n");
+    head.headers()
+        .forEach(it -> text.append(it.getKey()).append(": ").append(it.getValue()).append("\r\n"));
+    return text.append("\r\n").toString().getBytes(ISO_8859_1);
+  }
+
   private void write(Blocks blocks) {
     int length = blocks.size();
     budget.hold(length);
-    connection.awaitTaking();
+    connection.patience().awaitTaking();
     writeBlock(
         blocks,
         () -> {
@@ -56,7 +73,7 @@ final class Reply {
     boolean isLast = blocks.isEmpty();
     connection
         .channel()
-        .writeAndFlush(isLast ? new DefaultLastHttpContent(block) : new DefaultHttpContent(block))
+        .writeAndFlush(block)
         .addListener(write -> {
           if (!write.isSuccess()) {
             release.run();
@@ -72,14 +89,12 @@ final class Reply {
 
   private void write(byte[] piece) {
     Pieces more = rest != null && rest.hasNext() ? rest : null;
-    ByteBuf bytes = Unpooled.wrappedBuffer(piece);
     int length = piece.length;
     budget.hold(length);
-    connection.awaitTaking();
+    connection.patience().awaitTaking();
     connection
         .channel()
-        .writeAndFlush(
-            more == null ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes))
+        .writeAndFlush(chunked ? chunk(piece, more == null) : Unpooled.wrappedBuffer(piece))
         .addListener(write -> {
           budget.release(length);
           if (!write.isSuccess()) {
@@ -92,8 +107,15 @@ final class Reply {
         });
   }
 
+  /** An empty piece makes no chunk, since that would end the body. */
+  private static ByteBuf chunk(byte[] piece, boolean isLast) {
+    String before = piece.length == 0 ? "" : Integer.toHexString(piece.length) + "\r\n";
+    String after = (piece.length == 0 ? "" : "\r\n") + (isLast ? "0\r\n\r\n" : "");
+    return Unpooled.wrappedBuffer(before.getBytes(ISO_8859_1), piece, after.getBytes(ISO_8859_1));
+  }
+
   private void writeNext(Pieces more) {
-    connection.awaitService();
+    connection.patience().awaitService();
     completedFuture(more)
         .thenCompose(Pieces::next)
         .whenCompleteAsync(

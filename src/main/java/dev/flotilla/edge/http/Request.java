@@ -6,10 +6,14 @@ import com.google.common.base.Splitter;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -22,9 +26,6 @@ import java.util.stream.Collectors;
 /** The head of a request. Whatever is absent reads as empty. */
 public final class Request {
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
-  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
-  private static final String BEARER = "Bearer ";
-
   private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdef").precomputed();
   private static final CharMatcher NAME =
       CharMatcher.inRange('a', 'z').or(CharMatcher.anyOf("0123456789.-")).precomputed();
@@ -32,15 +33,17 @@ public final class Request {
   private static final int MAX_NAME_LENGTH = 64;
   private static final int MAX_SHOWN_SEGMENTS = 10;
 
-  private final HttpRequest head;
+  private final Head head;
+  private final HttpHeaders headers = new DefaultHttpHeaders();
   private final Channel channel;
   private final QueryStringDecoder uri;
   private final List<String> path;
 
-  Request(HttpRequest head, Channel channel) {
+  Request(Head head, Channel channel) {
     this.channel = channel;
     this.head = head;
-    this.uri = new QueryStringDecoder(head.uri());
+    this.uri = new QueryStringDecoder(head.target());
+    head.forEachField(headers::add);
     this.path = SEGMENTS.splitToList(uri.rawPath());
   }
 
@@ -59,8 +62,23 @@ public final class Request {
         : Duration.ZERO;
   }
 
+  /** A {@code HEAD} reads as a {@code GET}. The server leaves the answer's body out. */
   public String method() {
-    return head.method().name();
+    return wantsBody() ? head.method() : "GET";
+  }
+
+  boolean wantsBody() {
+    return !head.method().equals("HEAD");
+  }
+
+  HttpVersion version() {
+    return head.isHttp10() ? HttpVersion.HTTP_1_0 : HttpVersion.HTTP_1_1;
+  }
+
+  FullHttpRequest toHandshake() {
+    FullHttpRequest handshake = new DefaultFullHttpRequest(version(), HttpMethod.GET, "/");
+    handshake.headers().set(headers);
+    return handshake;
   }
 
   /** The segments of the path. No name needs an escape, so none is decoded. */
@@ -91,26 +109,23 @@ public final class Request {
   }
 
   public boolean acceptsGzip() {
-    return head.headers().containsValue(HttpHeaderNames.ACCEPT_ENCODING, "gzip", true);
+    return headers.containsValue(HttpHeaderNames.ACCEPT_ENCODING, "gzip", true);
   }
 
   public String header(CharSequence name) {
-    return head.headers().get(name, "");
+    return headers.get(name, "");
   }
 
   public Set<String> headerNames() {
-    return head.headers().names();
+    return headers.names();
   }
 
   public String bearerToken() {
-    String value = header(HttpHeaderNames.AUTHORIZATION);
-    return value.regionMatches(true, 0, BEARER, 0, BEARER.length())
-        ? value.substring(BEARER.length()).strip()
-        : "";
+    return head.bearerToken();
   }
 
   public String idempotencyKey() {
-    return header(IDEMPOTENCY_KEY);
+    return head.idempotencyKey();
   }
 
   public Optional<String> parameter(String name) {

@@ -135,6 +135,12 @@ public final class Response {
     return blocks;
   }
 
+  void discardBody() {
+    if (blocks != null) {
+      blocks.release();
+    }
+  }
+
   int lengthBytes() {
     return blocks == null ? body.length : blocks.size();
   }

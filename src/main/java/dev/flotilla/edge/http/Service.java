@@ -15,6 +15,14 @@ public interface Service {
    */
   Handler accept(Request request);
 
+  /**
+   * The quick way to answer a small request, if there is one. With null the request goes to {@link
+   * #accept}, which also gives the reason for any refusal. It throws no failure.
+   */
+  default @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
+    return null;
+  }
+
   /** What the server and the service both draw on. */
   Budget budget();
 

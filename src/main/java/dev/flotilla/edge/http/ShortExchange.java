@@ -1,0 +1,120 @@
+package dev.flotilla.edge.http;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one connection's requests to their {@link Shortcut}s, and writes the answers. Whatever is
+ * unusual about an answer makes it an ordinary {@link Exchange}'s.
+ */
+final class ShortExchange implements Shortcut.Responder {
+  private static final byte[] START = "HTTP/1.1 200 OK\r\ncontent-length: ".getBytes(US_ASCII);
+  private static final byte[] END_OF_LINE = {'\r', '\n'};
+
+  private final HttpServer server;
+  private final Connection connection;
+
+  /** The server's one parser, for as long as it stands at this connection's request. */
+  private @Nullable Head parsed;
+
+  /** The head of a request that was not answered at once. */
+  private final Buffer kept = new Buffer();
+
+  private boolean awaitsAnswer;
+  private boolean hasOrigin;
+
+  ShortExchange(HttpServer server, Connection connection) {
+    this.server = server;
+    this.connection = connection;
+  }
+
+  /** Null if the request is not one for a shortcut. */
+  @Nullable Shortcut find(Head head) {
+    if (head.isChunked()
+        || head.contentLength() > Budget.SMALL_BYTES
+        || head.isHttp10()
+        || !head.keepsAlive()
+        || head.expectsContinue()
+        || head.isCompressed()) {
+      return null;
+    }
+    parsed = head;
+    try {
+      return server.service().shortcut(head, this);
+    } finally {
+      parsed = null;
+    }
+  }
+
+  void run(Shortcut shortcut, Head head, Buffer body) {
+    parsed = head;
+    hasOrigin = head.hasOrigin();
+    awaitsAnswer = true;
+    try {
+      shortcut.serve(head, body, this);
+    } catch (Failure failure) {
+      send(Response.of(failure));
+    }
+    parsed = null;
+    if (awaitsAnswer) {
+      head.copyTo(kept.clear());
+    }
+  }
+
+  @Override
+  public Request request() {
+    return new Request(ownHead(), connection.channel());
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return connection.channel().isActive();
+  }
+
+  @Override
+  public void send(Buffer fields, Buffer body) {
+    onAnswer();
+    server.countResponse(200);
+    Buffer head = server.responseHead().clear().put(START);
+    putDecimal(head, body.size());
+    head.put(END_OF_LINE).put(fields.array(), 0, fields.size());
+    if (hasOrigin) {
+      head.put(Cors.ALLOWING_FIELDS);
+    }
+    boolean isLast = server.isStopping();
+    if (isLast) {
+      head.put("connection: close\r\n".getBytes(US_ASCII));
+    }
+    head.put(END_OF_LINE);
+    ByteBuf bytes = connection.allocate(head.size() + body.size());
+    bytes.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size());
+    connection.sendWhole(bytes, isLast);
+  }
+
+  @Override
+  public void send(Response response) {
+    onAnswer();
+    connection.open(ownHead()).answer(response);
+  }
+
+  private void onAnswer() {
+    checkState(awaitsAnswer, "a request is answered twice");
+    awaitsAnswer = false;
+  }
+
+  private Head ownHead() {
+    return Head.of(parsed == null ? kept : parsed.copyTo(new Buffer()));
+  }
+
+  private static void putDecimal(Buffer out, int value) {
+    if (value >= 10) {
+      putDecimal(out, value / 10);
+    }
+    out.put('0' + value % 10);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.flotilla.edge.http;
+
+import dev.flotilla.runtime.Buffer;
+
+/**
+ * Answers a small request that has arrived whole, with no {@link Request}, handler or future made
+ * for it.
+ */
+public interface Shortcut {
+  /** The connection's end of such a request. Call one {@code send}, once, now or later. */
+  interface Responder {
+    /** Makes the request's head into an object, for what is rare enough to afford that. */
+    Request request();
+
+    /** False once the client has hung up. */
+    boolean isAwaited();
+
+    /**
+     * Sends a 200, and is done with both buffers when it returns.
+     *
+     * @param fields whole lines of headers, but for the body's length
+     */
+    void send(Buffer fields, Buffer body);
+
+    void send(Response response);
+  }
+
+  /**
+   * {@code head} and {@code body} are used again once it returns. A failure that it throws is the
+   * answer.
+   */
+  void serve(Head head, Buffer body, Responder responder);
+}
