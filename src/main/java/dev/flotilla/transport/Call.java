@@ -1,18 +1,31 @@
 package dev.flotilla.transport;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
-import java.util.concurrent.CompletableFuture;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import java.io.IOException;
 
-/** A call that waits for its answer. */
-record Call<A extends MessageLite>(
-    Method<?, A> method, long deadlineNanos, CompletableFuture<A> result) {
+/**
+ * A call whose messages stay encoded, so that making it allocates nothing. It ends exactly once,
+ * with {@link #onAnswer} or {@link #onFailure}, and may then be made again.
+ */
+public interface Call {
+  Method<?, ?> method();
 
-  void answer(byte[] answer) throws InvalidProtocolBufferException {
-    result.complete(method.answer().parseFrom(answer));
-  }
+  /** By the loop's clock. */
+  long deadlineNanos();
 
-  boolean isOverdue(long nowNanos) {
-    return nowNanos - deadlineNanos >= 0;
-  }
+  /** It may leave out a few hundred. */
+  int requestBytes();
+
+  /** It may be called later than the call was made, or never. */
+  void writeRequest(Buffer out);
+
+  /**
+   * The buffer is used again once this returns, unless its bytes are {@link Buffer#take}n. Throws
+   * if the answer is malformed, which does not end the call.
+   */
+  void onAnswer(Buffer answer) throws IOException;
+
+  /** With the failures of {@link Caller#call}. */
+  void onFailure(Failure failure);
 }

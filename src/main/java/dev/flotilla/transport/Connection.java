@@ -3,28 +3,28 @@ package dev.flotilla.transport;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.NumberedTable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Frames over one socket. The frames written in one turn of the loop leave in one system call.
+ * Frames over one socket.
  *
  * <pre>
  * | body length: 4 | kind: 1 | tag: 8 | method: 2 | body: a protobuf message |
  * </pre>
  *
- * The tag pairs an answer with its call. Fields that a kind does not use are 0.
+ * The tag pairs an answer with its call. Fields that a kind does not use are 0. A large call or
+ * answer may come as {@link #PART} frames, each with the whole body's length before its bytes, and
+ * then a frame of its own kind with the rest.
  */
 final class Connection extends ByteToMessageDecoder {
   static final byte HELLO = 1;
@@ -36,12 +36,10 @@ final class Connection extends ByteToMessageDecoder {
   static final byte CALL = 7;
   static final byte ANSWER = 8;
   static final byte FAILED = 9;
+  static final byte PART = 10;
 
-  private static final int HEADER_BYTES = 15;
+  static final int HEADER_BYTES = 15;
   private static final int MAX_HANDSHAKE_BYTES = 512;
-
-  /** Past this, a buffer is handed to the socket rather than grown. */
-  private static final int BUFFER_BYTES = 64 << 10;
 
   /** One end of the protocol. */
   interface Owner {
@@ -51,27 +49,32 @@ final class Connection extends ByteToMessageDecoder {
     /** The bytes so far end in the middle of a frame. */
     default void onPartOfFrame() {}
 
-    /** Throws if the peer has broken the protocol, which closes the connection. */
-    void onFrame(byte kind, long tag, int method, byte[] body) throws IOException;
+    /**
+     * Throws if the peer has broken the protocol, which closes the connection. The buffer is used
+     * again once this returns.
+     */
+    void onFrame(byte kind, long tag, int method, Buffer body) throws IOException;
 
     /** The connection has ended for any reason but {@link Connection#abort}. */
     void onClosed(String reason);
   }
 
-  private final NettyLoop loop;
+  private final Endpoint endpoint;
   private final Channel channel;
   private final Owner owner;
-  private int maxBodyBytes = MAX_HANDSHAKE_BYTES;
-  private @Nullable ByteBuf unflushed;
-  private boolean flushScheduled;
-  private long paceNanos;
-  private long flushedNanos;
+  private final FrameWriter writer;
+
+  /** The bodies that have come in part, by tag. */
+  private final NumberedTable<Buffer> parts = new NumberedTable<>();
+
+  private boolean trusted;
   private boolean closed;
 
-  Connection(NettyLoop loop, Channel channel, Owner owner) {
-    this.loop = loop;
+  Connection(Endpoint endpoint, Channel channel, Owner owner) {
+    this.endpoint = endpoint;
     this.channel = channel;
     this.owner = owner;
+    this.writer = new FrameWriter(endpoint.loop(), channel);
   }
 
   /** Throws if the connection has TLS, and the other end's certificate is not that node's. */
@@ -84,14 +87,13 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   /** Lifts the tiny limit that holds until the peer has proved who it is. */
-  void trust(int maxBodyBytes) {
-    this.maxBodyBytes = maxBodyBytes;
+  void trust() {
+    trusted = true;
   }
 
-  /** Keeps its writes to the socket as far apart as the lane asks. */
-  void pace(Method.Lane lane) {
-    paceNanos = lane.paceNanos();
-    flushedNanos = loop.nanoTime() - paceNanos;
+  /** Sends as the lane asks. */
+  void suit(Method.Lane lane) {
+    writer.suit(lane);
   }
 
   void signal(byte kind) {
@@ -99,34 +101,26 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void write(byte kind, long tag, int method, MessageLite message) {
-    if (closed) {
-      return;
-    }
-    byte[] body = message.toByteArray();
-    ByteBuf buffer = unflushed;
-    if (buffer == null) {
-      buffer = unflushed = channel.alloc().ioBuffer(HEADER_BYTES + body.length);
-    }
-    buffer.ensureWritable(HEADER_BYTES + body.length); // So that a failure leaves no half frame.
-    buffer.writeInt(body.length).writeByte(kind).writeLong(tag).writeShort(method).writeBytes(body);
-    if (buffer.readableBytes() >= BUFFER_BYTES) {
-      handOver();
-    }
-    if (!flushScheduled) {
-      flushScheduled = true;
-      long waitNanos = paceNanos == 0 ? 0 : flushedNanos + paceNanos - loop.nanoTime();
-      if (waitNanos > 0) {
-        loop.schedule(Duration.ofNanos(waitNanos), this::flush);
-      } else {
-        loop.atEndOfTurn(this::flush);
-      }
+    write(kind, tag, method, Messages.write(message, endpoint.outgoing()));
+    endpoint.outgoing().clear();
+  }
+
+  void write(long tag, Call call) {
+    call.writeRequest(endpoint.outgoing());
+    write(CALL, tag, call.method().number(), endpoint.outgoing());
+    endpoint.outgoing().clear();
+  }
+
+  /** It may {@link Buffer#take} the body. */
+  void write(byte kind, long tag, int method, Buffer body) {
+    if (!closed) {
+      writer.write(kind, tag, method, body);
     }
   }
 
   /** The bytes that wait for room in the socket. */
   long backlogBytes() {
-    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
-    return backlog == null ? 0 : backlog.totalPendingWriteBytes();
+    return writer.backlogBytes();
   }
 
   /** Closes with a reset, so that the kernel stops resending what the peer never took. */
@@ -138,30 +132,17 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  private void handOver() {
-    if (unflushed != null) {
-      ByteBuf buffer = unflushed;
-      unflushed = null;
-      channel.write(buffer, channel.voidPromise());
-    }
-  }
-
-  private void flush() {
-    flushScheduled = false;
-    flushedNanos = paceNanos == 0 ? 0 : loop.nanoTime();
-    handOver();
-    channel.flush();
-  }
-
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    loop.runOrHalt(() -> {
-      try {
-        readFrames(in);
-      } catch (IOException e) {
-        end(String.valueOf(e.getMessage()));
-      }
-    });
+    endpoint
+        .loop()
+        .runOrHalt(() -> {
+          try {
+            readFrames(in);
+          } catch (IOException e) {
+            end(String.valueOf(e.getMessage()));
+          }
+        });
     if (closed) {
       in.skipBytes(in.readableBytes());
     }
@@ -173,7 +154,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     while (!closed && in.readableBytes() >= HEADER_BYTES) {
       int length = in.getInt(in.readerIndex());
-      if (length < 0 || length > maxBodyBytes) {
+      if (length < 0 || length > (trusted ? endpoint.maxMessageBytes() : MAX_HANDSHAKE_BYTES)) {
         throw new IOException("it sent a frame that is too long, or differs on node_tls");
       }
       int missing = HEADER_BYTES + length - in.readableBytes();
@@ -185,10 +166,40 @@ final class Connection extends ByteToMessageDecoder {
       byte kind = in.skipBytes(Integer.BYTES).readByte();
       long tag = in.readLong();
       int method = in.readUnsignedShort();
-      byte[] body = new byte[length];
-      in.readBytes(body);
-      owner.onFrame(kind, tag, method, body);
+      if (kind == PART && trusted) {
+        readPart(tag, in.readSlice(length));
+        continue;
+      }
+      Buffer begun = parts.size() == 0 ? null : parts.remove(tag);
+      Buffer body = begun == null ? endpoint.incoming() : begun;
+      try {
+        owner.onFrame(kind, tag, method, append(body, in, length));
+      } finally {
+        body.clear();
+      }
     }
+  }
+
+  private void readPart(long tag, ByteBuf part) throws IOException {
+    int wholeBytes = part.readableBytes() < Integer.BYTES ? -1 : part.readInt();
+    Buffer body = parts.get(tag);
+    int soFar = part.readableBytes() + (body == null ? 0 : body.size());
+    if (wholeBytes < soFar || wholeBytes > endpoint.maxMessageBytes()) {
+      throw new IOException("it sent a part that does not fit its message");
+    }
+    if (body == null) {
+      body = Buffer.wrap(new byte[wholeBytes]);
+      body.truncate(0);
+      parts.put(tag, body);
+    }
+    append(body, part, part.readableBytes());
+    owner.onPartOfFrame();
+  }
+
+  private static Buffer append(Buffer body, ByteBuf in, int length) {
+    int at = body.extend(length);
+    in.readBytes(body.array(), at, length);
+    return body;
   }
 
   @Override
@@ -213,10 +224,10 @@ final class Connection extends ByteToMessageDecoder {
   private void end(String reason) {
     if (!closed) {
       closed = true;
-      flush();
+      writer.flush();
       channel.close();
       // Later, because a failed write lands here from inside the owner's own call.
-      loop.execute(() -> owner.onClosed(reason));
+      endpoint.loop().execute(() -> owner.onClosed(reason));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
@@ -79,7 +80,7 @@ final class Dial implements Connection.Owner {
       if (endpoint.tls() != null) {
         channel.pipeline().addLast(endpoint.tls().dialling().newHandler(channel.alloc()));
       }
-      connection = new Connection(endpoint.loop(), channel, this);
+      connection = new Connection(endpoint, channel, this);
       channel.pipeline().addLast(connection);
       connection.write(Connection.HELLO, 0, 0, hello);
       link.onConnected(endpoint.loop().nanoTime() - startNanos);
@@ -94,7 +95,7 @@ final class Dial implements Connection.Owner {
   }
 
   @Override
-  public void onFrame(byte kind, long tag, int method, byte[] body) throws IOException {
+  public void onFrame(byte kind, long tag, int method, Buffer body) throws IOException {
     if (trusted) {
       link.onFrame(kind, tag, body);
       return;
@@ -103,8 +104,8 @@ final class Dial implements Connection.Owner {
       throw new IOException("it skipped the handshake");
     }
     connection.checkCertificate(hello.getTo());
-    Proof proof = endpoint.handshake().prove(hello, Welcome.parseFrom(body));
-    connection.trust(endpoint.maxMessageBytes());
+    Proof proof = endpoint.handshake().prove(hello, Messages.parse(Welcome.parser(), body));
+    connection.trust();
     connection.write(Connection.PROOF, 0, 0, proof);
     trusted = true;
     link.onOpen(connection);

@@ -1,15 +1,23 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.NettyLoop;
 import org.jspecify.annotations.Nullable;
 
-/** What all the connections of one node share. */
+/**
+ * What all the connections of one node share.
+ *
+ * @param incoming holds the body of the frame that is being read
+ * @param outgoing holds the body of the frame that is being written
+ */
 record Endpoint(
     NettyLoop loop,
     Identity.@Nullable Tls tls,
     Handshake handshake,
     Handlers handlers,
-    int maxMessageBytes) {
+    int maxMessageBytes,
+    Buffer incoming,
+    Buffer outgoing) {
   /** A connection with more than this waiting for its socket takes no more messages. */
   static final long MAX_BACKLOG_BYTES = 64 << 20;
 }

@@ -1,40 +1,55 @@
 package dev.flotilla.transport;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Network.FlatHandler;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
+import dev.flotilla.transport.Network.Replies;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashMap;
-import java.util.Map;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** What this node serves and listens to, by method number. */
 final class Handlers {
-  private record Served<Q, A>(Parser<Q> parser, Handler<Q, A> handler, Counter count) {
-    CompletableFuture<A> handle(String from, byte[] request) throws InvalidProtocolBufferException {
-      return handleParsed(from, parser.parseFrom(request));
+  private record Served(FlatHandler handler, Counter count) {}
+
+  private record Typed<Q, A extends MessageLite>(Parser<Q> parser, Handler<Q, A> handler)
+      implements FlatHandler {
+    @Override
+    public void handle(String from, Buffer request, Replies replies, long tag) throws IOException {
+      handleParsed(from, Messages.parse(parser, request))
+          .whenComplete((answer, thrown) -> {
+            if (thrown == null) {
+              replies.answer(tag, answer);
+            } else {
+              replies.fail(tag, Failure.of(thrown));
+            }
+          });
     }
 
     CompletableFuture<A> handleParsed(String from, Q request) {
-      count.increment();
       try {
         return handler.handle(from, request);
       } catch (Failure failure) {
-        return CompletableFuture.failedFuture(failure);
+        return failedFuture(failure);
       }
     }
   }
 
   private record Heard<Q>(Parser<Q> parser, Listener<Q> listener, Counter count) {
-    void receive(String from, byte[] message) throws InvalidProtocolBufferException {
-      receiveParsed(from, parser.parseFrom(message));
+    void receive(String from, Buffer message) throws InvalidProtocolBufferException {
+      receiveParsed(from, Messages.parse(parser, message));
     }
 
     void receiveParsed(String from, Q message) {
@@ -45,8 +60,8 @@ final class Handlers {
 
   private final String self;
   private final MeterRegistry metrics;
-  private final Map<Integer, Served<?, ? extends MessageLite>> served = new HashMap<>();
-  private final Map<Integer, Heard<?>> heard = new HashMap<>();
+  private final IntObjectMap<Served> served = new IntObjectHashMap<>();
+  private final IntObjectMap<Heard<?>> heard = new IntObjectHashMap<>();
 
   Handlers(String self, MeterRegistry metrics) {
     this.metrics = metrics;
@@ -55,8 +70,11 @@ final class Handlers {
 
   <Q extends MessageLite, A extends MessageLite> void serve(
       Method<Q, A> method, Handler<Q, A> handler) {
-    Object earlier =
-        served.put(method.number(), new Served<>(method.request(), handler, counter(method)));
+    serveFlat(method, new Typed<>(method.request(), handler));
+  }
+
+  void serveFlat(Method<?, ?> method, FlatHandler handler) {
+    Object earlier = served.put(method.number(), new Served(handler, counter(method)));
     checkState(earlier == null, "%s is served twice", method.name());
   }
 
@@ -66,13 +84,18 @@ final class Handlers {
     checkState(earlier == null, "%s has two listeners", method.name());
   }
 
-  CompletableFuture<? extends MessageLite> handle(String from, int method, byte[] request)
-      throws InvalidProtocolBufferException {
-    Served<?, ? extends MessageLite> target = served.get(method);
-    return target == null ? notServed(method) : target.handle(from, request);
+  void handle(String from, int method, Buffer request, Replies replies, long tag)
+      throws IOException {
+    Served target = served.get(method);
+    if (target == null) {
+      replies.fail(tag, notServed(method));
+    } else {
+      target.count().increment();
+      target.handler().handle(from, request, replies, tag);
+    }
   }
 
-  void receive(String from, int method, byte[] message) throws InvalidProtocolBufferException {
+  void receive(String from, int method, Buffer message) throws InvalidProtocolBufferException {
     Heard<?> target = heard.get(method);
     if (target != null) {
       target.receive(from, message);
@@ -82,8 +105,12 @@ final class Handlers {
   @SuppressWarnings("unchecked") // A number belongs to one method, and so to one pair of types.
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> handleOwn(
       Method<Q, A> method, Q request) {
-    Served<Q, A> target = (Served<Q, A>) served.get(method.number());
-    return target == null ? notServed(method.number()) : target.handleParsed(self, request);
+    Served target = served.get(method.number());
+    if (target == null || !(target.handler() instanceof Typed<?, ?> typed)) {
+      return failedFuture(notServed(method.number()));
+    }
+    target.count().increment();
+    return ((Typed<Q, A>) typed).handleParsed(self, request);
   }
 
   @SuppressWarnings("unchecked") // As above.
@@ -98,8 +125,7 @@ final class Handlers {
     return metrics.counter("flotilla.transport.served", "method", method.name());
   }
 
-  private <A> CompletableFuture<A> notServed(int method) {
-    return CompletableFuture.failedFuture(
-        Code.UNREACHABLE.because("node " + self + " does not serve method " + method));
+  private Failure notServed(int method) {
+    return Code.UNREACHABLE.because("node " + self + " does not serve method " + method);
   }
 }

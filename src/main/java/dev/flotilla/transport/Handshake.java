@@ -19,7 +19,7 @@ import java.util.Set;
  * other direction. Later frames are protected only by TLS, if the connection has it.
  */
 final class Handshake {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int NONCE_BYTES = 16;
   private static final byte DIALLER = 'd';
   private static final byte ACCEPTOR = 'a';

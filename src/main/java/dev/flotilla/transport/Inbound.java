@@ -2,6 +2,7 @@ package dev.flotilla.transport;
 
 import com.google.common.base.Enums;
 import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -13,12 +14,11 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A connection that a peer has dialled. It takes that peer's messages and answers its calls. */
-final class Inbound implements Connection.Owner {
+final class Inbound implements Connection.Owner, Network.Replies {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
 
@@ -49,7 +49,7 @@ final class Inbound implements Connection.Owner {
   Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Connection> onTrusted) {
     this.endpoint = endpoint;
     this.onTrusted = onTrusted;
-    this.connection = new Connection(endpoint.loop(), channel, this);
+    this.connection = new Connection(endpoint, channel, this);
     this.handshakeTimer = endpoint.loop().schedule(HANDSHAKE_TIME, connection::abort);
     this.lastAliveNanos = endpoint.loop().nanoTime();
   }
@@ -75,17 +75,18 @@ final class Inbound implements Connection.Owner {
   }
 
   @Override
-  public void onFrame(byte kind, long tag, int method, byte[] body) throws IOException {
+  public void onFrame(byte kind, long tag, int method, Buffer body) throws IOException {
     switch (state) {
       case Trusted(String peer) -> onTrustedFrame(peer, kind, tag, method, body);
-      case AwaitingHello() when kind == Connection.HELLO -> onHello(Hello.parseFrom(body));
+      case AwaitingHello() when kind == Connection.HELLO ->
+          onHello(Messages.parse(Hello.parser(), body));
       case AwaitingProof(Hello hello, Welcome welcome) when kind == Connection.PROOF -> {
-        endpoint.handshake().verify(hello, welcome, Proof.parseFrom(body));
+        endpoint.handshake().verify(hello, welcome, Messages.parse(Proof.parser(), body));
         handshakeTimer.cancel();
-        connection.trust(endpoint.maxMessageBytes());
+        connection.trust();
         Enums.getIfPresent(Method.Lane.class, hello.getLane())
             .toJavaUtil()
-            .ifPresent(connection::pace);
+            .ifPresent(connection::suit);
         state = new Trusted(hello.getFrom());
         onTrusted.accept(hello, connection);
       }
@@ -103,7 +104,7 @@ final class Inbound implements Connection.Owner {
     state = new AwaitingProof(hello, welcome);
   }
 
-  private void onTrustedFrame(String peer, byte kind, long tag, int method, byte[] body)
+  private void onTrustedFrame(String peer, byte kind, long tag, int method, Buffer body)
       throws IOException {
     switch (kind) {
       case Connection.PING -> connection.signal(Connection.ALIVE);
@@ -111,29 +112,41 @@ final class Inbound implements Connection.Owner {
         showLife(ONE_WAY_ALIVE_NANOS);
         endpoint.handlers().receive(peer, method, body);
       }
-      case Connection.CALL ->
-          endpoint
-              .handlers()
-              .handle(peer, method, body)
-              .whenComplete((answer, thrown) -> reply(tag, answer, thrown));
+      case Connection.CALL -> endpoint.handlers().handle(peer, method, body, this, tag);
       default -> throw new IOException("it sent a frame of unknown kind " + kind);
     }
   }
 
-  private void reply(long tag, MessageLite answer, @Nullable Throwable thrown) {
-    if (thrown != null) {
-      fail(tag, Failure.of(thrown));
-    } else if (answer.getSerializedSize() > endpoint.maxMessageBytes()) {
-      fail(tag, Code.OUTCOME_UNKNOWN.because("the answer is too large to pass between nodes"));
-    } else if (connection.backlogBytes() > 4 * Endpoint.MAX_BACKLOG_BYTES) {
-      // More patient than the dialler, because a dropped answer leaves the outcome unknown.
-      fail(tag, Code.OUTCOME_UNKNOWN.because("too many answers are waiting for the network"));
-    } else {
+  @Override
+  public void answer(long tag, MessageLite answer) {
+    if (hasRoom(tag, answer.getSerializedSize())) {
       connection.write(Connection.ANSWER, tag, 0, answer);
     }
   }
 
-  private void fail(long tag, Failure failure) {
+  @Override
+  public void answer(long tag, Buffer answer) {
+    if (hasRoom(tag, answer.size())) {
+      connection.write(Connection.ANSWER, tag, 0, answer);
+    }
+  }
+
+  /** Fails the call if there is none. */
+  private boolean hasRoom(long tag, int answerBytes) {
+    if (answerBytes > endpoint.maxMessageBytes()) {
+      fail(tag, Code.OUTCOME_UNKNOWN.because("the answer is too large to pass between nodes"));
+      return false;
+    }
+    // More patient than the dialler, because a dropped answer leaves the outcome unknown.
+    if (connection.backlogBytes() > 4 * Endpoint.MAX_BACKLOG_BYTES) {
+      fail(tag, Code.OUTCOME_UNKNOWN.because("too many answers are waiting for the network"));
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public void fail(long tag, Failure failure) {
     Failed failed =
         Failed.newBuilder()
             .setCode(failure.code().number())

@@ -1,6 +1,7 @@
 package dev.flotilla.transport;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.transport.Failed;
@@ -28,7 +29,11 @@ final class Link {
 
   private static final int MAX_MESSAGES = 1 << 16;
 
-  private record Held(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {}
+  private sealed interface Held {}
+
+  private record HeldCall(Call call) implements Held {}
+
+  private record HeldMessage(Method<?, ?> method, MessageLite message) implements Held {}
 
   private final Endpoint endpoint;
   private final Peer peer;
@@ -69,20 +74,38 @@ final class Link {
     return connection != null && quietTicks < SILENT_TICKS / 2;
   }
 
-  /** Sends a call's request, or with no {@code call} a one-way message. */
-  void send(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {
-    if (connection == null || silentTicks >= DOUBT_TICKS + roundTripTicks) {
-      held.add(new Held(method, message, call));
-      heldBytes += message.getSerializedSize();
-      dial();
-      return;
-    }
-    if (call == null) {
-      unacknowledged |= quietTicks >= ONE_WAY_TICKS;
-      connection.write(Connection.MESSAGE, 0, method.number(), message);
+  void send(Call call) {
+    if (connection == null || isInDoubt()) {
+      hold(new HeldCall(call), call.requestBytes());
     } else {
       unacknowledged = true;
-      connection.write(Connection.CALL, calls.add(call), method.number(), message);
+      connection.write(calls.add(call), call);
+    }
+  }
+
+  void send(Method<?, ?> method, MessageLite message) {
+    if (connection == null || isInDoubt()) {
+      hold(new HeldMessage(method, message), message.getSerializedSize());
+    } else {
+      unacknowledged |= quietTicks >= ONE_WAY_TICKS;
+      connection.write(Connection.MESSAGE, 0, method.number(), message);
+    }
+  }
+
+  private boolean isInDoubt() {
+    return silentTicks >= DOUBT_TICKS + roundTripTicks;
+  }
+
+  private void hold(Held next, int bytes) {
+    held.add(next);
+    heldBytes += bytes;
+    dial();
+  }
+
+  private void release(Held next) {
+    switch (next) {
+      case HeldCall(Call call) -> send(call);
+      case HeldMessage(Method<?, ?> method, MessageLite message) -> send(method, message);
     }
   }
 
@@ -129,7 +152,7 @@ final class Link {
 
   void onOpen(Connection opened) {
     connection = opened;
-    opened.pace(lane);
+    opened.suit(lane);
     peer.onReached();
     onHeard();
   }
@@ -139,18 +162,18 @@ final class Link {
     quietTicks = 0;
     silentTicks = 0;
     if (!held.isEmpty()) {
-      takeHeld().forEach(next -> send(next.method(), next.message(), next.call()));
+      takeHeld().forEach(this::release);
     }
   }
 
-  void onFrame(byte kind, long tag, byte[] body) throws IOException {
-    Call<?> call = calls.get(tag);
+  void onFrame(byte kind, long tag, Buffer body) throws IOException {
+    Call call = calls.get(tag);
     if (call == null) {
       return; // A sign of life, or an answer that came too late.
     }
     switch (kind) {
-      case Connection.ANSWER -> call.answer(body);
-      case Connection.FAILED -> call.result().completeExceptionally(toFailure(body));
+      case Connection.ANSWER -> call.onAnswer(body);
+      case Connection.FAILED -> call.onFailure(toFailure(body));
       default -> throw new IOException("it sent a frame of unknown kind " + kind);
     }
     calls.remove(tag);
@@ -180,8 +203,8 @@ final class Link {
 
   private void refuseHeld(String reason) {
     for (Held next : takeHeld()) {
-      if (next.call() != null) {
-        peer.refuse(next.call(), reason);
+      if (next instanceof HeldCall(Call call)) {
+        peer.refuse(call, reason);
       }
     }
   }
@@ -191,10 +214,10 @@ final class Link {
       return;
     }
     for (Held next : takeHeld()) {
-      if (next.call() != null && next.call().isOverdue(nowNanos)) {
-        peer.refuse(next.call(), "it did not answer in time");
+      if (next instanceof HeldCall(Call call) && nowNanos - call.deadlineNanos() >= 0) {
+        peer.refuse(call, "it did not answer in time");
       } else {
-        send(next.method(), next.message(), next.call());
+        release(next);
       }
     }
   }
@@ -206,8 +229,8 @@ final class Link {
     return taken;
   }
 
-  private static Failure toFailure(byte[] body) throws IOException {
-    Failed failed = Failed.parseFrom(body);
+  private static Failure toFailure(Buffer body) throws IOException {
+    Failed failed = Messages.parse(Failed.parser(), body);
     for (Code code : Code.values()) {
       if (code.number() == failed.getCode()) {
         return new Failure(code, failed.getReason(), failed.getHint());

@@ -3,6 +3,7 @@ package dev.flotilla.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -53,7 +54,9 @@ public final class NettyNetwork implements Network {
     this.handlers = new Handlers(self, metrics);
     this.ownCalls = new OpenCalls(self);
     Handshake handshake = new Handshake(self, peers.keySet(), identity.secret());
-    this.endpoint = new Endpoint(loop, identity.tls(), handshake, handlers, maxMessageBytes);
+    this.endpoint =
+        new Endpoint(
+            loop, identity.tls(), handshake, handlers, maxMessageBytes, new Buffer(), new Buffer());
 
     metrics.gauge(
         "flotilla.transport.peers.down",
@@ -97,20 +100,31 @@ public final class NettyNetwork implements Network {
   @Override
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, Method<Q, A> method, Q request, Duration timeout) {
-    CompletableFuture<A> result = new CompletableFuture<>();
-    Call<A> call = new Call<>(method, loop.nanoTime() + timeout.toNanos(), result);
-    Peer peer = peers.get(node);
+    TypedCall<A> call = new TypedCall<>(method, request, loop.nanoTime() + timeout.toNanos());
     if (node.equals(self)) {
       long tag = ownCalls.add(call);
-      loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), result));
-    } else if (peer == null) {
-      failLater(result, Code.UNREACHABLE.because("the fleet has no node named " + node));
-    } else if (request.getSerializedSize() > endpoint.maxMessageBytes()) {
-      failLater(result, Code.TOO_LARGE.because("the request is too large to pass between nodes"));
+      loop.execute(() -> answerOwn(tag, handlers.handleOwn(method, request), call.result));
     } else {
-      peer.send(method, request, call);
+      call(node, call);
     }
-    return result;
+    return call.result;
+  }
+
+  @Override
+  public void call(String node, Call call) {
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      failLater(call, Code.UNREACHABLE.because("the fleet has no node named " + node));
+    } else if (call.requestBytes() > endpoint.maxMessageBytes()) {
+      failLater(call, Code.TOO_LARGE.because("the request is too large to pass between nodes"));
+    } else {
+      peer.send(call);
+    }
+  }
+
+  @Override
+  public void serveFlat(Method<?, ?> method, FlatHandler handler) {
+    handlers.serveFlat(method, handler);
   }
 
   @Override
@@ -123,7 +137,7 @@ public final class NettyNetwork implements Network {
           message.getSerializedSize() <= endpoint.maxMessageBytes(),
           "a %s message is too large",
           method.name());
-      peer.send(method, message, null);
+      peer.send(method, message);
     }
   }
 
@@ -149,8 +163,8 @@ public final class NettyNetwork implements Network {
     });
   }
 
-  private void failLater(CompletableFuture<?> result, Failure failure) {
-    loop.execute(() -> result.completeExceptionally(failure));
+  private void failLater(Call call, Failure failure) {
+    loop.execute(() -> call.onFailure(failure));
   }
 
   private void onAccepted(Hello hello, Connection connection) {

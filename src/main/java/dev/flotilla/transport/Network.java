@@ -1,6 +1,9 @@
 package dev.flotilla.transport;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,10 +19,35 @@ public interface Network extends Caller {
     CompletableFuture<A> handle(String from, Q request);
   }
 
+  /** Serves one method whose messages stay encoded. */
+  interface FlatHandler {
+    /**
+     * Ends the call exactly once, now or later, by its tag. The request's buffer is used again once
+     * this returns, unless its bytes are {@link Buffer#take}n. Throws if it is malformed.
+     */
+    void handle(String from, Buffer request, Replies replies, long tag) throws IOException;
+  }
+
+  /** The way back to a caller. */
+  interface Replies {
+    void answer(long tag, MessageLite answer);
+
+    /** It may {@link Buffer#take} the answer. */
+    void answer(long tag, Buffer answer);
+
+    void fail(long tag, Failure failure);
+  }
+
   /** Takes one method's one-way messages. */
   interface Listener<Q> {
     void receive(String from, Q message);
   }
+
+  /** Calls another node. Whether that serves the method flat makes no difference. */
+  void call(String node, Call call);
+
+  /** Only other nodes can call it. */
+  void serveFlat(Method<?, ?> method, FlatHandler handler);
 
   /** Sends without an answer. The message is dropped if the peer is down or far behind. */
   <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message);

@@ -1,11 +1,7 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import dev.flotilla.runtime.NumberedTable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * overdue ones, which is far cheaper than a timer for each.
  */
 final class OpenCalls {
-  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private final NumberedTable<Call> calls = new NumberedTable<>();
   private final String node;
   private long lastTag;
 
@@ -22,13 +18,13 @@ final class OpenCalls {
     this.node = node;
   }
 
-  long add(Call<?> call) {
+  long add(Call call) {
     calls.put(++lastTag, call);
     return lastTag;
   }
 
   /** Null if the call has been given up. */
-  @Nullable Call<?> get(long tag) {
+  @Nullable Call get(long tag) {
     return calls.get(tag);
   }
 
@@ -41,20 +37,18 @@ final class OpenCalls {
   }
 
   void failOverdue(long nowNanos) {
-    fail(call -> call.isOverdue(nowNanos), "the time ran out");
+    if (calls.size() > 0) {
+      fail(call -> nowNanos - call.deadlineNanos() >= 0, "the time ran out");
+    }
   }
 
   void failAll(String reason) {
     fail(_ -> true, reason);
   }
 
-  private void fail(Predicate<Call<?>> chosen, String reason) {
-    // Callbacks may make new calls, so the map is settled before any of them runs.
-    List<Call<?>> failed = new ArrayList<>();
-    calls.values().removeIf(call -> chosen.test(call) && failed.add(call));
-    for (Call<?> call : failed) {
-      Failure failure = Code.OUTCOME_UNKNOWN.because("no answer from node " + node + ": " + reason);
-      call.result().completeExceptionally(failure);
+  private void fail(Predicate<Call> chosen, String reason) {
+    for (Call call : calls.removeAll(chosen)) {
+      call.onFailure(Code.OUTCOME_UNKNOWN.because("no answer from node " + node + ": " + reason));
     }
   }
 }

@@ -62,20 +62,26 @@ final class Peer {
     return trouble != null;
   }
 
-  /** Sends a call's request, or with no {@code call} a one-way message. */
-  void send(Method<?, ?> method, MessageLite message, @Nullable Call<?> call) {
-    Link link = link(method.lane());
+  void send(Call call) {
+    Link link = link(call.method().lane());
     if (trouble == null && !link.isFull()) {
-      link.send(method, message, call);
-    } else if (call != null) {
+      link.send(call);
+    } else {
       refuse(call, trouble != null ? trouble : "too many messages are waiting for it");
     }
   }
 
+  void send(Method<?, ?> method, MessageLite message) {
+    Link link = link(method.lane());
+    if (trouble == null && !link.isFull()) {
+      link.send(method, message);
+    }
+  }
+
   /** Fails a call that was never sent. */
-  void refuse(Call<?> call, String reason) {
+  void refuse(Call call, String reason) {
     Failure failure = Code.UNREACHABLE.because("cannot reach node " + name + ": " + reason);
-    endpoint.loop().execute(() -> call.result().completeExceptionally(failure));
+    endpoint.loop().execute(() -> call.onFailure(failure));
   }
 
   int linkCount() {

@@ -4,17 +4,22 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.transport.Network;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
 import dev.flotilla.wire.catalog.NodeRecord.State;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +56,80 @@ final class Endpoint implements Network {
       link.carry(method.lane(), peer, () -> peer.answer(this, method, request, call));
     }
     return call.result;
+  }
+
+  /** The bytes cross as the message that they spell, so that a test can look at it. */
+  @Override
+  public void call(String node, dev.flotilla.transport.Call call) {
+    Buffer request = new Buffer();
+    call.writeRequest(request);
+    callParsed(
+            node, call.method(), request, Duration.ofNanos(call.deadlineNanos() - loop.nanoTime()))
+        .whenComplete((answer, thrown) ->
+            loop.execute(() -> {
+              if (thrown != null) {
+                call.onFailure(Failure.of(thrown));
+                return;
+              }
+              Buffer bytes = Buffer.of(answer);
+              try {
+                call.onAnswer(bytes);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              spoil(bytes);
+            }));
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> callParsed(
+      String node, Method<Q, A> method, Buffer request, Duration timeout) {
+    return call(node, method, Records.parse(method.request(), request.toByteString()), timeout);
+  }
+
+  @Override
+  public void serveFlat(Method<?, ?> method, FlatHandler handler) {
+    serveParsed(method, handler);
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> void serveParsed(
+      Method<Q, A> method, FlatHandler handler) {
+    serve(
+        method,
+        (from, request) -> {
+          FutureReplies<A> replies = new FutureReplies<>(method, new CompletableFuture<>());
+          Buffer bytes = Buffer.of(request);
+          try {
+            handler.handle(from, bytes, replies, 0);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          spoil(bytes);
+          return replies.result();
+        });
+  }
+
+  /** The real network uses its buffers again. */
+  private static void spoil(Buffer bytes) {
+    Arrays.fill(bytes.array(), (byte) -1);
+  }
+
+  private record FutureReplies<A extends MessageLite>(
+      Method<?, A> method, CompletableFuture<A> result) implements Replies {
+    @Override
+    public void answer(long tag, MessageLite answer) {
+      answer(tag, Buffer.of(answer));
+    }
+
+    @Override
+    public void answer(long tag, Buffer answer) {
+      A parsed = Records.parse(method.answer(), answer.toByteString());
+      checkState(result.complete(parsed), "a call has ended twice");
+    }
+
+    @Override
+    public void fail(long tag, Failure failure) {
+      checkState(result.completeExceptionally(failure), "a call has ended twice");
+    }
   }
 
   @Override

@@ -29,6 +29,8 @@ class FrameFuzzTest {
   private static final byte[] TRAFFIC =
       Bytes.concat(
           frame(Connection.PING, 0, BytesValue.getDefaultInstance()),
+          frame(
+              Connection.PART, 0, ByteBuffer.allocate(4).putInt(BODY.getSerializedSize()).array()),
           frame(Connection.CALL, TestNode.ECHO.number(), BODY),
           frame(Connection.MESSAGE, TestNode.NOTE.number(), BODY));
 
@@ -130,7 +132,10 @@ class FrameFuzzTest {
   }
 
   private static byte[] frame(byte kind, int method, MessageLite message) {
-    byte[] body = message.toByteArray();
+    return frame(kind, method, message.toByteArray());
+  }
+
+  private static byte[] frame(byte kind, int method, byte[] body) {
     ByteBuffer head = ByteBuffer.allocate(15).putInt(body.length).put(kind).putLong(1);
     return Bytes.concat(head.putShort((short) method).array(), body);
   }

@@ -18,7 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,30 @@ class NettyNetworkTest {
 
     assertThat(failure(a.call("b", ECHO, zeros(TestNode.MAX_MESSAGE_BYTES))).code())
         .isEqualTo(Code.TOO_LARGE);
+  }
+
+  @Test
+  void aSmallCallAndItsAnswerPassLargeOnes() throws InterruptedException {
+    a.call("b", ECHO, HELLO).join();
+    List<Integer> sizes = List.of(20 << 20, 1 << 20, 2 * FrameWriter.PART_BYTES - 4, 1);
+    List<BytesValue> messages = sizes.stream().map(NettyNetworkTest::noise).toList();
+    List<Integer> ended = new CopyOnWriteArrayList<>();
+    Function<BytesValue, CompletableFuture<BytesValue>> echo =
+        message ->
+            a.network
+                .call("b", ECHO, message, Duration.ofHours(1))
+                .whenComplete((answer, _) -> ended.add(answer.getValue().size()));
+
+    var echoes = a.onLoop(() -> messages.stream().map(echo).toList());
+    assertThat(echoes.stream().map(CompletableFuture::join).toList().equals(messages)).isTrue();
+    assertThat(ended).isEqualTo(sizes.reversed());
+
+    var large = a.call("b", HOLD, HELLO);
+    var small = a.call("b", HOLD, HELLO).thenApply(_ -> large.isDone());
+    var held = List.of(b.held.take(), b.held.take());
+    b.onLoop(() -> held.getFirst().complete(messages.getFirst()) && held.getLast().complete(HELLO));
+    assertThat(small.join()).isFalse();
+    assertThat(large.join().equals(messages.getFirst())).isTrue();
   }
 
   @Test
@@ -246,6 +273,12 @@ class NettyNetworkTest {
 
   private static BytesValue text(String text) {
     return BytesValue.of(ByteString.copyFromUtf8(text));
+  }
+
+  private static BytesValue noise(int count) {
+    byte[] bytes = new byte[count];
+    new Random(count).nextBytes(bytes);
+    return BytesValue.of(ByteString.copyFrom(bytes));
   }
 
   private static BytesValue zeros(int count) {
