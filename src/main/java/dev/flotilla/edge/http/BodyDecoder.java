@@ -94,8 +94,8 @@ final class BodyDecoder {
       case QUOTED_VALUE ->
           next == '"'
               ? State.END_OF_QUOTES
-              : expect(Syntax.isText(next), next == '\\' ? State.ESCAPE : state);
-      case ESCAPE -> expect(Syntax.isText(next), State.QUOTED_VALUE);
+              : expect(isQuotable(next), next == '\\' ? State.ESCAPE : state);
+      case ESCAPE -> expect(isQuotable(next), State.QUOTED_VALUE);
       case END_OF_QUOTES -> endItem(next);
       case END_OF_DATA -> expect(next == '\r', endLine(State.FIRST_DIGIT));
       case START_OF_TRAILER -> next == '\r' ? endLine(State.DONE) : trailerName(next);
@@ -135,6 +135,10 @@ final class BodyDecoder {
   private State endLine(State next) {
     nextLine = next;
     return State.LINE_FEED;
+  }
+
+  private static boolean isQuotable(byte next) {
+    return next > 0 && Syntax.isText(next);
   }
 
   private static State expect(boolean valid, State next) {
