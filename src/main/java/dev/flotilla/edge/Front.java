@@ -4,9 +4,9 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Bridge;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Ration;
-import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -71,7 +71,7 @@ public final class Front {
 
   /** As {@link Queries#run}, unless the node has no time for it. */
   public CompletableFuture<Queries.Result> run(
-      Queries.Access access, String baton, List<StreamRequest> requests, Queries.Caller caller) {
+      Queries.Access access, String baton, Buffer requests, Queries.Caller caller) {
     ration.onQuery(access.grant().getAccount(), context.loop().nanoTime());
     Supplier<CompletableFuture<Queries.Result>> query =
         () -> bridge.call(() -> queries.run(access, baton, requests, caller));

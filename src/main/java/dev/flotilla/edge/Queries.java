@@ -10,15 +10,18 @@ import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.hrana.ValidText;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.Query;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -44,8 +47,8 @@ public final class Queries {
    */
   public record Caller(String idempotencyKey, BooleanSupplier waits) {}
 
-  /** An object's answer, and the id of the database that gave it. */
-  public record Result(String databaseId, Answer answer) {}
+  /** An object's encoded answer, and the id of the database that gave it. */
+  public record Result(String databaseId, Buffer answer) {}
 
   private final Tokens tokens;
   private final Locator locator;
@@ -112,12 +115,13 @@ public final class Queries {
    * pipeline with the caller's key has written, gives its answer again.
    */
   public CompletableFuture<Result> run(
-      Access access, String baton, List<StreamRequest> requests, Caller caller) {
+      Access access, String baton, Buffer requests, Caller caller) {
     Query.Builder query =
         Query.newBuilder()
             .setGrant(access.grant())
             .setBaton(baton)
-            .addAllRequests(requests)
+            .addAllRequests(
+                Records.parse(PipelineRequest.parser(), requests.toByteString()).getRequestsList())
             .setIdempotencyKey(fingerprint(caller.idempotencyKey(), requests));
     long deadlineNanos = deliveries.deadlineNanos();
     return onObject(access, route -> send(query.setRoute(route), deadlineNanos, caller.waits()));
@@ -159,12 +163,14 @@ public final class Queries {
   }
 
   /** A key that comes with other statements names another request. */
-  private static String fingerprint(String key, List<StreamRequest> requests) {
+  private static String fingerprint(String key, Buffer requests) {
     if (key.isEmpty()) {
       return "";
     }
     Hasher hasher = Hashing.sha256().newHasher().putInt(key.length()).putUnencodedChars(key);
-    requests.forEach(request -> hasher.putBytes(request.toByteArray()));
+    for (WireReader request = new WireReader().open(requests); request.next(); ) {
+      hasher.putBytes(request.array(), request.from(), request.until() - request.from());
+    }
     return hasher.hash().toString();
   }
 
@@ -173,6 +179,12 @@ public final class Queries {
     String databaseId = query.getRoute().getId();
     return deliveries
         .send(query, deadlineNanos, clientWaits)
-        .thenApply(answer -> new Result(databaseId, answer));
+        .thenApply(answer -> new Result(databaseId, encode(answer)));
+  }
+
+  private static Buffer encode(Answer answer) {
+    Answer.Builder valid = answer.toBuilder().clearResults();
+    answer.getResultsList().forEach(result -> valid.addResults(ValidText.in(result)));
+    return Buffer.of(valid.build());
   }
 }

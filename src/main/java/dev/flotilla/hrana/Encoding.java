@@ -1,16 +1,14 @@
 package dev.flotilla.hrana;
 
-import com.google.protobuf.ByteString;
-import dev.flotilla.wire.hrana.CursorEntry;
-import dev.flotilla.wire.hrana.CursorRequest;
-import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResult;
-import java.io.OutputStream;
-import java.util.Iterator;
-import java.util.List;
+import dev.flotilla.runtime.Buffer;
 
-/** One way to spell Hrana. Readers throw a {@code BAD_REQUEST} failure that names the cause. */
+/**
+ * One way to spell Hrana. Hosts know only one, which is protobuf: they take {@code requests}, an
+ * encoded {@code PipelineRequest} with no baton, and give an encoded {@code Answer}.
+ *
+ * <p>Thread-safe. Readers throw a {@code BAD_REQUEST} or {@code TOO_LARGE} failure that names the
+ * cause.
+ */
 public interface Encoding {
   /** How deep a request may nest. It is below what nodes accept from each other. */
   int MAX_DEPTH = 64;
@@ -20,19 +18,17 @@ public interface Encoding {
   /** Whether a WebSocket carries it in text frames rather than binary ones. */
   boolean isText();
 
-  PipelineRequest readPipeline(ByteString body);
+  /** Fills the empty {@code requests}, and gives the baton, which is empty for a new stream. */
+  String readPipeline(Buffer body, Buffer requests);
 
-  CursorRequest readCursor(ByteString body);
+  /** The same for a cursor, which is one batch. */
+  String readCursor(Buffer body, Buffer requests);
 
-  /**
-   * Spells the {@code results} of {@code requests}. An empty baton says that the stream is over.
-   */
-  void writePipeline(
-      OutputStream body, String baton, List<StreamRequest> requests, List<StreamResult> results);
+  void writePipeline(Buffer requests, Buffer answer, Output out);
 
-  void writeCursor(OutputStream body, String baton, Iterator<CursorEntry> entries);
+  void writeCursor(Buffer answer, Output out);
 
-  ClientMessage readMessage(ByteString frame);
+  ClientMessage readMessage(Buffer frame);
 
-  byte[] writeMessage(ServerMessage message);
+  Buffer writeMessage(ServerMessage message);
 }

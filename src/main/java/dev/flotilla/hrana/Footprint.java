@@ -1,6 +1,5 @@
 package dev.flotilla.hrana;
 
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Conditions;
 import dev.flotilla.wire.hrana.Step;
@@ -9,32 +8,22 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.List;
 
 /**
- * Roughly the heap that decoded requests take beyond their texts and blobs. It can be twenty times
- * their size on the wire, so the size of a body is no bound on it.
+ * Roughly the heap that a decoded request takes beyond its texts and blobs. It can be twenty times
+ * its size on the wire, so the size of a frame is no bound on it.
  */
 public final class Footprint {
   /** A request, step, argument or condition is two or three small objects. */
   private static final long PART_BYTES = 100;
 
-  /** Requests and steps together. Each has a result, and loops handle all of those in one task. */
-  private static final int MAX_STATEMENTS = 100_000;
-
   private Footprint() {}
 
-  /** Throws {@code TOO_LARGE} if they hold too many statements. */
-  public static long of(List<StreamRequest> requests) {
-    long parts = 0;
-    long statements = 0;
-    for (StreamRequest request : requests) {
-      statements += Math.max(1, request.getBatch().getBatch().getStepsCount());
-      if (statements > MAX_STATEMENTS) {
-        throw Code.TOO_LARGE.because(
-            "the request has more than the limit of " + MAX_STATEMENTS + " statements");
-      }
-      parts += parts(request.getExecute().getStmt());
-      for (Step step : request.getBatch().getBatch().getStepsList()) {
-        parts += parts(step.getStmt()) + parts(step.getCondition());
-      }
+  /** Throws {@code TOO_LARGE} if it holds too many statements. */
+  public static long of(StreamRequest request) {
+    List<Step> steps = request.getBatch().getBatch().getStepsList();
+    Statements.checkCount(steps.size());
+    long parts = parts(request.getExecute().getStmt());
+    for (Step step : steps) {
+      parts += parts(step.getStmt()) + parts(step.getCondition());
     }
     return parts * PART_BYTES;
   }

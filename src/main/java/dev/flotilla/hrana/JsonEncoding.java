@@ -1,28 +1,54 @@
 package dev.flotilla.hrana;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.protobuf.ByteString;
-import dev.flotilla.wire.hrana.CursorEntry;
-import dev.flotilla.wire.hrana.CursorRequest;
+import static dev.flotilla.hrana.JsonInput.ABSENT;
+import static dev.flotilla.hrana.JsonInput.ROOT;
+import static dev.flotilla.hrana.JsonOutput.raw;
+
+import dev.flotilla.hrana.JsonInput.Word;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.wire.hrana.StepList;
-import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.Iterator;
-import java.util.List;
+import dev.flotilla.wire.shard.Answer;
 
-/** Hrana as JSON, streamed straight to and from the model with no tree between. */
+/** Hrana as JSON, turned into protobuf and back with no tree between. */
 public final class JsonEncoding implements Encoding {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder().build().setRootValueSeparator("");
+  private static final Word BATON = new Word("baton");
+  private static final Word REQUESTS = new Word("requests");
 
-  private interface Text {
-    void write(JsonGenerator out, JsonResults json) throws IOException;
+  private static final byte[] BODY = raw("{'baton':");
+  private static final byte[] BASE_URL = raw(",'base_url':null");
+  private static final byte[] RESULTS = raw(",'results':[");
+  private static final byte[] OK = raw("{'type':'ok','response':");
+  private static final byte[] ERROR = raw("{'type':'error'");
+
+  /** What one thread reads and writes with, again and again. */
+  private static final class Tools implements AutoCloseable {
+    final JsonInput in = new JsonInput();
+    final JsonRequests requests = new JsonRequests(in);
+    final JsonOutput out = new JsonOutput();
+    final JsonResults results = new JsonResults(out);
+    final WireReader asked = new WireReader();
+    final WireReader answered = new WireReader();
+    final WireReader result = new WireReader();
+
+    Tools writingTo(Output output) {
+      out.open(output);
+      return this;
+    }
+
+    @Override
+    public void close() {
+      out.close();
+      results.close();
+      asked.close();
+      answered.close();
+      result.close();
+    }
   }
+
+  private static final ThreadLocal<Tools> TOOLS = ThreadLocal.withInitial(Tools::new);
 
   @Override
   public String contentType() {
@@ -35,105 +61,93 @@ public final class JsonEncoding implements Encoding {
   }
 
   @Override
-  public PipelineRequest readPipeline(ByteString body) {
-    return JsonInput.parse(body, JsonEncoding::pipeline);
+  public String readPipeline(Buffer body, Buffer requests) {
+    Tools tools = TOOLS.get();
+    try (JsonInput in = tools.in.open(body)) {
+      int array = in.required(ROOT, REQUESTS);
+      for (int each = in.first(array); each != ABSENT; each = in.next(array, each)) {
+        int start = WireWriter.begin(requests, PipelineRequest.REQUESTS_FIELD_NUMBER);
+        tools.requests.request(each, requests);
+        WireWriter.end(requests, start);
+      }
+      Statements.checkCount(requests);
+      return batonIn(in);
+    }
   }
 
   @Override
-  public CursorRequest readCursor(ByteString body) {
-    return JsonInput.parse(body, JsonEncoding::cursor);
+  public String readCursor(Buffer body, Buffer requests) {
+    Tools tools = TOOLS.get();
+    try (JsonInput in = tools.in.open(body)) {
+      int start = WireWriter.begin(requests, PipelineRequest.REQUESTS_FIELD_NUMBER);
+      tools.requests.batchOf(ROOT, requests);
+      WireWriter.end(requests, start);
+      Statements.checkCount(requests);
+      return batonIn(in);
+    }
   }
 
   @Override
-  public void writePipeline(
-      OutputStream body, String baton, List<StreamRequest> requests, List<StreamResult> results) {
-    write(
-        body,
-        (out, json) -> {
-          beginBody(out, baton);
-          out.writeArrayFieldStart("results");
-          for (int i = 0; i < results.size(); i++) {
-            StreamResult result = results.get(i);
-            if (result.hasOk()) {
-              json.begin("ok");
-              out.writeFieldName("response");
-              json.response(requests.get(i), result.getOk());
-            } else {
-              json.begin("error");
-              json.errorField(result.getError());
-            }
-            out.writeEndObject();
-          }
-          out.writeEndArray();
-          out.writeEndObject();
-        });
+  public void writePipeline(Buffer requests, Buffer answer, Output output) {
+    try (Tools tools = TOOLS.get().writingTo(output)) {
+      JsonOutput out = beginBody(tools, answer).put(RESULTS);
+      WireReader asked = tools.asked.open(requests);
+      WireReader answered = tools.answered.rewind();
+      for (int index = 0; answered.next(Answer.RESULTS_FIELD_NUMBER); index++) {
+        asked.next(PipelineRequest.REQUESTS_FIELD_NUMBER);
+        int steps = Statements.stepsIn(tools.result.enter(asked));
+        tools.result.enter(answered).next();
+        if (tools.result.field() == StreamResult.OK_FIELD_NUMBER) {
+          out.element(index).put(OK);
+          tools.results.response(tools.result, steps);
+        } else {
+          out.element(index).put(ERROR);
+          tools.results.errorField(tools.result);
+        }
+        out.put('}');
+      }
+      out.put(']').put('}');
+    }
   }
 
   @Override
-  public void writeCursor(OutputStream body, String baton, Iterator<CursorEntry> entries) {
-    write(
-        body,
-        (out, json) -> {
-          beginBody(out, baton);
-          out.writeEndObject();
-          out.writeRaw('\n');
-          while (entries.hasNext()) {
-            json.entry(entries.next());
-            out.writeRaw('\n');
-          }
-        });
-  }
-
-  @Override
-  public ClientMessage readMessage(ByteString frame) {
-    return JsonInput.parse(frame, JsonMessages::read);
-  }
-
-  @Override
-  public byte[] writeMessage(ServerMessage message) {
-    // It grows without copying what it has.
-    ByteString.Output frame = ByteString.newOutput();
-    write(frame, (out, json) -> JsonMessages.write(out, json, message));
-    return frame.toByteString().toByteArray();
-  }
-
-  private static PipelineRequest pipeline(JsonInput in) throws IOException {
-    PipelineRequest.Builder pipeline = PipelineRequest.newBuilder();
-    List<StreamRequest> requests = null;
-    for (String field = in.firstField(); field != null; field = in.nextField()) {
-      switch (field) {
-        case "baton" -> pipeline.setBaton(in.string());
-        case "requests" -> requests = in.array(each -> new JsonRequest(each).toStreamRequest());
-        default -> in.skip();
+  public void writeCursor(Buffer answer, Output output) {
+    try (Tools tools = TOOLS.get().writingTo(output)) {
+      beginBody(tools, answer).put('}').endLine();
+      CursorEntries entries = new CursorEntries(EncodedResult.allIn(answer).getFirst());
+      for (Buffer page = new Buffer(); entries.hasNext(); page.truncate(0)) {
+        entries.addNext(page);
+        tools.result.open(page).next();
+        tools.results.entry(tools.result);
+        tools.out.endLine();
       }
     }
-    return pipeline.addAllRequests(in.required(requests, "requests")).build();
   }
 
-  private static CursorRequest cursor(JsonInput in) throws IOException {
-    CursorRequest.Builder cursor = CursorRequest.newBuilder();
-    StepList batch = null;
-    for (String field = in.firstField(); field != null; field = in.nextField()) {
-      switch (field) {
-        case "baton" -> cursor.setBaton(in.string());
-        case "batch" -> batch = JsonStatements.batch(in);
-        default -> in.skip();
-      }
+  @Override
+  public ClientMessage readMessage(Buffer frame) {
+    Tools tools = TOOLS.get();
+    try (JsonInput in = tools.in.open(frame)) {
+      return JsonMessages.read(in, tools.requests);
     }
-    return cursor.setBatch(in.required(batch, "batch")).build();
   }
 
-  private static void beginBody(JsonGenerator out, String baton) throws IOException {
-    out.writeStartObject();
-    out.writeStringField("baton", baton.isEmpty() ? null : baton);
-    out.writeNullField("base_url");
-  }
-
-  private static void write(OutputStream bytes, Text text) {
-    try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
-      text.write(out, new JsonResults(out));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  @Override
+  public Buffer writeMessage(ServerMessage message) {
+    Buffer frame = new Buffer();
+    try (Tools tools = TOOLS.get().writingTo(new Output(frame))) {
+      JsonMessages.write(tools.out, tools.results, message);
     }
+    return frame;
+  }
+
+  private static String batonIn(JsonInput in) {
+    int baton = in.field(ROOT, BATON);
+    return baton == ABSENT ? "" : in.string(baton);
+  }
+
+  private static JsonOutput beginBody(Tools tools, Buffer answer) {
+    WireReader answered = tools.answered.open(answer);
+    return tools.out.put(BODY).stringOrNull(answered, Answer.BATON_FIELD_NUMBER).put(BASE_URL);
   }
 }

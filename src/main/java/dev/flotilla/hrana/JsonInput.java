@@ -1,180 +1,260 @@
 package dev.flotilla.hrana;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.io.JsonEOFException;
+import com.fasterxml.jackson.core.io.NumberInput;
 import com.google.common.base.Ascii;
-import com.google.common.base.Utf8;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.hrana.JsonTape.Kind;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
 
-/** Typed reads from a JSON text, with errors that say where the text went wrong. */
-final class JsonInput {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(Encoding.MAX_DEPTH)
-                  // The size of the request bounds its strings.
-                  .maxStringLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
+/**
+ * Typed reads of a JSON text's values, by their numbers on its {@link JsonTape}. Errors say where
+ * the text went wrong.
+ */
+final class JsonInput implements AutoCloseable {
+  static final int ROOT = 0;
+  static final int ABSENT = -1;
 
-  /** Reads the value that the input stands at. */
-  interface Reader<T> {
-    T read(JsonInput in) throws IOException;
-  }
+  private static final String ESCAPED = "\"\\/\b\f\n\r\t";
+  private static final int UNICODE_ESCAPE_BYTES = 6;
+  private static final int MAX_NUMBER_CHARS = 1_000;
 
-  private final JsonParser parser;
-  private final @Nullable LongStrings longStrings;
+  /** A field's name, or a string that a field may hold. */
+  static final class Word {
+    private final String text;
+    private final byte[] bytes;
 
-  private JsonInput(JsonParser parser, @Nullable LongStrings longStrings) {
-    this.longStrings = longStrings;
-    this.parser = parser;
-  }
-
-  static <T> T parse(ByteString text, Reader<T> reader) {
-    try (JsonParser parser = FACTORY.createParser(text.newInput())) {
-      if (parser.nextToken() == null) {
-        throw Code.BAD_REQUEST.because("the request is empty; expected a JSON object");
-      }
-      T value = reader.read(new JsonInput(parser, LongStrings.in(text)));
-      if (parser.nextToken() != null) {
-        throw Code.BAD_REQUEST.because("the request goes on after its JSON object");
-      }
-      return value;
-    } catch (JsonEOFException e) {
-      throw Code.BAD_REQUEST.because("the request is not valid JSON: it ends too early");
-    } catch (JsonProcessingException e) {
-      throw Code.BAD_REQUEST.because("the request is not valid JSON: " + e.getOriginalMessage());
-    } catch (IOException e) {
-      throw Code.BAD_REQUEST.because("the request is not valid JSON: " + e.getMessage());
+    Word(String text) {
+      this.text = text;
+      this.bytes = text.getBytes(US_ASCII);
     }
   }
 
-  /** Enters an object, and gives the name of its first field. See {@link #nextField}. */
-  @Nullable String firstField() throws IOException {
-    expect(parser.isExpectedStartObjectToken(), "an object");
-    return nextField();
-  }
+  private final JsonTape tape = new JsonTape();
+  private final CharBuffer digits = CharBuffer.allocate(MAX_NUMBER_CHARS);
+  private final Buffer scratch = new Buffer();
 
-  /** Moves to the next field's value, or gives null at the end. Null fields count as absent. */
-  @Nullable String nextField() throws IOException {
-    String name = parser.nextFieldName();
-    while (name != null && parser.nextToken() == JsonToken.VALUE_NULL) {
-      name = parser.nextFieldName();
-    }
-    return name;
-  }
-
-  <T> List<T> array(Reader<T> element) throws IOException {
-    expect(parser.isExpectedStartArrayToken(), "an array");
-    List<T> elements = new ArrayList<>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(element.read(this));
-    }
-    return elements;
-  }
-
-  String string() throws IOException {
-    expect(parser.hasToken(JsonToken.VALUE_STRING), "a string");
-    ByteBuffer utf8 = longString();
-    if (utf8 != null) {
-      return UnsafeByteOperations.unsafeWrap(utf8).toStringUtf8();
-    }
-    String text = parser.getText();
+  JsonInput open(Buffer json) {
     try {
-      var _ = Utf8.encodedLength(text);
-    } catch (IllegalArgumentException e) {
-      throw invalid("the string has an unpaired surrogate, which UTF-8 cannot hold");
+      tape.parse(json);
+    } catch (Failure malformed) {
+      close();
+      throw malformed;
     }
-    return text;
+    return this;
   }
 
-  /** The value as UTF-8 if it is a long string, or else null. */
-  @Nullable ByteBuffer longString() {
-    return longStrings != null && parser.hasToken(JsonToken.VALUE_STRING)
-        ? longStrings.at(parser.currentTokenLocation().getByteOffset())
-        : null;
+  @Override
+  public void close() {
+    tape.clear();
+    scratch.clear();
   }
 
-  /** A string, as UTF-8. */
-  ByteBuffer utf8() throws IOException {
-    ByteBuffer utf8 = longString();
-    return utf8 != null ? utf8 : ByteBuffer.wrap(string().getBytes(UTF_8));
+  /** The value of an object's last field of that name. A null counts as {@link #ABSENT}. */
+  int field(int object, Word name) {
+    expect(object, tape.kind(object) == Kind.OBJECT, "an object");
+    int found = ABSENT;
+    for (int key = object + 1, end = tape.after(object); key < end; key = tape.after(key + 1)) {
+      if (is(key, name) && tape.kind(key + 1) != Kind.NULL) {
+        found = key + 1;
+      }
+    }
+    return found;
   }
 
-  boolean isNumber() {
-    return parser.currentToken().isNumeric();
-  }
-
-  /** A number as it was spelled, or a string. */
-  String scalar() throws IOException {
-    return isNumber() ? parser.getText() : string();
-  }
-
-  int int32() throws IOException {
-    expect(
-        parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-            && parser.getNumberType() == JsonParser.NumberType.INT,
-        "a 32-bit integer");
-    return parser.getIntValue();
-  }
-
-  int uint32() throws IOException {
-    expect(
-        parser.hasToken(JsonToken.VALUE_NUMBER_INT) && parser.getLongValue() >>> Integer.SIZE == 0,
-        "an unsigned 32-bit integer");
-    return (int) parser.getLongValue();
-  }
-
-  boolean bool() throws IOException {
-    expect(parser.currentToken().isBoolean(), "true or false");
-    return parser.getBooleanValue();
-  }
-
-  /** Passes over a field that a later version of the protocol may have added. */
-  void skip() throws IOException {
-    parser.skipChildren();
-  }
-
-  /** For a field of the object that has just ended. */
-  <T> T required(@Nullable T value, String field) {
-    if (value == null) {
-      throw invalid("\"" + field + "\" is missing or null");
+  int required(int object, Word name) {
+    int value = field(object, name);
+    if (value == ABSENT) {
+      throw invalid(object, "\"" + name.text + "\" is missing or null");
     }
     return value;
   }
 
-  Failure unknownType(String type) {
-    return invalid("unknown type " + quote(type));
-  }
-
-  Failure invalid(String problem) {
-    String path = parser.getParsingContext().pathAsPointer().toString();
-    return Code.BAD_REQUEST.because(
-        "invalid request" + (path.isEmpty() ? "" : " at " + path) + ": " + problem);
-  }
-
-  static String quote(String text) {
-    return '"' + Ascii.truncate(text, 40, "...") + '"';
-  }
-
-  private void expect(boolean found, String expected) {
-    if (!found) {
-      throw invalid("expected " + expected);
+  /** An array's first element. It is {@link #ABSENT} if the array is empty, or absent itself. */
+  int first(int array) {
+    if (array == ABSENT) {
+      return ABSENT;
     }
+    expect(array, tape.kind(array) == Kind.ARRAY, "an array");
+    return array + 1 < tape.after(array) ? array + 1 : ABSENT;
+  }
+
+  int next(int array, int element) {
+    int next = tape.after(element);
+    return next < tape.after(array) ? next : ABSENT;
+  }
+
+  boolean is(int string, Word word) {
+    int from = tape.from(string);
+    int until = tape.until(string);
+    if (tape.kind(string) == Kind.STRING) {
+      return until - from == word.bytes.length
+          && Arrays.equals(tape.text(), from, until, word.bytes, 0, word.bytes.length);
+    }
+    return string(string).equals(word.text);
+  }
+
+  boolean isNumber(int value) {
+    return tape.kind(value) == Kind.NUMBER;
+  }
+
+  boolean bool(int value) {
+    Kind kind = tape.kind(value);
+    expect(value, kind == Kind.TRUE || kind == Kind.FALSE, "true or false");
+    return kind == Kind.TRUE;
+  }
+
+  int int32(int value) {
+    return (int) integer(value, Integer.MIN_VALUE, Integer.MAX_VALUE, "a 32-bit integer");
+  }
+
+  long uint32(int value) {
+    return integer(value, 0, 0xffff_ffffL, "an unsigned 32-bit integer");
+  }
+
+  /** From a number or a string. */
+  long int64(int value) {
+    try {
+      return Long.parseLong(digits(value), 0, digits.limit(), 10);
+    } catch (NumberFormatException e) {
+      throw invalid(value, quote(value) + " is not a 64-bit integer");
+    }
+  }
+
+  /** From a number. */
+  double real(int value) {
+    return NumberInput.parseDouble(
+        digits(value).array(), 0, digits.limit(), /* useFastParser= */ true);
+  }
+
+  String string(int value) {
+    Buffer utf8 = utf8(value);
+    return new String(utf8.array(), 0, utf8.size(), UTF_8);
+  }
+
+  /** A string's content, until the next read. */
+  Buffer utf8(int value) {
+    copyString(value, scratch.clear());
+    return scratch;
+  }
+
+  /** Adds a string's content to {@code out}, as UTF-8. */
+  void copyString(int value, Buffer out) {
+    Kind kind = tape.kind(value);
+    expect(value, kind == Kind.STRING || kind == Kind.ESCAPED_STRING, "a string");
+    byte[] text = tape.text();
+    int from = tape.from(value);
+    int until = tape.until(value);
+    for (int at = kind == Kind.STRING ? until : from; at < until; ) {
+      if (text[at] == '\\') {
+        out.put(text, from, at);
+        at = unescape(value, at, out);
+        from = at;
+      } else {
+        at++;
+      }
+    }
+    out.put(text, from, until);
+  }
+
+  Failure unknownType(int type) {
+    return invalid(type, "unknown type " + quote(type));
+  }
+
+  Failure invalid(int value, String problem) {
+    return Code.BAD_REQUEST.because(
+        "invalid request" + (value == ROOT ? "" : " at " + pathTo(value)) + ": " + problem);
+  }
+
+  /** Gives the end of the escape. */
+  private int unescape(int value, int escape, Buffer out) {
+    byte[] text = tape.text();
+    if (text[escape + 1] != 'u') {
+      out.put(ESCAPED.charAt(JsonTape.ESCAPES.indexOf(text[escape + 1])));
+      return escape + 2;
+    }
+    int end = escape + UNICODE_ESCAPE_BYTES;
+    char first = charAt(escape);
+    int codePoint = first;
+    if (Character.isSurrogate(first)) {
+      boolean goesOn = text[end] == '\\' && text[end + 1] == 'u';
+      if (!goesOn || !Character.isSurrogatePair(first, charAt(end))) {
+        throw invalid(value, "the string has an unpaired surrogate, which UTF-8 cannot hold");
+      }
+      codePoint = Character.toCodePoint(first, charAt(end));
+      end += UNICODE_ESCAPE_BYTES;
+    }
+    out.put(Character.toString(codePoint).getBytes(UTF_8));
+    return end;
+  }
+
+  private char charAt(int escape) {
+    int value = 0;
+    for (int at = escape + 2; at < escape + UNICODE_ESCAPE_BYTES; at++) {
+      value = value << 4 | HexFormat.fromHexDigit(tape.text()[at]);
+    }
+    return (char) value;
+  }
+
+  private long integer(int value, long least, long most, String expected) {
+    expect(value, isNumber(value), expected);
+    long integer = int64(value);
+    expect(value, least <= integer && integer <= most, expected);
+    return integer;
+  }
+
+  /** Empty if there are too many to be a number. */
+  private CharBuffer digits(int value) {
+    Buffer spelled = spelling(value);
+    digits.clear();
+    for (int at = 0; at < spelled.size() && spelled.size() <= MAX_NUMBER_CHARS; at++) {
+      digits.put((char) (spelled.array()[at] & 0xff));
+    }
+    return digits.flip();
+  }
+
+  private Buffer spelling(int value) {
+    return isNumber(value)
+        ? scratch.clear().put(tape.text(), tape.from(value), tape.until(value))
+        : utf8(value);
+  }
+
+  private String quote(int value) {
+    return '"' + shown(value) + '"';
+  }
+
+  /** As it was spelled, since what is wrong may be an escape. */
+  private String shown(int value) {
+    int length = Math.min(tape.until(value) - tape.from(value), MAX_NUMBER_CHARS);
+    return Ascii.truncate(new String(tape.text(), tape.from(value), length, UTF_8), 40, "...");
+  }
+
+  private void expect(int value, boolean found, String expected) {
+    if (!found) {
+      throw invalid(value, "expected " + expected);
+    }
+  }
+
+  private String pathTo(int value) {
+    StringBuilder path = new StringBuilder();
+    for (int outer = ROOT; outer != value; ) {
+      int index = 0;
+      int name = ABSENT;
+      int part = outer + 1;
+      for (; tape.after(part) <= value; part = tape.after(part)) {
+        name = part;
+        index++;
+      }
+      boolean isField = tape.kind(outer) == Kind.OBJECT && index % 2 == 1;
+      path.append('/').append(isField ? shown(name) : Integer.toString(index));
+      outer = part;
+    }
+    return path.toString();
   }
 }

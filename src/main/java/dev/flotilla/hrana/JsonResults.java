@@ -1,218 +1,252 @@
 package dev.flotilla.hrana;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import static dev.flotilla.hrana.JsonOutput.NULL;
+import static dev.flotilla.hrana.JsonOutput.raw;
+
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.wire.hrana.Autocommit;
+import dev.flotilla.wire.hrana.BatchRan;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.CursorEntry;
 import dev.flotilla.wire.hrana.DescribeResult;
+import dev.flotilla.wire.hrana.Described;
+import dev.flotilla.wire.hrana.Executed;
 import dev.flotilla.wire.hrana.Param;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.StepBegin;
 import dev.flotilla.wire.hrana.StepEnd;
+import dev.flotilla.wire.hrana.StepError;
 import dev.flotilla.wire.hrana.StmtResult;
-import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResponse;
 import dev.flotilla.wire.hrana.Value;
-import java.io.IOException;
-import java.util.Base64;
-import java.util.List;
 
-/** Writes responses, cursor entries and values as JSON. */
+/**
+ * Spells encoded responses and cursor entries as JSON. Each method takes a reader that stands at
+ * the field which holds its message.
+ */
 final class JsonResults {
-  private final JsonGenerator out;
+  private static final byte[] EXECUTED = raw("{'type':'execute','result':");
+  private static final byte[] BATCH = raw("{'type':'batch','result':{'step_results':[");
+  private static final byte[] STEP_ERRORS = raw("],'step_errors':[");
+  private static final byte[] DESCRIBED = raw("{'type':'describe','result':{'params':[");
+  private static final byte[] IS_EXPLAIN = raw(",'is_explain':");
+  private static final byte[] IS_READONLY = raw(",'is_readonly':");
+  private static final byte[] AUTOCOMMIT = raw("{'type':'get_autocommit','is_autocommit':");
+  private static final byte[] CLOSED = raw("{'type':'close'");
+  private static final byte[] SEQUENCE = raw("{'type':'sequence'");
+  private static final byte[] SQL_STORED = raw("{'type':'store_sql'");
+  private static final byte[] SQL_CLOSED = raw("{'type':'close_sql'");
 
-  JsonResults(JsonGenerator out) {
+  private static final byte[] STEP_BEGIN = raw("{'type':'step_begin','step':");
+  private static final byte[] STEP_ROW = raw("{'type':'row','row':");
+  private static final byte[] STEP_END = raw("{'type':'step_end'");
+  private static final byte[] STEP_ERROR = raw("{'type':'step_error','step':");
+  private static final byte[] FAILED = raw("{'type':'error'");
+
+  private static final byte[] ERROR = raw(",'error':");
+  private static final byte[] MESSAGE = raw("{'message':");
+  private static final byte[] CODE = raw(",'code':");
+  private static final byte[] COLS = raw("'cols':[");
+  private static final byte[] NAME = raw("{'name':");
+  private static final byte[] DECLTYPE = raw(",'decltype':");
+  private static final byte[] ROWS = raw(",'rows':[");
+  private static final byte[] AFFECTED = raw(",'affected_row_count':");
+  private static final byte[] LAST_ROWID = raw(",'last_insert_rowid':");
+  private static final byte[] ROWS_READ = raw(",'rows_read':");
+  private static final byte[] ROWS_WRITTEN = raw(",'rows_written':");
+  private static final byte[] DURATION = raw(",'query_duration_ms':");
+
+  private static final byte[] NULL_VALUE = raw("{'type':'null'");
+  private static final byte[] INTEGER = raw("{'type':'integer','value':'");
+  private static final byte[] FLOAT = raw("{'type':'float','value':");
+  private static final byte[] TEXT = raw("{'type':'text','value':");
+  private static final byte[] BLOB = raw("{'type':'blob','base64':");
+
+  private final JsonOutput out;
+
+  // One for each depth, outermost first.
+  private final WireReader response = new WireReader();
+  private final WireReader body = new WireReader();
+  private final Steps steps = new Steps();
+  private final WireReader result = new WireReader();
+  private final WireReader item = new WireReader();
+  private final WireReader value = new WireReader();
+
+  JsonResults(JsonOutput out) {
     this.out = out;
   }
 
   /** JSON lists a batch's skipped steps too, and only the request says how many there were. */
-  void response(StreamRequest request, StreamResponse response) throws IOException {
-    switch (response.getResponseCase()) {
-      case CLOSE -> begin("close");
-      case EXECUTE -> {
-        begin("execute");
-        out.writeFieldName("result");
-        statement(response.getExecute().getResult());
+  void response(WireReader at, int stepCount) {
+    response.enter(at).next();
+    body.enter(response);
+    switch (response.field()) {
+      case StreamResponse.EXECUTE_FIELD_NUMBER -> {
+        out.put(EXECUTED);
+        statement(body.require(Executed.RESULT_FIELD_NUMBER));
       }
-      case BATCH -> {
-        begin("batch");
-        batch(response.getBatch().getResult(), request.getBatch().getBatch().getStepsCount());
-      }
-      case SEQUENCE -> begin("sequence");
-      case DESCRIBE -> {
-        begin("describe");
-        description(response.getDescribe().getResult());
-      }
-      case STORE_SQL -> begin("store_sql");
-      case CLOSE_SQL -> begin("close_sql");
-      case GET_AUTOCOMMIT -> {
-        begin("get_autocommit");
-        out.writeBooleanField("is_autocommit", response.getGetAutocommit().getIsAutocommit());
-      }
-      case RESPONSE_NOT_SET -> throw new IllegalStateException("a response has no kind");
+      case StreamResponse.BATCH_FIELD_NUMBER ->
+          batch(body.require(BatchRan.RESULT_FIELD_NUMBER), stepCount);
+      case StreamResponse.DESCRIBE_FIELD_NUMBER ->
+          description(body.require(Described.RESULT_FIELD_NUMBER));
+      case StreamResponse.GET_AUTOCOMMIT_FIELD_NUMBER ->
+          out.put(AUTOCOMMIT).bool(body.number(Autocommit.IS_AUTOCOMMIT_FIELD_NUMBER) != 0);
+      case StreamResponse.CLOSE_FIELD_NUMBER -> out.put(CLOSED);
+      case StreamResponse.SEQUENCE_FIELD_NUMBER -> out.put(SEQUENCE);
+      case StreamResponse.STORE_SQL_FIELD_NUMBER -> out.put(SQL_STORED);
+      case StreamResponse.CLOSE_SQL_FIELD_NUMBER -> out.put(SQL_CLOSED);
+      default -> throw new IllegalStateException("a response has no kind");
     }
-    out.writeEndObject();
+    out.put('}');
   }
 
-  void entry(CursorEntry entry) throws IOException {
-    switch (entry.getEntryCase()) {
-      case STEP_BEGIN -> {
-        begin("step_begin");
-        out.writeNumberField("step", entry.getStepBegin().getStep());
-        columns(entry.getStepBegin().getColsList());
+  void entry(WireReader at) {
+    body.enter(at).next();
+    result.enter(body);
+    switch (body.field()) {
+      case CursorEntry.STEP_BEGIN_FIELD_NUMBER -> {
+        out.put(STEP_BEGIN).integer(result.number(StepBegin.STEP_FIELD_NUMBER)).put(',');
+        columns(StepBegin.COLS_FIELD_NUMBER);
       }
-      case ROW -> {
-        begin("row");
-        out.writeFieldName("row");
-        row(entry.getRow());
+      case CursorEntry.ROW_FIELD_NUMBER -> {
+        out.put(STEP_ROW);
+        row(body);
       }
-      case STEP_END -> {
-        StepEnd end = entry.getStepEnd();
-        begin("step_end");
-        changes(end.getAffectedRowCount(), end.hasLastInsertRowid(), end.getLastInsertRowid());
+      case CursorEntry.STEP_END_FIELD_NUMBER -> {
+        out.put(STEP_END);
+        changes(StepEnd.AFFECTED_ROW_COUNT_FIELD_NUMBER, StepEnd.LAST_INSERT_ROWID_FIELD_NUMBER);
       }
-      case STEP_ERROR -> {
-        begin("step_error");
-        out.writeNumberField("step", entry.getStepError().getStep());
-        errorField(entry.getStepError().getError());
+      case CursorEntry.STEP_ERROR_FIELD_NUMBER -> {
+        out.put(STEP_ERROR).integer(result.number(StepError.STEP_FIELD_NUMBER));
+        errorField(result.require(StepError.ERROR_FIELD_NUMBER));
       }
-      case ERROR -> {
-        begin("error");
-        errorField(entry.getError());
+      case CursorEntry.ERROR_FIELD_NUMBER -> {
+        out.put(FAILED);
+        errorField(body);
       }
-      case ENTRY_NOT_SET -> throw new IllegalStateException("a cursor entry has no kind");
+      default -> throw new IllegalStateException("a cursor entry has no kind");
     }
-    out.writeEndObject();
+    out.put('}');
   }
 
-  /** Opens an object of the given type. */
-  void begin(String type) throws IOException {
-    out.writeStartObject();
-    out.writeStringField("type", type);
+  void errorField(WireReader at) {
+    out.put(ERROR);
+    error(at);
   }
 
-  void errorField(SqlError error) throws IOException {
-    out.writeFieldName("error");
-    error(error);
+  /** Lets go of the last answer. */
+  void close() {
+    response.close();
+    body.close();
+    steps.close();
+    result.close();
+    item.close();
+    value.close();
   }
 
-  private void error(SqlError error) throws IOException {
-    out.writeStartObject();
-    out.writeStringField("message", error.getMessage());
-    out.writeStringField("code", error.hasCode() ? error.getCode() : null);
-    out.writeEndObject();
-  }
-
-  private void statement(StmtResult result) throws IOException {
-    out.writeStartObject();
-    columns(result.getColsList());
-    out.writeArrayFieldStart("rows");
-    for (Row row : ResultRows.of(result)) {
-      row(row);
-    }
-    out.writeEndArray();
-    changes(result.getAffectedRowCount(), result.hasLastInsertRowid(), result.getLastInsertRowid());
-    out.writeNumberField("rows_read", result.getRowsRead());
-    out.writeNumberField("rows_written", result.getRowsWritten());
-    out.writeNumberField("query_duration_ms", result.getQueryDurationMs());
-    out.writeEndObject();
-  }
-
-  private void batch(BatchResult result, int steps) throws IOException {
-    out.writeObjectFieldStart("result");
-    out.writeArrayFieldStart("step_results");
-    for (int step = 0; step < steps; step++) {
-      if (result.containsStepResults(step)) {
-        statement(result.getStepResultsOrThrow(step));
-      } else {
-        out.writeNull();
-      }
-    }
-    out.writeEndArray();
-    out.writeArrayFieldStart("step_errors");
-    for (int step = 0; step < steps; step++) {
-      if (result.containsStepErrors(step)) {
-        error(result.getStepErrorsOrThrow(step));
-      } else {
-        out.writeNull();
-      }
-    }
-    out.writeEndArray();
-    out.writeEndObject();
-  }
-
-  private void description(DescribeResult result) throws IOException {
-    out.writeObjectFieldStart("result");
-    out.writeArrayFieldStart("params");
-    for (Param parameter : result.getParamsList()) {
-      out.writeStartObject();
-      out.writeStringField("name", parameter.hasName() ? parameter.getName() : null);
-      out.writeEndObject();
-    }
-    out.writeEndArray();
-    columns(result.getColsList());
-    out.writeBooleanField("is_explain", result.getIsExplain());
-    out.writeBooleanField("is_readonly", result.getIsReadonly());
-    out.writeEndObject();
-  }
-
-  private void changes(long affectedRows, boolean hasRowid, long rowid) throws IOException {
-    out.writeNumberField("affected_row_count", affectedRows);
-    out.writeStringField("last_insert_rowid", hasRowid ? Long.toString(rowid) : null);
-  }
-
-  private void columns(List<Col> columns) throws IOException {
-    out.writeArrayFieldStart("cols");
-    for (Col column : columns) {
-      out.writeStartObject();
-      out.writeStringField("name", column.hasName() ? column.getName() : null);
-      out.writeStringField("decltype", column.hasDecltype() ? column.getDecltype() : null);
-      out.writeEndObject();
-    }
-    out.writeEndArray();
-  }
-
-  private void row(Row row) throws IOException {
-    out.writeStartArray();
-    for (Value value : row.getValuesList()) {
-      value(value);
-    }
-    out.writeEndArray();
-  }
-
-  private void value(Value value) throws IOException {
-    switch (value.getValueCase()) {
-      case NULL, VALUE_NOT_SET -> begin("null");
-      case INTEGER -> {
-        begin("integer");
-        out.writeStringField("value", Long.toString(value.getInteger()));
-      }
-      case FLOAT -> {
-        begin("float");
-        out.writeFieldName("value");
-        real(value.getFloat());
-      }
-      case TEXT -> {
-        begin("text");
-        out.writeStringField("value", value.getText().toStringUtf8());
-      }
-      case BLOB -> {
-        begin("blob");
-        // Unpadded, as libSQL's server writes it and as some of its clients demand.
-        byte[] base64 = Base64.getEncoder().withoutPadding().encode(value.getBlob().toByteArray());
-        out.writeFieldName("base64");
-        out.writeRawUTF8String(base64, 0, base64.length);
-      }
-    }
-    out.writeEndObject();
-  }
-
-  /** JSON has no infinity, but a number past the largest double is read as one. */
-  private void real(double number) throws IOException {
-    if (Double.isInfinite(number)) {
-      out.writeNumber(number > 0 ? "1e999" : "-1e999");
+  private void error(WireReader at) {
+    out.put(MESSAGE);
+    if (item.enter(at).next(SqlError.MESSAGE_FIELD_NUMBER)) {
+      out.string(item);
     } else {
-      out.writeNumber(number);
+      out.string("");
     }
+    out.put(CODE).stringOrNull(item, SqlError.CODE_FIELD_NUMBER).put('}');
+  }
+
+  private void batch(WireReader at, int stepCount) {
+    out.put(BATCH);
+    steps.open(at, BatchResult.STEP_RESULTS_FIELD_NUMBER);
+    for (int step = 0; step < stepCount; step++) {
+      out.element(step);
+      if (steps.step() == step) {
+        statement(steps.take());
+      } else {
+        out.put(NULL);
+      }
+    }
+    out.put(STEP_ERRORS);
+    steps.open(at, BatchResult.STEP_ERRORS_FIELD_NUMBER);
+    for (int step = 0; step < stepCount; step++) {
+      out.element(step);
+      if (steps.step() == step) {
+        error(steps.take());
+      } else {
+        out.put(NULL);
+      }
+    }
+    out.put(']').put('}');
+  }
+
+  private void description(WireReader at) {
+    out.put(DESCRIBED);
+    result.enter(at);
+    for (int index = 0; result.next(DescribeResult.PARAMS_FIELD_NUMBER); index++) {
+      out.element(index).put(NAME);
+      out.stringOrNull(item.enter(result), Param.NAME_FIELD_NUMBER).put('}');
+    }
+    out.put(']').put(',');
+    columns(DescribeResult.COLS_FIELD_NUMBER);
+    out.put(IS_EXPLAIN).bool(result.number(DescribeResult.IS_EXPLAIN_FIELD_NUMBER) != 0);
+    out.put(IS_READONLY).bool(result.number(DescribeResult.IS_READONLY_FIELD_NUMBER) != 0);
+    out.put('}');
+  }
+
+  private void statement(WireReader at) {
+    result.enter(at);
+    out.put('{');
+    columns(StmtResult.COLS_FIELD_NUMBER);
+    out.put(ROWS);
+    result.rewind();
+    for (int index = 0; result.next(StmtResult.ROWS_FIELD_NUMBER); index++) {
+      out.element(index);
+      row(result);
+    }
+    out.put(']');
+    changes(StmtResult.AFFECTED_ROW_COUNT_FIELD_NUMBER, StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER);
+    out.put(ROWS_READ).integer(result.number(StmtResult.ROWS_READ_FIELD_NUMBER));
+    out.put(ROWS_WRITTEN).integer(result.number(StmtResult.ROWS_WRITTEN_FIELD_NUMBER));
+    long duration = result.number(StmtResult.QUERY_DURATION_MS_FIELD_NUMBER);
+    out.put(DURATION).real(Double.longBitsToDouble(duration)).put('}');
+  }
+
+  private void changes(int affectedField, int rowidField) {
+    out.put(AFFECTED).integer(result.number(affectedField)).put(LAST_ROWID);
+    if (result.rewind().next(rowidField)) {
+      out.put('"').integer(result.signed()).put('"');
+    } else {
+      out.put(NULL);
+    }
+  }
+
+  private void columns(int field) {
+    out.put(COLS);
+    result.rewind();
+    for (int index = 0; result.next(field); index++) {
+      out.element(index).put(NAME).stringOrNull(item.enter(result), Col.NAME_FIELD_NUMBER);
+      out.put(DECLTYPE).stringOrNull(item, Col.DECLTYPE_FIELD_NUMBER).put('}');
+    }
+    out.put(']');
+  }
+
+  private void row(WireReader at) {
+    out.put('[');
+    item.enter(at);
+    for (int index = 0; item.next(Row.VALUES_FIELD_NUMBER); index++) {
+      out.element(index);
+      value.enter(item).next();
+      switch (value.field()) {
+        case Value.INTEGER_FIELD_NUMBER -> out.put(INTEGER).integer(value.signed()).put('"');
+        case Value.FLOAT_FIELD_NUMBER -> out.put(FLOAT).real(value.real());
+        case Value.TEXT_FIELD_NUMBER -> out.put(TEXT).string(value);
+        case Value.BLOB_FIELD_NUMBER -> out.put(BLOB).base64(value);
+        case Value.NULL_FIELD_NUMBER -> out.put(NULL_VALUE);
+        default -> throw new IllegalStateException("a value has no kind");
+      }
+      out.put('}');
+    }
+    out.put(']');
   }
 }

@@ -1,20 +1,20 @@
 package dev.flotilla.hrana;
 
-import com.google.protobuf.ByteString;
-import dev.flotilla.wire.hrana.CursorEntry;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.hrana.CursorRequest;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.PipelineResponse;
+import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SocketWire;
 import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResult;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.Iterator;
-import java.util.List;
+import dev.flotilla.wire.shard.Answer;
 
-/** Hrana 3 as protobuf. The model has the same field numbers, so little needs translating. */
+/**
+ * Hrana 3 as protobuf. The library reads a request and writes it again, since a host expects each
+ * field once and no unknown ones. Results go out as the host wrote them.
+ */
 public final class ProtobufEncoding implements Encoding {
   @Override
   public String contentType() {
@@ -27,48 +27,63 @@ public final class ProtobufEncoding implements Encoding {
   }
 
   @Override
-  public PipelineRequest readPipeline(ByteString body) {
-    return ProtobufShape.parse(body, PipelineRequest.getDescriptor(), PipelineRequest.parser());
+  public String readPipeline(Buffer body, Buffer requests) {
+    PipelineRequest pipeline =
+        ProtobufShape.parse(body, PipelineRequest.getDescriptor(), PipelineRequest.parser());
+    pipeline.getRequestsList().forEach(request -> add(requests, request));
+    Statements.checkCount(requests);
+    return pipeline.getBaton();
   }
 
   @Override
-  public CursorRequest readCursor(ByteString body) {
-    return ProtobufShape.parse(body, CursorRequest.getDescriptor(), CursorRequest.parser());
+  public String readCursor(Buffer body, Buffer requests) {
+    CursorRequest cursor =
+        ProtobufShape.parse(body, CursorRequest.getDescriptor(), CursorRequest.parser());
+    RunBatch.Builder batch = RunBatch.newBuilder().setBatch(cursor.getBatch());
+    add(requests, StreamRequest.newBuilder().setBatch(batch).build());
+    Statements.checkCount(requests);
+    return cursor.getBaton();
   }
 
   @Override
-  public void writePipeline(
-      OutputStream body, String baton, List<StreamRequest> requests, List<StreamResult> results) {
-    PipelineResponse.Builder response = PipelineResponse.newBuilder().setBaton(baton);
-    results.forEach(result -> response.addResults(ValidText.in(result)));
-    try {
-      response.build().writeTo(body);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  public void writePipeline(Buffer requests, Buffer answer, Output out) {
+    for (WireReader at = new WireReader().open(answer); at.next(); ) {
+      int field =
+          at.field() == Answer.BATON_FIELD_NUMBER
+              ? PipelineResponse.BATON_FIELD_NUMBER
+              : PipelineResponse.RESULTS_FIELD_NUMBER;
+      WireWriter.header(out.buffer, field, at.until() - at.from());
+      out.put(at.array(), at.from(), at.until());
     }
   }
 
   @Override
-  public void writeCursor(OutputStream body, String baton, Iterator<CursorEntry> entries) {
-    try {
-      PipelineResponse.newBuilder().setBaton(baton).build().writeDelimitedTo(body);
-      while (entries.hasNext()) {
-        ValidText.in(entries.next()).writeDelimitedTo(body);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  public void writeCursor(Buffer answer, Output out) {
+    int start = WireWriter.beginDelimited(out.buffer);
+    String baton = EncodedResult.batonIn(answer);
+    out.buffer.put(PipelineResponse.newBuilder().setBaton(baton).build().toByteArray());
+    WireWriter.end(out.buffer, start);
+    CursorEntries entries = new CursorEntries(EncodedResult.allIn(answer).getFirst());
+    for (Buffer page = new Buffer(); entries.hasNext(); page.truncate(0)) {
+      entries.addNext(page);
+      // Without its tag of one byte, a field is its length and its message.
+      out.put(page.array(), 1, page.size());
     }
   }
 
   @Override
-  public ClientMessage readMessage(ByteString frame) {
+  public ClientMessage readMessage(Buffer frame) {
     return ProtobufMessages.read(
         ProtobufShape.parse(
             frame, SocketWire.FromClient.getDescriptor(), SocketWire.FromClient.parser()));
   }
 
   @Override
-  public byte[] writeMessage(ServerMessage message) {
-    return ProtobufMessages.write(message).toByteArray();
+  public Buffer writeMessage(ServerMessage message) {
+    return ProtobufMessages.write(message);
+  }
+
+  private static void add(Buffer requests, StreamRequest request) {
+    WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, request);
   }
 }

@@ -1,6 +1,8 @@
 package dev.flotilla.hrana;
 
-import dev.flotilla.wire.hrana.CursorEntry;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.RunBatch;
@@ -17,7 +19,7 @@ import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.SqlText;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResponse;
-import java.util.List;
+import dev.flotilla.wire.hrana.StreamResult;
 
 /** The protobuf envelopes of Hrana over WebSocket. */
 final class ProtobufMessages {
@@ -32,25 +34,21 @@ final class ProtobufMessages {
             message.getRequest().getRequestId(), operation(message.getRequest()));
   }
 
-  static FromServer write(ServerMessage message) {
+  static Buffer write(ServerMessage message) {
     FromServer.Builder out = FromServer.newBuilder();
-    switch (message) {
-      case ServerMessage.HelloOk _ -> out.setHelloOk(NOTHING);
+    return switch (message) {
+      case ServerMessage.HelloOk _ -> Buffer.of(out.setHelloOk(NOTHING).build());
       case ServerMessage.HelloError(SqlError error) ->
-          out.setHelloError(Rejection.newBuilder().setError(error));
+          Buffer.of(out.setHelloError(Rejection.newBuilder().setError(error)).build());
       case ServerMessage.Failed(int id, SqlError error) ->
-          out.setResponseError(Refusal.newBuilder().setRequestId(id).setError(error));
+          Buffer.of(
+              out.setResponseError(Refusal.newBuilder().setRequestId(id).setError(error)).build());
       case ServerMessage.Done(int id, Operation.Plain operation) ->
-          out.setResponseOk(done(operation).setRequestId(id));
-      case ServerMessage.Ran ran ->
-          out.setResponseOk(ran(ValidText.in(ran.response())).setRequestId(ran.id()));
-      case ServerMessage.Fetched(int id, List<CursorEntry> entries, boolean done) -> {
-        CursorPage.Builder page = CursorPage.newBuilder().setDone(done);
-        entries.forEach(entry -> page.addEntries(ValidText.in(entry)));
-        out.setResponseOk(Success.newBuilder().setRequestId(id).setFetchCursor(page));
-      }
-    }
-    return out.build();
+          Buffer.of(out.setResponseOk(done(operation).setRequestId(id)).build());
+      case ServerMessage.Ran ran -> ran(ran.id(), ran.result());
+      case ServerMessage.Fetched(int id, Buffer entries, boolean done) ->
+          fetched(id, entries, done);
+    };
   }
 
   private static Operation operation(Ask ask) {
@@ -115,16 +113,45 @@ final class ProtobufMessages {
     };
   }
 
-  private static Success.Builder ran(StreamResponse response) {
-    Success.Builder success = Success.newBuilder();
-    return switch (response.getResponseCase()) {
-      case EXECUTE -> success.setExecute(response.getExecute());
-      case BATCH -> success.setBatch(response.getBatch());
-      case SEQUENCE -> success.setSequence(NOTHING);
-      case DESCRIBE -> success.setDescribe(response.getDescribe());
-      case GET_AUTOCOMMIT -> success.setGetAutocommit(response.getGetAutocommit());
-      case CLOSE, STORE_SQL, CLOSE_SQL, RESPONSE_NOT_SET ->
-          throw new IllegalStateException("no operation gives " + response.getResponseCase());
+  private static Buffer ran(int id, EncodedResult result) {
+    Buffer out = new Buffer();
+    WireReader outcome = result.open(new WireReader());
+    if (outcome.next(StreamResult.OK_FIELD_NUMBER)) {
+      outcome.enter(outcome).next();
+      int start = WireWriter.begin(out, FromServer.RESPONSE_OK_FIELD_NUMBER);
+      WireWriter.number(out, Success.REQUEST_ID_FIELD_NUMBER, id);
+      WireWriter.copy(out, successField(outcome.field()), outcome);
+      WireWriter.end(out, start);
+    } else {
+      outcome.require(StreamResult.ERROR_FIELD_NUMBER);
+      int start = WireWriter.begin(out, FromServer.RESPONSE_ERROR_FIELD_NUMBER);
+      WireWriter.number(out, Refusal.REQUEST_ID_FIELD_NUMBER, id);
+      WireWriter.copy(out, Refusal.ERROR_FIELD_NUMBER, outcome);
+      WireWriter.end(out, start);
+    }
+    return out;
+  }
+
+  private static Buffer fetched(int id, Buffer entries, boolean done) {
+    Buffer out = new Buffer();
+    int success = WireWriter.begin(out, FromServer.RESPONSE_OK_FIELD_NUMBER);
+    WireWriter.number(out, Success.REQUEST_ID_FIELD_NUMBER, id);
+    int page = WireWriter.begin(out, Success.FETCH_CURSOR_FIELD_NUMBER);
+    out.put(entries.array(), 0, entries.size());
+    WireWriter.number(out, CursorPage.DONE_FIELD_NUMBER, done ? 1 : 0);
+    WireWriter.end(out, page);
+    WireWriter.end(out, success);
+    return out;
+  }
+
+  private static int successField(int responseField) {
+    return switch (responseField) {
+      case StreamResponse.EXECUTE_FIELD_NUMBER -> Success.EXECUTE_FIELD_NUMBER;
+      case StreamResponse.BATCH_FIELD_NUMBER -> Success.BATCH_FIELD_NUMBER;
+      case StreamResponse.SEQUENCE_FIELD_NUMBER -> Success.SEQUENCE_FIELD_NUMBER;
+      case StreamResponse.DESCRIBE_FIELD_NUMBER -> Success.DESCRIBE_FIELD_NUMBER;
+      case StreamResponse.GET_AUTOCOMMIT_FIELD_NUMBER -> Success.GET_AUTOCOMMIT_FIELD_NUMBER;
+      default -> throw new IllegalStateException("no operation gives response " + responseField);
     };
   }
 }

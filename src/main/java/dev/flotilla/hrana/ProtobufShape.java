@@ -1,6 +1,5 @@
 package dev.flotilla.hrana;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -9,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.Value;
 import java.io.IOException;
@@ -30,10 +30,11 @@ final class ProtobufShape {
     this.in = in;
   }
 
-  static <T extends Message> T parse(ByteString bytes, Descriptor type, Parser<T> parser) {
+  static <T extends Message> T parse(Buffer bytes, Descriptor type, Parser<T> parser) {
     try {
-      new ProtobufShape(bytes.newCodedInput()).check(type, 1);
-      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
+      new ProtobufShape(CodedInputStream.newInstance(bytes.array(), 0, bytes.size()))
+          .check(type, 1);
+      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes.array(), 0, bytes.size());
     } catch (IOException e) {
       throw Code.BAD_REQUEST.because("the request is not valid protobuf: " + e.getMessage());
     }

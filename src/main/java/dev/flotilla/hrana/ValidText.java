@@ -3,7 +3,6 @@ package dev.flotilla.hrana;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.flotilla.wire.hrana.BatchResult;
-import dev.flotilla.wire.hrana.CursorEntry;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamResponse;
@@ -14,10 +13,10 @@ import dev.flotilla.wire.hrana.Value;
  * SQLite can store text that is not UTF-8, and a protobuf client would refuse the whole answer for
  * it. Bad bytes become U+FFFD, as they do in JSON. A result with none is not copied.
  */
-final class ValidText {
+public final class ValidText {
   private ValidText() {}
 
-  static StreamResult in(StreamResult result) {
+  public static StreamResult in(StreamResult result) {
     return result.hasOk() ? result.toBuilder().setOk(in(result.getOk())).build() : result;
   }
 
@@ -34,10 +33,6 @@ final class ValidText {
           .forEach((step, result) -> steps.putStepResults(step, in(result)));
     }
     return valid.build();
-  }
-
-  static CursorEntry in(CursorEntry entry) {
-    return isValid(entry.getRow()) ? entry : entry.toBuilder().setRow(in(entry.getRow())).build();
   }
 
   /** The result is only for writing: its rows may be encoded already, to keep the heap small. */

@@ -1,5 +1,5 @@
 /**
- * The encodings of Hrana, libSQL's query protocol. They turn a client's bytes into the model that
- * edges and hosts share, and back. They keep no state and are safe on any thread.
+ * The encodings of Hrana, libSQL's query protocol. They turn a client's bytes into the protobuf
+ * that hosts read, and the protobuf that hosts write into what the client expects.
  */
 package dev.flotilla.hrana;

@@ -85,6 +85,14 @@ public final class WireReader {
     return false;
   }
 
+  /** Moves to the message's first field with this number, which it must have. */
+  public WireReader require(int number) {
+    if (!rewind().next(number)) {
+      throw malformed();
+    }
+    return this;
+  }
+
   /** How many of the message's fields have this number. It leaves the reader before the first. */
   public int count(int number) {
     int count = 0;
@@ -102,6 +110,11 @@ public final class WireReader {
   /** An unsigned, plain or fixed integer, or a boolean as 0 or 1. */
   public long number() {
     return value;
+  }
+
+  /** The same of the message's first field with this number, or 0 if it has none. */
+  public long number(int number) {
+    return rewind().next(number) ? value : 0;
   }
 
   public long signed() {

@@ -50,6 +50,11 @@ public final class WireWriter {
     bytes(out, field, bytes, 0, bytes.length);
   }
 
+  /** The string, bytes or message at which {@code reader} stands. */
+  public static void copy(Buffer out, int field, WireReader reader) {
+    bytes(out, field, reader.array(), reader.from(), reader.until());
+  }
+
   public static void string(Buffer out, int field, String value) {
     bytes(out, field, value.getBytes(UTF_8));
   }

@@ -13,6 +13,7 @@ import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.hrana.Typed;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
@@ -115,7 +116,7 @@ public final class EdgeRig {
         .run(
             queries.authorize(token, new Address(ORG.slug(), name)),
             "",
-            List.of(),
+            Typed.encode(List.of()),
             new Queries.Caller("", () -> true))
         .thenApply(Queries.Result::databaseId);
   }

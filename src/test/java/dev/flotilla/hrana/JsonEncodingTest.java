@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.http.Json;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.PipelineRequest;
@@ -15,8 +16,8 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
 import dev.flotilla.wire.shard.Query;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -70,7 +71,7 @@ class JsonEncodingTest {
             .getBytes(UTF_8);
     bytes[Math.floorMod(position, bytes.length)] = replacement;
     try {
-      assertThat(json.readPipeline(ByteString.copyFrom(bytes)).getRequestsCount()).isEqualTo(1);
+      assertThat(Typed.read(json, ByteString.copyFrom(bytes)).getRequestsCount()).isEqualTo(1);
     } catch (Failure failure) {
       assertThat(failure.code()).isEqualTo(Code.BAD_REQUEST);
     }
@@ -136,12 +137,9 @@ class JsonEncodingTest {
   }
 
   @Test
-  void invalidUtf8IsRefusedOnTheWayInAndRepairedOnTheWayOut() {
-    assertThatThrownBy(
-            () -> json.readPipeline(ByteString.copyFrom("{\"baton\":\"é\"}", ISO_8859_1)))
+  void invalidUtf8IsRefused() {
+    assertThatThrownBy(() -> Typed.read(json, ByteString.copyFrom("{\"baton\":\"é\"}", ISO_8859_1)))
         .hasMessageContaining("Invalid UTF-8");
-    assertThat(write(Samples.execute(List.of()), Samples.executed(List.of(Samples.BROKEN_TEXT))))
-        .contains("a\uFFFDb");
   }
 
   @Test
@@ -152,6 +150,49 @@ class JsonEncodingTest {
         Query.newBuilder().addAllRequests(Samples.negated(deepest).getRequestsList()).build();
     assertThat(Query.parseFrom(query.toByteString())).isEqualTo(query);
     assertThatThrownBy(() -> read(negated(deepest + 1))).hasMessageContaining("nesting depth");
+  }
+
+  /** Stored idempotency keys are hashes of the bytes that the library gives. */
+  @Test
+  void requestsBecomeTheBytesThatTheLibraryWouldWrite() {
+    String body =
+        """
+        {"requests":[{"type":"store_sql","sql":"","sql_id":0},{"sql_id":-2,"type":"close_sql"},
+        {"type":"sequence","sql":"%s"},{"type":"describe","sql_id":0},{"type":"get_autocommit"},
+        {"type":"batch","batch":{"steps":[{"stmt":{"want_rows":false,"named_args":[{"name":"",
+        "value":{"type":"null"}}],"args":[{"type":"integer","value":"-300"}],"sql_id":-1},
+        "condition":{"type":"and","conds":[{"type":"error","step":4294967295},
+        {"type":"is_autocommit"}]}}]}},{"type":"close"}]}
+        """
+            .formatted("x".repeat(20_000));
+    Buffer requests = new Buffer();
+
+    json.readPipeline(Buffer.wrap(body.getBytes(UTF_8)), requests);
+
+    assertThat(read(body).getRequestsCount()).isEqualTo(7);
+    assertThat(requests.toByteString()).isEqualTo(read(body).toByteString());
+  }
+
+  @Test
+  void aLargeAnswerLeavesInSmallPieces() {
+    List<Value> row =
+        List.of(
+            Value.newBuilder().setText(ByteString.copyFromUtf8("\0é".repeat(100_000))).build(),
+            Value.newBuilder().setBlob(ByteString.copyFrom(new byte[200_000])).build());
+    List<ByteString> pieces = new ArrayList<>();
+    Buffer last = new Buffer();
+
+    json.writePipeline(
+        Typed.encode(List.of(Samples.execute(List.of()))),
+        Typed.answerOf("", Samples.executed(row)),
+        new Output(last, piece -> pieces.add(piece.take().toByteString())));
+
+    assertThat(pieces).allMatch(piece -> piece.size() < Buffer.KEPT_BYTES);
+    JsonNode values =
+        Json.parse(ByteString.copyFrom(pieces).concat(last.toByteString()))
+            .at("/results/0/response/result/rows/0");
+    assertThat(values.at("/0/value").asText()).isEqualTo(row.getFirst().getText().toStringUtf8());
+    assertThat(values.at("/1/base64").asText()).isEqualTo("A".repeat(266_667));
   }
 
   @Test
@@ -169,10 +210,10 @@ class JsonEncodingTest {
 
   @Test
   void aCursorIsOneLineForEachEntry() {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    json.writeCursor(
-        body, "b", Cursors.entries(THREE_STEPS.getBatch().getBatch(), RAN_SKIPPED_FAILED));
-    assertThat(body.toString(UTF_8))
+    Buffer body = new Buffer();
+    json.writeCursor(Typed.answerOf("b", RAN_SKIPPED_FAILED), new Output(body));
+
+    assertThat(body.toByteString().toStringUtf8())
         .isEqualTo(
             """
             {"baton":"b","base_url":null}
@@ -192,12 +233,10 @@ class JsonEncodingTest {
   }
 
   private PipelineRequest read(String body) {
-    return json.readPipeline(ByteString.copyFromUtf8(body));
+    return Typed.read(json, ByteString.copyFromUtf8(body));
   }
 
   private String write(StreamRequest request, StreamResult result) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    json.writePipeline(body, "", List.of(request), List.of(result));
-    return body.toString(UTF_8);
+    return Typed.write(json, request, result).toStringUtf8();
   }
 }

@@ -11,7 +11,6 @@ import dev.flotilla.wire.hrana.PipelineResponse;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
@@ -30,7 +29,7 @@ class ProtobufEncodingTest {
 
   @Property
   void valuesPassBothWays(@ForAll("rows") List<Value> row) throws IOException {
-    assertThat(protobuf.readPipeline(pipeline(row)).getRequestsList())
+    assertThat(Typed.read(protobuf, pipeline(row)).getRequestsList())
         .containsExactly(Samples.execute(row));
     assertThat(write(row)).isEqualTo(Samples.executed(row));
   }
@@ -38,7 +37,7 @@ class ProtobufEncodingTest {
   @Property
   void anyBytesAreReadOrRefused(@ForAll byte[] bytes) {
     try {
-      assertThat(protobuf.readPipeline(ByteString.copyFrom(bytes)).getRequestsList())
+      assertThat(Typed.read(protobuf, ByteString.copyFrom(bytes)).getRequestsList())
           .noneMatch(
               request -> request.getRequestCase() == StreamRequest.RequestCase.REQUEST_NOT_SET);
     } catch (Failure failure) {
@@ -47,30 +46,28 @@ class ProtobufEncodingTest {
   }
 
   @Test
-  void invalidUtf8IsRefusedOnTheWayInAndRepairedOnTheWayOut() throws IOException {
+  void invalidUtf8IsRefused() {
     List<Value> broken = List.of(Samples.BROKEN_TEXT);
-    assertThatThrownBy(() -> protobuf.readPipeline(pipeline(broken))).hasMessageContaining("UTF-8");
-    Value repaired = Value.newBuilder().setText(ByteString.copyFromUtf8("a\uFFFDb")).build();
-    assertThat(write(broken)).isEqualTo(Samples.executed(List.of(repaired)));
+    assertThatThrownBy(() -> Typed.read(protobuf, pipeline(broken))).hasMessageContaining("UTF-8");
   }
 
   @Test
   void aValueOfNoKindIsRefused() {
-    assertThatThrownBy(() -> protobuf.readPipeline(pipeline(List.of(Value.getDefaultInstance()))))
+    assertThatThrownBy(() -> Typed.read(protobuf, pipeline(List.of(Value.getDefaultInstance()))))
         .hasMessageContaining("a Value has no known kind");
   }
 
   @Test
   void depthIsBounded() {
     assertThatThrownBy(
-            () -> protobuf.readPipeline(Samples.negated(Encoding.MAX_DEPTH).toByteString()))
+            () -> Typed.read(protobuf, Samples.negated(Encoding.MAX_DEPTH).toByteString()))
         .hasMessageContaining("nesting depth");
   }
 
   @Test
   void aFloodOfTinyMessagesIsRefused() {
     ByteString closes = ByteString.fromHex("12020a00".repeat(500_000));
-    assertThatThrownBy(() -> protobuf.readPipeline(closes))
+    assertThatThrownBy(() -> Typed.read(protobuf, closes))
         .hasMessageContaining("more than 1000000");
   }
 
@@ -82,8 +79,7 @@ class ProtobufEncodingTest {
   }
 
   private StreamResult write(List<Value> row) throws IOException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    protobuf.writePipeline(body, "", List.of(Samples.execute(row)), List.of(Samples.executed(row)));
-    return PipelineResponse.parseFrom(body.toByteArray()).getResults(0);
+    ByteString body = Typed.write(protobuf, Samples.execute(row), Samples.executed(row));
+    return PipelineResponse.parseFrom(body).getResults(0);
   }
 }

@@ -7,6 +7,7 @@ import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
@@ -69,7 +70,9 @@ final class Samples {
         StepList.newBuilder()
             .addSteps(Step.newBuilder().setCondition(condition).setStmt(Stmt.getDefaultInstance()))
             .build();
-    return PipelineRequest.newBuilder().addRequests(Cursors.request(batch)).build();
+    return PipelineRequest.newBuilder()
+        .addRequests(StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)))
+        .build();
   }
 
   static <T extends Message> T parse(String textFormat, Class<T> type) {

@@ -9,16 +9,16 @@ import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.socket.SocketEndpoint;
-import dev.flotilla.hrana.Cursors;
 import dev.flotilla.hrana.Encoding;
-import dev.flotilla.hrana.Footprint;
 import dev.flotilla.hrana.JsonEncoding;
+import dev.flotilla.hrana.Output;
 import dev.flotilla.hrana.ProtobufEncoding;
-import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.runtime.Buffer;
 import io.netty.util.AsciiString;
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,56 +98,61 @@ final class HranaEndpoints {
 
   private CompletableFuture<Response> pipeline(
       Queries.Access access, Queries.Caller caller, Encoding encoding, ByteString body) {
+    Buffer requests = new Buffer();
     return budget
-        .decode(body.size(), () -> encoding.readPipeline(body))
-        .thenCompose(pipeline -> {
-          List<StreamRequest> requests = pipeline.getRequestsList();
-          return respond(
-              run(access, pipeline.getBaton(), requests, caller),
-              encoding,
-              (answer, out) ->
-                  encoding.writePipeline(
-                      out, answer.getBaton(), requests, answer.getResultsList()));
-        });
+        .decode(body.size(), () -> encoding.readPipeline(Buffer.wrap(body.toByteArray()), requests))
+        .thenCompose(baton ->
+            respond(
+                run(access, baton, requests, caller),
+                encoding,
+                (answer, out) -> encoding.writePipeline(requests, answer, out)));
   }
 
   private CompletableFuture<Response> cursor(
       Queries.Access access, Queries.Caller caller, Encoding encoding, ByteString body) {
+    Buffer requests = new Buffer();
     return budget
-        .decode(body.size(), () -> encoding.readCursor(body))
-        .thenCompose(cursor ->
-            respond(
-                run(access, cursor.getBaton(), List.of(Cursors.request(cursor.getBatch())), caller),
-                encoding,
-                (answer, out) ->
-                    encoding.writeCursor(
-                        out,
-                        answer.getBaton(),
-                        Cursors.entries(cursor.getBatch(), answer.getResults(0)))));
+        .decode(body.size(), () -> encoding.readCursor(Buffer.wrap(body.toByteArray()), requests))
+        .thenCompose(baton ->
+            respond(run(access, baton, requests, caller), encoding, encoding::writeCursor));
   }
 
   private CompletableFuture<Queries.Result> run(
-      Queries.Access access, String baton, List<StreamRequest> requests, Queries.Caller caller) {
-    return budget.holding(Footprint.of(requests), () -> front.run(access, baton, requests, caller));
+      Queries.Access access, String baton, Buffer requests, Queries.Caller caller) {
+    return budget.holding(requests.size(), () -> front.run(access, baton, requests, caller));
   }
 
   private CompletableFuture<Response> respond(
       CompletableFuture<Queries.Result> query,
       Encoding encoding,
-      BiConsumer<Answer, OutputStream> write) {
+      BiConsumer<Buffer, Output> write) {
     return query.thenCompose(result ->
         budget.encode(
-            result.answer().getSerializedSize(),
+            result.answer().size(),
             () -> encode(result.answer(), encoding, write).with(DATABASE_ID, result.databaseId())));
   }
 
   private static Response encode(
-      Answer answer, Encoding encoding, BiConsumer<Answer, OutputStream> write) {
-    if (answer.getSerializedSize() > Budget.SMALL_BYTES) {
-      return Response.large(encoding.contentType(), out -> write.accept(answer, out));
+      Buffer answer, Encoding encoding, BiConsumer<Buffer, Output> write) {
+    Buffer body = new Buffer();
+    if (answer.size() > Budget.SMALL_BYTES) {
+      return Response.large(
+          encoding.contentType(),
+          out -> {
+            write.accept(answer, new Output(body, piece -> drain(piece, out)));
+            drain(body, out);
+          });
     }
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    write.accept(answer, out);
-    return Response.ok(encoding.contentType(), out.toByteArray());
+    write.accept(answer, new Output(body));
+    return Response.ok(encoding.contentType(), Arrays.copyOf(body.array(), body.size()));
+  }
+
+  private static void drain(Buffer piece, OutputStream out) {
+    try {
+      out.write(piece.array(), 0, piece.size());
+      piece.clear();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -10,16 +10,16 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.hrana.ClientMessage;
-import dev.flotilla.hrana.Cursors;
+import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.Footprint;
 import dev.flotilla.hrana.Operation;
 import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResult;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -128,11 +128,7 @@ final class Conversation {
     }
     return switch (operation) {
       case Operation.Run(int stream, StreamRequest request) ->
-          submit(stream, request)
-              .thenApply(result ->
-                  result.hasOk()
-                      ? new ServerMessage.Ran(id, request, result.getOk())
-                      : new ServerMessage.Failed(id, result.getError()));
+          submit(stream, request).thenApply(result -> new ServerMessage.Ran(id, request, result));
       case Operation.FetchCursor(int cursor, long maxCount) ->
           find(cursors, "cursor", cursor).fetch(id, maxCount);
       case Operation.Plain plain ->
@@ -179,8 +175,11 @@ final class Conversation {
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {
         checkFree(cursors, "cursor", cursor);
-        CompletableFuture<StreamResult> result = submit(stream, Cursors.request(batch));
-        cursors.put(cursor, new Cursor(budget, stream, batch, result));
+        CompletableFuture<EncodedResult> result =
+            submit(
+                stream,
+                StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)).build());
+        cursors.put(cursor, new Cursor(budget, stream, result));
         done = result;
       }
       case Operation.CloseCursor(int cursor) -> {
@@ -194,10 +193,10 @@ final class Conversation {
     return done;
   }
 
-  private CompletableFuture<StreamResult> submit(int id, StreamRequest request) {
+  private CompletableFuture<EncodedResult> submit(int id, StreamRequest request) {
     SocketStream stream = find(streams, "stream", id);
     touched.add(stream);
-    long footprint = Footprint.of(List.of(request));
+    long footprint = Footprint.of(request);
     // It ends the socket: a request that was skipped for want of room would let later ones overtake
     // it.
     budget.checkRoom(footprint, footprint);

@@ -4,14 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -188,7 +187,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
           "the frame's type does not fit the subprotocol");
       return;
     }
-    ByteString bytes = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));
+    Buffer bytes = Buffer.wrap(ByteBufUtil.getBytes(frame.content()));
     int size = bytes.size();
     inflow.countUnanswered(1, size);
     if (unwrittenBytes == 0) {
@@ -219,7 +218,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       return completedFuture(null);
     }
     CompletableFuture<Void> taken = new CompletableFuture<>();
-    CompletableFuture<byte[]> encoded =
+    CompletableFuture<Buffer> encoded =
         budget.encode(message.sizeBytes(), () -> encoding.writeMessage(message));
     outbound =
         outbound
@@ -239,8 +238,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame;
   }
 
-  private WebSocketFrame frame(byte[] bytes) {
-    ByteBuf content = Unpooled.wrappedBuffer(bytes);
+  private WebSocketFrame frame(Buffer bytes) {
+    ByteBuf content = Unpooled.wrappedBuffer(bytes.array(), 0, bytes.size());
     return encoding.isText() ? new TextWebSocketFrame(content) : new BinaryWebSocketFrame(content);
   }
 

@@ -4,11 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
+import dev.flotilla.hrana.EncodedResult;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.hrana.Nothing;
+import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +33,7 @@ final class SocketStream {
   private static final StreamRequest CLOSE =
       StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
 
-  private record Pending(StreamRequest request, CompletableFuture<StreamResult> result) {}
+  private record Pending(StreamRequest request, CompletableFuture<EncodedResult> result) {}
 
   private final Front front;
   private final Supplier<Queries.Access> authorize;
@@ -54,8 +57,8 @@ final class SocketStream {
   }
 
   /** Queues a request for the next {@link #dispatch}. */
-  CompletableFuture<StreamResult> submit(StreamRequest request) {
-    CompletableFuture<StreamResult> result = new CompletableFuture<>();
+  CompletableFuture<EncodedResult> submit(StreamRequest request) {
+    CompletableFuture<EncodedResult> result = new CompletableFuture<>();
     waiting.add(new Pending(request, result));
     return result;
   }
@@ -80,7 +83,7 @@ final class SocketStream {
       failWaiting(lost);
     } else if (baton.isEmpty() && waiting.element().request().hasClose()) {
       // No host has heard of this stream.
-      waiting.remove().result().complete(StreamResult.getDefaultInstance());
+      waiting.remove().result().complete(new EncodedResult(new byte[0], 0, 0));
     } else {
       send(nextPipeline());
     }
@@ -101,16 +104,20 @@ final class SocketStream {
 
   private void send(List<Pending> pipeline) {
     busy = true;
-    List<StreamRequest> requests = pipeline.stream().map(Pending::request).toList();
+    Buffer requests = new Buffer();
+    for (Pending pending : pipeline) {
+      WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
+    }
     completedFuture(requests)
         .thenCompose(_ -> front.run(authorize.get(), baton, requests, caller))
         .thenAccept(result -> {
-          baton = result.answer().getBaton();
+          baton = EncodedResult.batonIn(result.answer());
+          List<EncodedResult> results = EncodedResult.allIn(result.answer());
           if (baton.isEmpty()) {
             lose("its host has closed it");
           }
           for (int i = 0; i < pipeline.size(); i++) {
-            pipeline.get(i).result().complete(result.answer().getResults(i));
+            pipeline.get(i).result().complete(results.get(i));
           }
         })
         .whenComplete((_, thrown) -> {

@@ -172,7 +172,7 @@ class HttpServerTest {
   }
 
   @Test
-  void requestsOfManySmallPartsAreChargedForTheirHeap() {
+  void requestsOfManySmallPartsWaitAsBytesAndSoHaveRoom() {
     rig.peers.queryTime = Duration.ofSeconds(1);
     StreamRequest.Builder request = StreamRequest.newBuilder();
     Value one = Value.newBuilder().setInteger(1).build();
@@ -184,7 +184,7 @@ class HttpServerTest {
       other.send(body);
     }
     assertThat(others.stream().map(other -> other.receive().status()))
-        .containsExactlyInAnyOrder(200, 200, 429);
+        .containsExactly(200, 200, 200);
   }
 
   @Test

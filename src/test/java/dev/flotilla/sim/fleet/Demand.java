@@ -7,6 +7,7 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.hrana.Typed;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
@@ -123,7 +124,9 @@ final class Demand {
             0);
     at(
         home.edge(),
-        edge -> edge.queries().run(access, "", WRITE, new Queries.Caller("", () -> true)));
+        edge ->
+            edge.queries()
+                .run(access, "", Typed.encode(WRITE), new Queries.Caller("", () -> true)));
   }
 
   private <T> CompletableFuture<T> at(Machine machine, Function<Edge, CompletableFuture<T>> call) {

@@ -3,6 +3,7 @@ package dev.flotilla.sim.fleet;
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 
 import dev.flotilla.edge.Queries;
+import dev.flotilla.hrana.Typed;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.Stmt;
@@ -44,7 +45,7 @@ record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
   }
 
   String baton() {
-    return reply.value().answer().getBaton();
+    return Typed.answer(reply.value().answer()).getBaton();
   }
 
   /** The first column of the rows that {@code statement} gave. */
@@ -67,7 +68,7 @@ record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
   }
 
   private BatchResult batch() {
-    StreamResult result = reply.value().answer().getResults(0);
+    StreamResult result = Typed.answer(reply.value().answer()).getResults(0);
     EXPECTED_ERRORS.require(result.hasOk(), "%s: %s", reply, result.getError());
     return result.getOk().getBatch().getResult();
   }

@@ -8,6 +8,7 @@ import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
 import static dev.flotilla.sim.fleet.Check.WORKS_WITHOUT_CENTRE;
 
 import dev.flotilla.edge.Queries;
+import dev.flotilla.hrana.Typed;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.hrana.Stmt;
@@ -188,7 +189,7 @@ final class Transactions {
                     .run(
                         target.access(),
                         baton,
-                        requests,
+                        Typed.encode(requests),
                         new Queries.Caller(target.key(), () -> true)))
         .thenApply(reply ->
             reply.ok()

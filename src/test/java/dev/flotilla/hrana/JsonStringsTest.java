@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.Stmt;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LongStringsTest {
-  private static final String PADDING = "a".repeat(LongStrings.MIN_BYTES);
+class JsonStringsTest {
+  private static final String PADDING = "a".repeat(Buffer.KEPT_BYTES);
   private static final List<String> SPELLINGS =
       List.of(
           "a",
@@ -50,7 +50,7 @@ class LongStringsTest {
     for (int round = 0; round < 100; round++) {
       String sql = randomString(random);
       String text = randomString(random);
-      byte[] blob = new byte[random.nextInt(2 * LongStrings.MIN_BYTES)];
+      byte[] blob = new byte[random.nextInt(2 * Buffer.KEPT_BYTES)];
       random.nextBytes(blob);
       String base64 = Base64.getEncoder().encodeToString(blob).replace("/", "\\/");
       String statement =
@@ -59,28 +59,13 @@ class LongStringsTest {
           """
               .formatted(randomString(random), sql, text, base64);
 
-      Stmt read = read(inPieces(ByteString.copyFromUtf8(pipeline(statement)), random));
+      Stmt read = read(ByteString.copyFromUtf8(pipeline(statement)));
 
       ObjectMapper library = new ObjectMapper();
       assertThat(read.getSql()).isEqualTo(library.readValue(sql, String.class));
       assertThat(read.getArgs(0).getText())
           .isEqualTo(ByteString.copyFromUtf8(library.readValue(text, String.class)));
       assertThat(read.getArgs(1).getBlob()).isEqualTo(ByteString.copyFrom(blob));
-    }
-  }
-
-  @Test
-  void theParserFindsALongStringWhereItWasNoted() {
-    for (int spaces = 0; spaces < 20_000; spaces += 97) {
-      ByteString text =
-          ByteString.copyFromUtf8("{\"a\":" + " ".repeat(spaces) + "\"" + PADDING + "\"}");
-      JsonInput.parse(
-          text,
-          in -> {
-            in.firstField();
-            assertThat(in.longString()).isNotNull();
-            return in.nextField();
-          });
     }
   }
 
@@ -110,19 +95,11 @@ class LongStringsTest {
 
   private static String randomString(SplittableRandom random) {
     StringBuilder text = new StringBuilder("\"");
-    int length = random.nextInt(2 * LongStrings.MIN_BYTES);
+    int length = random.nextInt(2 * Buffer.KEPT_BYTES);
     while (text.length() < length) {
       text.append(SPELLINGS.get(random.nextInt(SPELLINGS.size())));
     }
     return text.append('"').toString();
-  }
-
-  private static ByteString inPieces(ByteString whole, SplittableRandom random) {
-    List<ByteString> pieces = new ArrayList<>();
-    for (int start = 0; start < whole.size(); start += pieces.getLast().size()) {
-      pieces.add(whole.substring(start, Math.min(whole.size(), start + random.nextInt(1, 9_000))));
-    }
-    return ByteString.copyFrom(pieces);
   }
 
   private static String pipeline(String statement) {
@@ -130,6 +107,6 @@ class LongStringsTest {
   }
 
   private static Stmt read(ByteString body) {
-    return new JsonEncoding().readPipeline(body).getRequests(0).getExecute().getStmt();
+    return Typed.read(new JsonEncoding(), body).getRequests(0).getExecute().getStmt();
   }
 }

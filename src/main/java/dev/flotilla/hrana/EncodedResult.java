@@ -1,0 +1,33 @@
+package dev.flotilla.hrana;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.wire.shard.Answer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@code StreamResult} where it lies, in an answer that nobody may change meanwhile. */
+public record EncodedResult(byte[] answer, int from, int until) {
+  /** The results of an encoded {@link Answer}. */
+  public static List<EncodedResult> allIn(Buffer answer) {
+    List<EncodedResult> results = new ArrayList<>();
+    for (WireReader at = new WireReader().open(answer); at.next(Answer.RESULTS_FIELD_NUMBER); ) {
+      results.add(new EncodedResult(at.array(), at.from(), at.until()));
+    }
+    return results;
+  }
+
+  /** The baton of an encoded {@link Answer}, which is empty once its stream is closed. */
+  public static String batonIn(Buffer answer) {
+    WireReader at = new WireReader().open(answer);
+    return at.next(Answer.BATON_FIELD_NUMBER) ? at.string() : "";
+  }
+
+  public int sizeBytes() {
+    return until - from;
+  }
+
+  WireReader open(WireReader reader) {
+    return reader.open(answer, from, until);
+  }
+}
