@@ -76,9 +76,10 @@ The client can still send the request again, so its database is put in quarantin
 | Mark each worker's database in shared memory, and read that at the next start | On paper: a kill leaves the same marks, every long query is a suspect, and the retry reaches the next replica before the first is back. |
 | Count the leaders that an edge has lost under one database | On paper: a kill or a partition looks the same. |
 | Install a signal handler | On paper: the JVM needs `SIGSEGV` for itself, and Java cannot run in a handler. |
-| Use the half second: the thread that crashed is the one that waits for the `OnError` command | Chosen. It names one worker, and the node is still there to tell the shard's members. |
+| Use the half second: the thread that crashed is the one that waits for the `OnError` command | Released in 0.1.0. But a process whose memory may be damaged went on committing, and once SQL runs on the loop, the thread that would tell the others can be the one that crashed. |
+| Point `-XX:ErrorFile` at a pipe, whose reader takes the thread's id from the first lines, sends the members a datagram, and exits | Chosen. It needs no other thread, and no mapped file: the reader is still in the process. The price is a UDP port, and a report that ends after the frame that crashed. |
 
-We meant to find that thread by its `children` in `/proc`, which not every kernel has; its current system call is always there. The list is kept by each
+The list is kept by each
 host and not in the shard's log, so it needs no majority, and a new member or a move loses it at the cost of one more crash.
 
 ## VACUUM of a large database

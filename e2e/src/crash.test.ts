@@ -35,10 +35,10 @@ async function restartOnlyVictim(victim: Node): Promise<void> {
 }
 
 /** Starts a statement that never ends, and returns once the leader is running it. */
-async function keepBusy(database: Database, leader: Node): Promise<void> {
+async function keepBusy(database: Database, leader: Node, sql = ENDLESS): Promise<void> {
   const heavy = () => leader.metric("flotilla_objects_heavy_requests_total");
   const before = await heavy();
-  void database.probe(cluster.edgeAt(leader) + 1, ENDLESS).catch(() => undefined);
+  void database.probe(cluster.edgeAt(leader) + 1, sql).catch(() => undefined);
   await eventually(async () => {
     assert.ok((await heavy()) > before);
   });
@@ -60,8 +60,7 @@ it("SQL that crashes its leader kills no other, however often it is sent, until 
   const neighbour = await neighbourOn(leader);
   await keepBusy(neighbour, leader);
 
-  assertError(await database.probe(edge, CRASH), 503, /leader was lost while it ran this long/);
-  for (const retry of [edge, edge + 1, edge]) {
+  for (const retry of [edge, edge, edge + 1, edge]) {
     assertError(await database.probe(retry, CRASH), 403, /in quarantine, because its SQL crashed/);
   }
   assert.deepEqual(await neighbour.column("SELECT x FROM t", edge), [1]);
@@ -74,6 +73,19 @@ it("SQL that crashes its leader kills no other, however often it is sent, until 
   await leader.kill();
   await restartOnlyVictim(leader);
   assert.doesNotMatch(await status(), /quarantine/);
+});
+
+it("a node commits nothing after a crash", async () => {
+  const database = await cluster.newDatabase(SCHEMA);
+  const leader = await cluster.leaderOf(database);
+  const neighbour = await neighbourOn(leader);
+  await keepBusy(neighbour, leader, "UPDATE t SET x = asinh(2)");
+
+  await database.probe(cluster.edgeAt(leader) + 1, CRASH);
+  await restartOnlyVictim(leader);
+
+  assert.deepEqual(await neighbour.column("SELECT x FROM t"), [1]);
+  await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
 });
 
 for (const signal of ["SIGKILL", "SIGSEGV"] as const) {

@@ -35,11 +35,11 @@ it("a node refuses an older one, and says where a newer is", { skip }, async () 
 
 it("a database never runs on an older SQLite than has written it", { skip }, async () => {
   const cluster = await Cluster.start("sqlite-upgrade");
-  const library = await olderSqlite("3.45.3");
+  const library = await olderSqlite("3.49.1");
   await Promise.all(cluster.nodes.map((node) => restart(node, library)));
   await cluster.healthy();
   const database = await cluster.newDatabase("CREATE TABLE t (x)");
-  const first = await cluster.leaderOf(database);
+  const first = cluster.node("site-1-a"); // Its shard's usual leader.
   const edge = cluster.edgeAt(first) + 1;
   const [older] = await database.column(VERSION);
 

@@ -7,7 +7,7 @@ const execute = promisify(execFile);
 
 const PACKAGES = {
   "3.44.2": ["h2797004_0", "ee2c4d724a3ed60d5b458864d66122fb84c6ce1df62f735f90d8db17b66cd88a"],
-  "3.45.3": ["h2797004_0", "e2273d6860eadcf714a759ffb6dc24a69cfd01f2a0ea9d6c20f86049b9334e0c"],
+  "3.49.1": ["hee588c1_2", "a086289bf75c33adc1daed3f1422024504ffb5c3c8b3285c49f025c29708ed16"],
 } as const;
 
 export const skip = process.arch !== "x64" && "older SQLites are pinned only for x86-64";

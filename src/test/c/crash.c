@@ -1,4 +1,16 @@
 // Preloaded into a node, it stands in for a bug in SQLite: the SQL function acosh() crashes.
+#include <unistd.h>
+
+static volatile int crashed;
+
 double acosh(double x) {
+  crashed = 1;
   return x + *(volatile double *)0;
+}
+
+// Returns well after the crash, in a process that should be gone by then.
+double asinh(double x) {
+  while (!crashed) usleep(1000);
+  usleep(300000);
+  return x;
 }

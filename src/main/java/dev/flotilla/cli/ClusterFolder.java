@@ -77,7 +77,6 @@ record ClusterFolder(Path path) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))
-        .map(line -> line.replace("\"", "")) // As the JVM does when it reads the file itself.
         .forEach(command::add);
     if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
       // The optimising compilers would take every core after a start, and calls would miss their
@@ -88,7 +87,6 @@ record ClusterFolder(Path path) {
       // Each would take the machine's cores for its own, and start loops that have none to run on.
       command.add("-Dflotilla.fronts=0");
     }
-    command.add("-XX:ErrorFile=" + logs().resolve(node + ".crash"));
     command.addAll(cache().jvmOptions());
     String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");
     Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(extra).forEach(command::add);

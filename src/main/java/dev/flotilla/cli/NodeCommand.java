@@ -3,6 +3,7 @@ package dev.flotilla.cli;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.core.joran.spi.JoranException;
+import dev.flotilla.node.Crashes;
 import dev.flotilla.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
+    Crashes.watch();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
     Thread.sleep(SETTLING);

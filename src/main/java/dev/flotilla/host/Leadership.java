@@ -261,8 +261,8 @@ final class Leadership implements Home {
   }
 
   @Override
-  public void reportCrash(Database database) {
-    services.quarantine().announce(database, shard.replica().members());
+  public List<String> replicas() {
+    return shard.replica().members();
   }
 
   /** Why some database has been refused for this node's SQLite in this term, or empty. */

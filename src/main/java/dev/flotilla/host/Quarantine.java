@@ -11,11 +11,9 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
-import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.Suspect;
 import io.micrometer.core.instrument.Tags;
-import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * The databases whose SQL has crashed a host. This node runs none of it until an operator says so,
  * or a client's retries would kill each replica in turn.
  *
- * <p>A node that is crashing has half a second, and tells the shard's members itself. The list is
- * no part of the shard's state: a member that misses the news costs one more crash, and no data.
+ * <p>A node that is crashing tells the shard's members as its last act. The list is no part of the
+ * shard's state: a member that misses the news costs one more crash, and no data.
  */
 final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
@@ -53,18 +51,6 @@ final class Quarantine {
     context.network().listen(NodeCalls.QUARANTINE, (_, suspect) -> add(suspect));
     context.network().serve(NodeCalls.RELEASE, (_, suspect) -> release(suspect.getId()));
     context.metrics().gaugeMapSize("flotilla.quarantined", Tags.empty(), suspects);
-  }
-
-  /** The database's SQL is crashing this node. */
-  void announce(Database database, Collection<String> members) {
-    Suspect suspect =
-        Suspect.newBuilder()
-            .setId(database.getRoute().getId())
-            .setName(database.getName())
-            .setCrashedNode(context.name())
-            .setCrashedAtMillis(context.loop().wallMillis())
-            .build();
-    members.forEach(member -> context.network().send(member, NodeCalls.QUARANTINE, suspect));
   }
 
   /** Throws if the database's SQL may not run. */

@@ -1,26 +1,78 @@
 package dev.flotilla.node;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.flotilla.runtime.Libc;
+import dev.flotilla.runtime.SqlThread;
+import java.io.BufferedReader;
+import java.io.FileReader;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * Finds the thread that has crashed the JVM, while the others still run. That thread starts the
- * command of {@code -XX:OnError} and waits for it, and a SQL worker never waits for a process
- * otherwise. So neither a kill nor another thread's crash is blamed on one.
+ * Ends the process when native code crashes. The JVM would write a long report first, with every
+ * other thread running on. So its report goes into a pipe, of which only the first lines are read:
+ * they name the thread, and so the database whose SQL crashed.
  */
-final class Crashes {
-  /** The number of the system call {@code wait4}. */
-  private static final int WAIT = "aarch64".equals(System.getProperty("os.arch")) ? 260 : 61;
+public final class Crashes {
+  /** The descriptor that {@code -XX:ErrorFile} names in {@code node-jvm.options}. */
+  private static final int REPORT = 200;
+
+  private static final Pattern THREAD = Pattern.compile("pid=\\d+, tid=(\\d+)");
+
+  /** As if the JVM had aborted. */
+  private static final int EXIT_STATUS = 134;
+
+  private static final MethodHandle PIPE =
+      Libc.function("pipe", FunctionDescriptor.of(JAVA_INT, ValueLayout.ADDRESS));
+  private static final MethodHandle DUP2 =
+      Libc.function("dup2", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+
+  /** The JVM's own way out waits for the threads that are in native code. */
+  private static final MethodHandle EXIT =
+      Libc.function("_exit", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private static volatile Consumer<SqlThread.Subject> blame = _ -> {};
 
   private Crashes() {}
 
-  static boolean isReportedBy(int threadId) {
+  /** Call it once, before the process has opened many files. */
+  public static void watch() throws IOException {
+    String path = "/proc/self/fd/" + REPORT;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment ends = arena.allocate(JAVA_INT, 2);
+      if (Libc.call(PIPE, ends) != 0 || Libc.call(DUP2, ends.get(JAVA_INT, 0), REPORT) < 0) {
+        throw new IOException("cannot make a pipe at " + path);
+      }
+    }
+    BufferedReader report = new BufferedReader(new FileReader(path, ISO_8859_1));
+    Thread.ofPlatform().name("crashes").daemon().start(() -> await(report));
+  }
+
+  /** The action is the last thing that the process does, and can count on no other thread. */
+  static void onSqlCrash(Consumer<SqlThread.Subject> action) {
+    blame = action;
+  }
+
+  private static void await(BufferedReader report) {
+    Matcher thread =
+        report.lines().map(THREAD::matcher).filter(Matcher::find).findFirst().orElseThrow();
     try {
-      return Files.readString(Path.of("/proc/self/task/" + threadId + "/syscall"))
-          .startsWith(WAIT + " ");
-    } catch (IOException hidden) {
-      return false;
+      SqlThread.stopAll();
+      SqlThread.Subject database = SqlThread.subjectOf(Integer.parseInt(thread.group(1)));
+      if (database != null) {
+        blame.accept(database);
+      }
+    } finally {
+      Libc.call(EXIT, EXIT_STATUS);
     }
   }
 }

@@ -28,10 +28,6 @@ final class Niceness {
     threadId = Libc.call(GET_THREAD_ID);
   }
 
-  int threadId() {
-    return threadId;
-  }
-
   /** Makes threads of which this many weigh as much as one ordinary thread. */
   static ThreadFactory sharing(int threads, ThreadFactory factory) {
     return task ->

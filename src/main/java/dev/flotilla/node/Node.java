@@ -32,6 +32,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -63,6 +64,7 @@ public final class Node {
   private final Path fleetPath;
   private final FleetFile fleet;
   private final NodeEntry self;
+  private final Path dataDir;
   private final Path tempDir;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -91,6 +93,7 @@ public final class Node {
 
   private Node(Path fleetPath, String name, Path dataDir, Path sharedMemory) throws IOException {
     this.fleetPath = fleetPath;
+    this.dataDir = dataDir;
     this.fleet = FleetFile.read(fleetPath);
     this.self = fleet.node(name);
     LOG.info("Starting {} with the roles {} in {}", fleet.identity(name), self.roles(), dataDir);
@@ -127,6 +130,9 @@ public final class Node {
   private void serve() throws IOException {
     loop.execute(() -> context.roster().watch(this::connect));
     Roles roles = onLoop(() -> Roles.start(context, services()));
+    if (self.has(Role.HOST)) {
+      new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();
+    }
     listen(self.port(), network::bind);
     farewells.add(roles::handOver);
     if (roles.edge().isPresent()) {
@@ -215,6 +221,15 @@ public final class Node {
       throw cannotListen(address, bound.cause());
     }
     return bound.channel();
+  }
+
+  private DatagramSocket datagrams() throws IOException {
+    InetSocketAddress address = self.listenAddress(self.port());
+    try {
+      return new DatagramSocket(address);
+    } catch (IOException e) {
+      throw cannotListen(address, e);
+    }
   }
 
   private static IOException cannotListen(InetSocketAddress address, Throwable cause) {

@@ -120,18 +120,6 @@ final class SqlWorkers implements Workers {
     }
   }
 
-  @Override
-  public boolean hasCrashed(Thread thread) {
-    lock.lock();
-    try {
-      return workers.stream()
-          .filter(worker -> worker.thread.equals(thread) && !worker.pacer.isInLine())
-          .anyMatch(worker -> Crashes.isReportedBy(requireNonNull(worker.niceness).threadId()));
-    } finally {
-      lock.unlock();
-    }
-  }
-
   private void add(Queued queued) {
     lock.lock();
     try {

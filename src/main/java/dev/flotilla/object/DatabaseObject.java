@@ -7,6 +7,7 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The engine runs ahead of replication, but its commits reach the log only through here. So when
  * the object stops, it knows which requests can have changed nothing, and says so.
  */
-public final class DatabaseObject {
+public final class DatabaseObject implements SqlThread.Subject {
   private static final int MAX_REQUESTS = 1_024;
 
   /** Left for replicating a commit, and for the answer's way back. */
@@ -201,8 +202,19 @@ public final class DatabaseObject {
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
   }
 
-  void onCrashed() {
-    home.reportCrash(database);
+  @Override
+  public String id() {
+    return database.getRoute().getId();
+  }
+
+  @Override
+  public String name() {
+    return database.getName();
+  }
+
+  @Override
+  public List<String> replicas() {
+    return home.replicas();
   }
 
   void onTurn(Turn turn) {

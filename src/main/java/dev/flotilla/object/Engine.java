@@ -7,6 +7,7 @@ import dev.flotilla.object.Turn.After;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Configuration;
@@ -239,11 +240,14 @@ final class Engine {
   }
 
   private boolean advance(Session.Run run) {
+    SqlThread thread = SqlThread.current();
+    thread.enter(object);
     try (Workers.Pace started = node.workers.pace()) {
       pace = started;
       return run.advance();
     } finally {
       pace = Workers.Pace.FREE;
+      thread.leave();
     }
   }
 

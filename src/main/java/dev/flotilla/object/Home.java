@@ -5,6 +5,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ public interface Home {
   /** Gives the failure for the requests to a database that needs a newer SQLite than is here. */
   Failure reportOutdated(OlderSqliteException cause);
 
-  /** The database's SQL has crashed this node, which has a moment left to say so. */
-  void reportCrash(Database database);
+  /** The shard's members. Another thread calls it, once, after a crash. */
+  List<String> replicas();
 
   /** The object has stopped and has nothing left in the log, so another may take its place. */
   void forget(DatabaseObject object);

@@ -18,8 +18,6 @@ import java.util.List;
  * <ul>
  *   <li>A heavy request's worker is demoted if it cannot be paced. Its edge is told, and will not
  *       send it again if this node is lost.
- *   <li>One that crashes SQLite is heavy too, because the JVM is set to run on for half a second.
- *       In that time its database is reported.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
  * </ul>
@@ -27,14 +25,12 @@ import java.util.List;
 final class Watchdog {
   private static final Duration TICK = Duration.ofMillis(20);
   private static final int HEAVY_TICKS = 2;
-  private static final int CRASH_TICKS = 4;
   private static final int GRACE_TICKS = 50;
 
   private static final class Watched {
     final Request request;
     int runningTicks;
     int overdueTicks;
-    boolean crashed;
 
     Watched(Request request) {
       this.request = request;
@@ -98,10 +94,6 @@ final class Watchdog {
       tellEdge(request);
     }
     workers.demoteIfSilent(worker);
-    if (!it.crashed && it.runningTicks % CRASH_TICKS == 0 && workers.hasCrashed(worker)) {
-      it.crashed = true;
-      request.stream.object.onCrashed();
-    }
     if (nowNanos - request.deadlineNanos >= 0 && ++it.overdueTicks == GRACE_TICKS) {
       abandoned.increment();
       request.stream.object.abandon(request);

@@ -30,9 +30,4 @@ public interface Workers {
 
   /** Lowers a worker's priority, if its request has reported no progress since the last call. */
   default void demoteIfSilent(Thread worker) {}
-
-  /** Whether this worker has crashed in native code, and so is about to end the process. */
-  default boolean hasCrashed(Thread worker) {
-    return false;
-  }
 }

@@ -1,6 +1,7 @@
 package dev.flotilla.sqlite;
 
 import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.NativeFunction.find;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
@@ -40,9 +41,6 @@ public final class Sqlite {
   private Sqlite(Api api) {
     this.api = api;
     this.versionNumber = (int) api.libversionNumber.call(0);
-    if (versionNumber < OLDEST_VERSION) {
-      throw new IllegalArgumentException("version " + version() + " is too old");
-    }
     if ((int) api.threadsafe.call(0) == 0) {
       throw new IllegalArgumentException("it was built without threads");
     }
@@ -65,7 +63,13 @@ public final class Sqlite {
   /** The library at a path, or of a name that the dynamic linker knows. */
   public static synchronized Sqlite load(String library) {
     try {
-      Api api = new Api(SymbolLookup.libraryLookup(library, Arena.global()));
+      SymbolLookup symbols = SymbolLookup.libraryLookup(library, Arena.global());
+      // First, because an old library may also lack functions.
+      if ((int) find(symbols, "sqlite3_libversion_number").call(0) < OLDEST_VERSION) {
+        String version = Memory.getString(find(symbols, "sqlite3_libversion").call(0));
+        throw new IllegalArgumentException("version " + version + " is too old");
+      }
+      Api api = new Api(symbols);
       return LOADED.computeIfAbsent(api.initialize, _ -> new Sqlite(api));
     } catch (IllegalArgumentException | NoSuchElementException e) {
       throw new IllegalArgumentException(
