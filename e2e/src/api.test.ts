@@ -1,4 +1,5 @@
 import "./api/management.js";
+import "./api/strictness.js";
 import "./api/tokens.js";
 import "./api/api-tokens.js";
 import "./api/clients.js";

@@ -63,7 +63,7 @@ describe("the audit list", () => {
     );
     assert.match(
       await flotilla("audit", account.slug, "--dir", cluster.dir),
-      /^TIME.*\n.* account +200 +DELETE .* mine-1\n/,
+      /^TIME.*\n.* account:default +200 +DELETE .* mine-1\n/,
     );
   });
 
@@ -74,6 +74,26 @@ describe("the audit list", () => {
     assert.deepEqual(
       entries.map((it) => it.path),
       ["/v1/auth/api-tokens/deploy"],
+    );
+  });
+
+  it("says who deleted a database: the operator, or which API token", async () => {
+    const account = await cluster.newAccount();
+    const { token } = await account.api().apiTokens.create("deploys");
+    await account.create("other");
+    await account.create("shop");
+    await flotilla("db", "delete", "shop", "--yes", "--org", account.slug, "--dir", cluster.dir);
+    await account.create("shop");
+    ok(await account.call("/databases/shop", { method: "DELETE", token }, 1));
+    ok(await account.tryDelete("other"));
+
+    const entries = await audited(`organization=${account.slug}&database=shop&method=DELETE`);
+    assert.deepEqual(
+      entries.map((it) => [it.caller, it.api_token?.name]),
+      [
+        ["account", "deploys"],
+        ["operator", undefined],
+      ],
     );
   });
 

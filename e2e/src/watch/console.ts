@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { inConsole, signIn } from "../support/browser.js";
 import { ok } from "../support/http.js";
-import { eventually } from "../support/wait.js";
+import { eventually, sleep } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
 const MARKUP = `<img src=x onerror="document.title='taken'"><script>alert(1)</script>`;
@@ -76,7 +76,7 @@ describe("the console", () => {
       await runSql(page, "SELECT * FROM t");
 
       const sql = page.getByRole("region", { name: "SQL" });
-      assert.equal(await sql.locator("td").textContent(), MARKUP);
+      assert.equal(await sql.locator("td").textContent(), `'${MARKUP.replaceAll("'", "''")}'`);
       assert.equal(await sql.locator("th").textContent(), "<b>name</b>");
       await runSql(page, `SELECT * FROM "<i>none</i>"`);
       assert.match(await sql.getByRole("alert").innerText(), /no such table: <i>none<\/i>/);
@@ -105,6 +105,30 @@ describe("the console", () => {
         "authorization=full-access expiration=5m",
         "authorization=read-only expiration=5m",
       ]);
+    }));
+
+  it("applies a write once, though Run is clicked twice or the answer is lost", () =>
+    inConsole(cluster, async (page) => {
+      const database = await cluster.newDatabase("CREATE TABLE t (a)");
+      const { slug } = database.account;
+      await page.goto(`${cluster.edge(0)}/console#database?organization=${slug}&name=app`);
+      await signIn(page, cluster.file.admin_token);
+      await page.getByLabel("Allow writes").check();
+      await page.getByLabel("Statement").fill("INSERT INTO t VALUES (1)");
+      const run = page.getByRole("button", { name: "Run" });
+      await run.click();
+      await page.getByText("1 row changed").waitFor();
+      await run.click({ force: true });
+      await sleep(500);
+      assert.deepEqual(await database.column("SELECT a FROM t"), [1]);
+
+      const loseAnswer = (route: Route) => route.fetch().then(() => route.abort());
+      await page.route("**/pipeline", loseAnswer, { times: 1 });
+      await runSql(page, "INSERT INTO t VALUES (2)");
+      assert.match(await page.getByRole("alert").innerText(), /outcome is unknown/);
+      await page.getByRole("button", { name: "Try again" }).click();
+      await page.getByText("1 row changed").waitFor();
+      assert.deepEqual(await database.column("SELECT a FROM t"), [1, 2]);
     }));
 
   it("follows the system's theme until it is switched", () =>

@@ -182,7 +182,7 @@ paths:
                 storage_limit_bytes:
                   type: [integer, "null"]
                   description: Null lifts the limit.
-                history_seconds: { type: integer }
+                history_seconds: { type: [integer, "null"], description: Null means a day. }
             example: { storage_limit_bytes: 10000000000 }
       responses:
         "200":
@@ -462,6 +462,8 @@ paths:
         - name: caller
           in: query
           schema: { type: string, enum: [operator, account, denied] }
+        - { name: database, in: query, schema: { type: string } }
+        - { name: method, in: query, schema: { type: string, enum: [POST, PUT, PATCH, DELETE] } }
         - { $ref: "#/components/parameters/limit" }
         - { $ref: "#/components/parameters/cursor" }
       responses:
@@ -829,6 +831,7 @@ paths:
               properties:
                 name: { type: string }
                 group: { type: string }
+                location: { type: string, description: It can only be the group's. }
                 token: { type: boolean, description: Also give a token for it. }
                 size_limit:
                   type: [string, integer]
@@ -839,6 +842,7 @@ paths:
                   properties:
                     type: { type: string, enum: [database, database_upload] }
                     name: { type: string }
+                    value: { type: string, description: The same as name. }
                     timestamp: { type: string, format: date-time }
             example:
               name: shop-preview
@@ -889,6 +893,11 @@ paths:
                   next_cursor:
                     type: [string, "null"]
                     description: Null at the end. A page may be short, or empty, before that.
+                  pagination:
+                    type: object
+                    required: [next]
+                    properties:
+                      next: { type: [string, "null"], description: The same as next_cursor. }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -1317,7 +1326,7 @@ components:
     api:
       type: http
       scheme: bearer
-      description: An organization's API token.
+      description: An organization's API token. The admin token will do too, with the parameter organization if the path has none.
     query: { type: http, scheme: bearer, description: A database or group token. }
   parameters:
     org:
@@ -1389,7 +1398,7 @@ components:
       example: deploy
   responses:
     BadRequest:
-      description: A parameter or the body is wrong.
+      description: A parameter, a header or the body is wrong, or is not supported.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Unauthorized:
       description: The token is missing, bad, expired or revoked.
@@ -1724,6 +1733,7 @@ components:
               - request_id
               - edge
               - caller
+              - api_token
               - address
               - method
               - path
@@ -1735,6 +1745,11 @@ components:
               request_id: { type: string }
               edge: { type: string }
               caller: { type: string, enum: [operator, account, denied] }
+              api_token:
+                type: [object, "null"]
+                description: The API token that the call was made with. A revoked one has no name.
+                required: [id, name]
+                properties: { id: { type: string }, name: { type: [string, "null"] } }
               address: { type: string }
               method: { type: string }
               path: { type: string }

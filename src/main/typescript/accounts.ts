@@ -36,7 +36,7 @@ export function accounts() {
     const start = prefix.value.trim().toLowerCase();
     const page: OrganizationPage = await admin(["organizations"], {
       order: order.value,
-      prefix: start,
+      prefix: prefix.disabled ? "" : start,
       cursor,
     });
     return { rows: page.organizations, cursor: page.next_cursor };

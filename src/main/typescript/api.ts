@@ -17,7 +17,7 @@ export const session = {
   },
 };
 
-class Refusal extends Error {
+export class Refusal extends Error {
   readonly status: number;
 
   constructor(response: Response, message: string) {
@@ -28,7 +28,9 @@ class Refusal extends Error {
 }
 
 export async function call<T>(path: string, token: string, request: RequestInit): Promise<T> {
-  const response = await fetch(path, { ...request, headers: { authorization: `Bearer ${token}` } });
+  const headers = new Headers(request.headers);
+  headers.set("authorization", `Bearer ${token}`);
+  const response = await fetch(path, { ...request, headers });
   const body: unknown = await response.json();
   if (!response.ok) {
     throw new Refusal(response, (body as { message: string }).message);

@@ -8,7 +8,11 @@ import { pagedTable, type Column } from "./table.js";
 
 const COLUMNS: Column<AuditPage["entries"][number]>[] = [
   { title: "Time", cell: (it) => time(it.time) },
-  { title: "Caller", cell: (it) => it.caller },
+  {
+    title: "Caller",
+    cell: ({ caller, api_token: token }) =>
+      token ? twoLines(caller, `token ${token.name ?? `number ${token.id}`}`) : caller,
+  },
   {
     title: "Status",
     cell: ({ status }) =>

@@ -1,14 +1,12 @@
 // The SQL box. Each run mints a short token of its own, so each is on the audit list.
-import type { PipelineAnswer, StatementResult, Token, Value } from "#api";
-import { admin, call } from "./api.js";
-import { html, patch } from "./dom.js";
-import { bytes, counted, millis } from "./format.js";
+import type { PipelineAnswer, Token } from "#api";
+import { admin, call, Refusal } from "./api.js";
+import { html, patch, type Child } from "./dom.js";
 import { box, failure, note, panel } from "./parts.js";
-import { table } from "./table.js";
+import { resultView } from "./results.js";
 
-const MAX_CELLS = 10_000;
-const MAX_ROWS = 500;
-const MAX_CHARACTERS = 500;
+/** A statement may have been applied, though no answer says so. */
+class Unknown extends Error {}
 
 export function sqlBox(organization: string, name: string, onRun: () => void) {
   const editor = html("textarea", { rows: 4, spellcheck: "false", "aria-label": "Statement" });
@@ -16,23 +14,52 @@ export function sqlBox(organization: string, name: string, onRun: () => void) {
   const writes = html("input", { type: "checkbox" });
   const button = html("button", { class: "primary" }, "Run");
   const output = box("stack");
+
+  // One write is one key, so however often it is sent, it is applied once.
+  let write = newWrite();
   let running = false;
 
+  function update() {
+    button.disabled = running || write.state === "done";
+    button.textContent = write.state === "unknown" ? "Try again" : "Run";
+  }
+
   async function run() {
-    if (running) {
+    if (button.disabled) {
       return;
     }
     running = true;
+    update();
     patch(output, note("Running…"));
-    try {
-      patch(output, ...(await execute(organization, name, editor.value, writes.checked)));
-    } catch (error) {
-      patch(output, failure(error));
-    }
+    patch(output, ...(await attempt(writes.checked ? write : null)));
     running = false;
+    update();
     onRun();
   }
 
+  async function attempt(writing: Write | null): Promise<Child[]> {
+    try {
+      const shown = await execute(organization, name, editor.value, writing?.key);
+      if (writing) {
+        writing.state = "done";
+      }
+      return [...shown, writing && note("To run it again, edit it or tick “Allow writes” anew.")];
+    } catch (error) {
+      // That a repeat was refused says nothing of the first attempt.
+      if (writing && (error instanceof Unknown || writing.state === "unknown")) {
+        writing.state = "unknown";
+        return [unknownOutcome(error as Error)];
+      }
+      return [failure(error)];
+    }
+  }
+
+  for (const field of [editor, writes]) {
+    field.addEventListener("input", () => {
+      write = newWrite();
+      update();
+    });
+  }
   button.addEventListener("click", () => void run());
   editor.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
@@ -48,50 +75,46 @@ export function sqlBox(organization: string, name: string, onRun: () => void) {
   return box("sql", panel("SQL", editor, controls, output));
 }
 
-async function execute(organization: string, name: string, sql: string, mayWrite: boolean) {
+interface Write {
+  key: string;
+  state: "new" | "unknown" | "done";
+}
+
+function newWrite(): Write {
+  // randomUUID() is only for pages that came over TLS.
+  return { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), state: "new" };
+}
+
+function unknownOutcome(cause: Error) {
+  return html(
+    "div",
+    { class: "notice warn", role: "alert" },
+    html("strong", {}, "The outcome is unknown. "),
+    "The statement may have been applied. Trying again is safe: it is applied at most once.",
+    note(cause.message),
+  );
+}
+
+/** @param key the idempotency key of a statement that may write */
+async function execute(organization: string, name: string, sql: string, key?: string) {
   const { jwt }: Token = await admin(
     ["organizations", organization, "databases", name, "auth", "tokens"],
-    { authorization: mayWrite ? "full-access" : "read-only", expiration: "5m" },
+    { authorization: key ? "full-access" : "read-only", expiration: "5m" },
     { method: "POST" },
   );
   const requests = [{ type: "execute", stmt: { sql } }, { type: "close" }];
   const url = `/db/${encodeURIComponent(organization)}/${encodeURIComponent(name)}/v2/pipeline`;
   const start = performance.now();
-  const { results }: PipelineAnswer = await call(url, jwt, {
+  const { results } = await call<PipelineAnswer>(url, jwt, {
     method: "POST",
+    headers: key ? { "idempotency-key": key } : {},
     body: JSON.stringify({ requests }),
+  }).catch((error: unknown) => {
+    const refused = error instanceof Refusal && (error.status < 500 || error.status === 503);
+    throw refused ? error : new Unknown((error as Error).message);
   });
   const result = results[0]?.response?.result;
-  return result ? show(result, performance.now() - start) : [failure(results[0]?.error?.message)];
-}
-
-function show({ cols, rows, affected_row_count }: StatementResult, tookMillis: number) {
-  if (cols.length === 0) {
-    return [note(`${counted(affected_row_count, "row")} changed in ${millis(tookMillis)}.`)];
-  }
-  const shown = rows.slice(0, Math.min(MAX_ROWS, Math.ceil(MAX_CELLS / cols.length)));
-  const columns = cols.map(({ name }, index) => ({
-    title: name ?? "",
-    cell: (row: Value[]) => cell(row[index]),
-  }));
-  const cut = shown.length < rows.length ? ` The first ${shown.length} are shown.` : "";
-  return [
-    table(columns, shown, ""),
-    note(`${counted(rows.length, "row")} in ${millis(tookMillis)}.${cut}`),
-  ];
-}
-
-function cell(value: Value | undefined) {
-  if (value?.base64 !== undefined) {
-    return html(
-      "span",
-      { class: "faint" },
-      `blob of ${bytes(Math.floor(0.75 * value.base64.length))}`,
-    );
-  }
-  if (value?.value === undefined) {
-    return html("span", { class: "faint" }, "NULL");
-  }
-  const text = String(value.value);
-  return text.length > MAX_CHARACTERS ? `${text.slice(0, MAX_CHARACTERS)}…` : text;
+  return result
+    ? resultView(result, performance.now() - start)
+    : [failure(results[0]?.error?.message)];
 }

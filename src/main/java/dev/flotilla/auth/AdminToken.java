@@ -3,7 +3,6 @@ package dev.flotilla.auth;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.flotilla.runtime.Failure.Code;
 import java.security.MessageDigest;
 
 /** The operator's secret. */
@@ -15,10 +14,8 @@ public final class AdminToken {
     this.secret = secret.getBytes(UTF_8);
   }
 
-  /** Throws {@code UNAUTHORIZED} for any other token, in a time that depends only on its length. */
-  public void check(String token) {
-    if (!MessageDigest.isEqual(token.getBytes(UTF_8), secret)) {
-      throw Code.UNAUTHORIZED.because("this call needs the admin token");
-    }
+  /** Takes a time that depends only on the length of {@code token}. */
+  public boolean matches(String token) {
+    return MessageDigest.isEqual(token.getBytes(UTF_8), secret);
   }
 }

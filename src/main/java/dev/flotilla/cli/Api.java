@@ -35,7 +35,7 @@ record Api(EdgeClient edge, String path, String token) {
   }
 
   /** The same call with a query string. */
-  private Api with(Map<String, String> parameters) {
+  Api with(Map<String, String> parameters) {
     QueryStringEncoder uri = new QueryStringEncoder(path);
     parameters.forEach(uri::addParam);
     return new Api(edge, uri.toString(), token);

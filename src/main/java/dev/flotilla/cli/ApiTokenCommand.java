@@ -2,6 +2,7 @@ package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +18,7 @@ final class ApiTokenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String token = own.organization().token();
+    String token = own.apiToken();
     own.print(Api.object().put("api_token", token), token);
     return 0;
   }
@@ -28,7 +29,7 @@ final class ApiTokenCommand implements Callable<Integer> {
           String name,
       @Mixin Target target)
       throws IOException {
-    JsonNode created = tokens(target).at(name).post(Api.object());
+    JsonNode created = tokens(target, name).post(Api.object());
     target.print(created, created.path("token").asText());
   }
 
@@ -48,12 +49,15 @@ final class ApiTokenCommand implements Callable<Integer> {
       @Mixin Prompt prompt,
       @Mixin Target target)
       throws IOException {
-    Api api = tokens(target).at(name);
+    Api api = tokens(target, name);
     prompt.confirm("Whoever holds the API token " + name + " will be locked out.", name);
     target.print(api.delete(), "Revoked the API token " + name + ".");
   }
 
-  private static Api tokens(Target target) throws IOException {
-    return new Api(target.edge(), "/v1/auth/api-tokens", target.organization().token());
+  private static Api tokens(Target target, String... name) throws IOException {
+    Target.Organization organization = target.organization();
+    return new Api(target.edge(), "/v1/auth/api-tokens", organization.token())
+        .at(name)
+        .with(Map.of("organization", organization.slug()));
   }
 }

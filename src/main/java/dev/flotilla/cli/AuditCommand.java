@@ -3,6 +3,7 @@ package dev.flotilla.cli;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,7 +18,10 @@ import picocli.CommandLine.Parameters;
     name = "audit",
     description = "List the latest management calls, newest first.",
     footerHeading = Main.EXAMPLES,
-    footer = {"  flotilla audit --caller operator", "  flotilla audit acme --limit 1000 --json"})
+    footer = {
+      "  flotilla audit --caller operator",
+      "  flotilla audit acme --db shop --method delete"
+    })
 final class AuditCommand implements Callable<Integer> {
 
   @Parameters(
@@ -32,6 +36,15 @@ final class AuditCommand implements Callable<Integer> {
       description = "Only those of one kind: operator, account or denied.")
   private @Nullable String caller;
 
+  @Option(names = "--db", paramLabel = "NAME", description = "Only those about this database.")
+  private String database = "";
+
+  @Option(
+      names = "--method",
+      paramLabel = "METHOD",
+      description = "Only those of one method: POST, PUT, PATCH or DELETE.")
+  private @Nullable String method;
+
   @Option(names = "--limit", paramLabel = "N", description = "How many to list (default: 50).")
   private int limit = 50;
 
@@ -40,6 +53,10 @@ final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Map<String, String> query = new LinkedHashMap<>(Map.of("organization", organization));
+    query.put("database", database);
+    if (method != null) {
+      query.put("method", Ascii.toUpperCase(method));
+    }
     if (caller != null) {
       query.put("caller", caller);
     }
@@ -52,12 +69,20 @@ final class AuditCommand implements Callable<Integer> {
     return 0;
   }
 
+  private static String caller(JsonNode entry) {
+    JsonNode token = entry.path("api_token");
+    String kind = entry.path("caller").asText();
+    return token.isObject()
+        ? kind + ":" + token.path("name").asText("#" + token.path("id").asText())
+        : kind;
+  }
+
   private static Table table(JsonNode entries) {
     Table table = new Table().row("TIME", "CALLER", "STATUS", "CALL", "DETAILS", "REQUEST ID");
     for (JsonNode entry : entries) {
       table.row(
           entry.path("time").asText(),
-          entry.path("caller").asText(),
+          caller(entry),
           entry.path("status").asText(),
           entry.path("method").asText() + " " + entry.path("path").asText(),
           entry

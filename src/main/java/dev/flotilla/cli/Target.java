@@ -27,7 +27,7 @@ final class Target {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** An organization, and its API token. */
+  /** An organization, and its API token or the admin token. */
   record Organization(String slug, String token) {}
 
   @Option(names = "--json", order = 10, description = "Print JSON, for scripts.")
@@ -100,6 +100,15 @@ final class Target {
     return new Api(edge(), "/admin/v1", token);
   }
 
+  /** The API token that was given, or else the one that the operator hands out. */
+  String apiToken() throws IOException {
+    if (apiToken != null) {
+      return organization().token();
+    }
+    Api tokens = admin().at("organizations", organization().slug(), "auth", "tokens");
+    return tokens.post(Api.object()).path("api_token").asText();
+  }
+
   /** The calls below {@code /v1/organizations/{org}}. */
   Api account() throws IOException {
     return new Api(edge(), "/v1/organizations", organization().token()).at(organization().slug());
@@ -107,7 +116,7 @@ final class Target {
 
   Organization organization() throws IOException {
     if (organization == null) {
-      organization = apiToken == null ? mint() : identify(checked(apiToken));
+      organization = apiToken == null ? asOperator() : identify(checked(apiToken));
     }
     return organization;
   }
@@ -130,15 +139,15 @@ final class Target {
     return url == null;
   }
 
-  private Organization mint() throws IOException {
+  /** With the admin token itself, so that the audit list names the operator. */
+  private Organization asOperator() throws IOException {
     checkArgument(isOperator(), "this needs an organization's API token; set FLOTILLA_TOKEN");
     Api admin = admin();
     checkArgument(
         slug != null || (url == null && Files.exists(slugFile())),
         "no organization is in use; name one with --org, or make one with `flotilla org create`");
     String chosen = slug != null ? slug : Files.readString(slugFile()).strip();
-    JsonNode minted = admin.at("organizations", chosen, "auth", "tokens").post(Api.object());
-    return new Organization(chosen, minted.path("api_token").asText());
+    return new Organization(chosen, admin.token());
   }
 
   private Organization identify(String token) throws IOException {

@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class AccountViews {
   private final AccountMap published;
   private final Rounds rounds;
+  private final Freshness freshness;
   private final Announcer announcer;
 
-  AccountViews(AccountMap published, Rounds rounds, Announcer announcer) {
+  AccountViews(AccountMap published, Rounds rounds, Freshness freshness, Announcer announcer) {
     this.published = published;
     this.rounds = rounds;
+    this.freshness = freshness;
     this.announcer = announcer;
   }
 
@@ -77,6 +79,7 @@ final class AccountViews {
     }
     return AccountView.newBuilder()
         .setAccount(entry.getAccount())
+        .setAgeMillis(freshness.age().toMillis())
         .addAllGroups(published.groups(entry.getAccount().getId()))
         .build();
   }

@@ -37,6 +37,7 @@ public final class RoutingReplica {
   private final Voter voter;
   private final Recovery recovery;
   private final Rounds rounds;
+  private final Freshness freshness;
   private final Inspector inspector;
   private long copiedThrough;
 
@@ -49,6 +50,7 @@ public final class RoutingReplica {
     this.voter = new Voter(context, log, reader);
     this.rounds = new Rounds(context, log, voter, reader);
     this.recovery = new Recovery(context, log, rounds, voter, reader);
+    this.freshness = new Freshness(context.loop(), voter, rounds);
     this.inspector = new Inspector(context, log);
   }
 
@@ -58,7 +60,7 @@ public final class RoutingReplica {
     trimmer.start();
     recovery.start();
     Duration phase = Duration.ofNanos(context.random().nextLong(FOLLOW_PERIOD.toNanos()));
-    context.loop().repeat(phase, FOLLOW_PERIOD, this::followPeers);
+    context.loop().repeat(phase, FOLLOW_PERIOD, freshness::tick);
     context.loop().repeat(STALL, STALL, this::reviveStalledCopy);
   }
 
@@ -79,12 +81,6 @@ public final class RoutingReplica {
       status.addStuck("the routing replica has not caught up with the best of its peers yet");
     }
     inspector.describe(status);
-  }
-
-  private void followPeers() {
-    if (!voter.isFed()) {
-      rounds.join();
-    }
   }
 
   /** If every replica has lost its log, only a control node's is left to finish a copy from. */
@@ -114,7 +110,8 @@ public final class RoutingReplica {
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
     Listings listings = new Listings(log, rounds, shards);
     AccountViews accounts =
-        new AccountViews(log.map().publishedAccounts(), rounds, new Announcer(context, log));
+        new AccountViews(
+            log.map().publishedAccounts(), rounds, freshness, new Announcer(context, log));
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));

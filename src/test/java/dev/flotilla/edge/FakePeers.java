@@ -87,6 +87,7 @@ public final class FakePeers {
 
   private final World world;
   private final Map<String, Database> byKey = new HashMap<>();
+  private long cutOffAtMillis = Long.MAX_VALUE;
   private long lastSequence = 100;
 
   FakePeers(World world) {
@@ -94,9 +95,7 @@ public final class FakePeers {
     Network routing = world.context("routing").network();
     routing.serve(RoutingCalls.LOOKUP, (_, lookup) -> lookUp(lookup));
     routing.serve(RoutingCalls.LIST, (_, list) -> completedFuture(list(list)));
-    routing.serve(
-        RoutingCalls.ACCOUNT,
-        (_, _) -> completedFuture(AccountView.newBuilder().addGroups(defaultGroup).build()));
+    routing.serve(RoutingCalls.ACCOUNT, (_, _) -> completedFuture(account()));
     Network host = world.context("host").network();
     host.serve(ShardCalls.QUERY, (_, query) -> query(query));
     host.serve(ShardCalls.DESCRIBE, (_, route) -> completedFuture(info(held(route))));
@@ -144,6 +143,16 @@ public final class FakePeers {
   public void delete(Database database) {
     objects.remove(database.getRoute().getSequence());
     published.remove(database);
+  }
+
+  /** From now on the replica hears of no change to an account. */
+  public void cutOffRouting() {
+    cutOffAtMillis = world.context("routing").loop().wallMillis();
+  }
+
+  private AccountView account() {
+    long ageMillis = Math.max(0, world.context("routing").loop().wallMillis() - cutOffAtMillis);
+    return AccountView.newBuilder().addGroups(defaultGroup).setAgeMillis(ageMillis).build();
   }
 
   public long rounds() {

@@ -251,6 +251,9 @@ public sealed interface Operation {
   /** A COMMIT that succeeded, sent again with the same baton as if its answer had been lost. */
   record RepeatedCommit(Exchange exchange, String id) implements Call {}
 
+  /** A call with a field, a parameter or a header that the fleet cannot honour. */
+  record Unsupported(Exchange exchange, String call) implements Call {}
+
   /** A call that only prepares. */
   record Chore(Exchange exchange, String purpose) implements Call {}
 }

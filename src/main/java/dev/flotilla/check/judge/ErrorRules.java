@@ -19,6 +19,7 @@ import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
+import dev.flotilla.check.history.Operation.Unsupported;
 import dev.flotilla.check.history.Operation.UsageReading;
 import dev.flotilla.client.Reply;
 import java.util.List;
@@ -126,6 +127,14 @@ final class ErrorRules {
     }
   }
 
+  static void nothingIgnored(Evidence evidence, Verdict verdict) {
+    for (Unsupported call : evidence.all(Unsupported.class)) {
+      if (!call.exchange().inconclusive()) {
+        verdict.expect(call.exchange().status() == 400, "not refused: %s", call);
+      }
+    }
+  }
+
   static void rotation(Evidence evidence, Verdict verdict) {
     for (TokenUse use : evidence.all(TokenUse.class)) {
       if (use.revoked()) {
@@ -156,7 +165,10 @@ final class ErrorRules {
         boolean known =
             switch (exchange.status()) {
               case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
-              case 400 -> inDoubt.contains(exchange) || SQL_ERRORS.contains(exchange.code());
+              case 400 ->
+                  operation instanceof Unsupported
+                      || inDoubt.contains(exchange)
+                      || SQL_ERRORS.contains(exchange.code());
               case 404 -> namesOneThing(operation);
               case 401 ->
                   operation instanceof OldToken

@@ -20,6 +20,7 @@ public enum Judge {
   REFUSALS(ErrorRules::refusals),
   REPEATED_COMMITS(ErrorRules::repeatedCommits),
   KNOWN_ERRORS(ErrorRules::knownErrors),
+  NOTHING_IGNORED(ErrorRules::nothingIgnored),
   ROTATION(ErrorRules::rotation),
   USAGE_EXACT(UsageRules::exact),
   USAGE_ON_TIME(UsageRules::onTime),

@@ -273,7 +273,18 @@ final class Tenant {
 
   /** Any call with the account's API token. The caller records it. */
   Timed<JsonNode> call(EdgeClient via, String method, String path, @Nullable JsonNode body) {
-    return Edges.send(via, edge -> edge.call(method, path, apiToken, body));
+    return call(via, method, path, Map.of(), body);
+  }
+
+  Timed<JsonNode> call(
+      EdgeClient via,
+      String method,
+      String path,
+      Map<String, String> headers,
+      @Nullable JsonNode body) {
+    return Edges.send(
+        via,
+        edge -> edge.call(HttpMethod.valueOf(method), path, apiToken, headers, body, json -> json));
   }
 
   UsageReading readUsage(EdgeClient via) {

@@ -123,6 +123,7 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> branching.chains(this::anyDatabase, end));
       clients.start(() -> branching.litters(template, end));
       clients.start(() -> export(end));
+      clients.start(() -> new Misunderstandings(edges, lasting, template).run(end));
       settings.forEach(setting -> clients.start(() -> setting.run(end)));
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));

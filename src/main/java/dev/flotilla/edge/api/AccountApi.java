@@ -1,17 +1,33 @@
 package dev.flotilla.edge.api;
 
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.flotilla.edge.api.Routes.ORGANIZATION;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.api.Endpoint.Trait;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Group;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An account's calls about itself, its groups and the locations that they can have. */
 final class AccountApi {
+  /** Turso's CLI capitalizes the names, and asks for the latest version of libSQL. */
+  record NewGroup(
+      @JsonAlias("Name") String name,
+      @JsonAlias("Location") @Nullable String location,
+      @JsonAlias("Version") @Nullable String version,
+      Fields.@Nullable Unused extensions) {}
+
+  private static final String GROUPS = ORGANIZATION + "/groups";
+  private static final String GROUP = GROUPS + "/{group}";
+
   private final Management management;
   private final Groups groups;
 
@@ -21,31 +37,23 @@ final class AccountApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForAnyAccount("GET /v1/locations", (_, _, _) -> locations());
-    routes.addForAnyAccount("GET /v1/organizations", (account, _, _) -> listOwn(account));
-    routes.addForAccount("GET", "", (account, _, _) -> get(account));
-    routes.addForAccount("GET", "/usage", (account, _, _) -> usage(account));
-    routes.addForAccount("GET", "/groups", (account, _, _) -> listGroups(account));
-    routes.addTimed(
-        "POST",
-        "/groups",
-        (account, _, body) ->
-            view(groups.create(account, body.string("name"), body.string("location", ""))));
-    routes.addForAccount(
-        "GET",
-        "/groups/{group}",
-        (account, call, _) -> view(groups.get(account, call.get("group"))));
-    routes.addTimed(
-        "DELETE",
-        "/groups/{group}",
-        (account, call, _) -> view(groups.delete(account, call.get("group"))));
-    routes.addForAccount(
-        "POST", "/groups/{group}/auth/tokens", (account, call, _) -> mint(account, call));
-    routes.addForAccount(
-        "POST",
-        "/groups/{group}/auth/rotate",
-        (account, call, _) ->
-            groups.rotate(account, call.get("group")).thenApply(_ -> Json.object()));
+    routes.forAccount(Endpoint.get("/v1/locations"), (_, _) -> locations());
+    routes.forAccount(Endpoint.get("/v1/organizations"), (account, _) -> listOwn(account));
+    routes.forAccount(Endpoint.get(ORGANIZATION), (account, _) -> get(account));
+    routes.forAccount(Endpoint.get(ORGANIZATION + "/usage"), (account, _) -> usage(account));
+    routes.forAccount(Endpoint.get(GROUPS), (account, _) -> listGroups(account));
+    routes.forAccount(
+        Endpoint.post(GROUPS).with(Trait.TIMED),
+        NewGroup.class,
+        (account, _, body) -> createGroup(account, body));
+    routes.forAccount(
+        Endpoint.get(GROUP), (account, call) -> view(groups.get(account, call.get("group"))));
+    routes.forAccount(
+        Endpoint.delete(GROUP).with(Trait.TIMED),
+        (account, call) -> view(groups.delete(account, call.get("group"))));
+    routes.forAccount(
+        Endpoint.post(GROUP + "/auth/rotate"),
+        (account, call) -> groups.rotate(account, call.get("group")).thenApply(_ -> Json.object()));
   }
 
   private CompletableFuture<?> locations() {
@@ -79,10 +87,11 @@ final class AccountApi {
         .thenApply(all -> Json.object("groups", all.stream().map(Views::group).toList()));
   }
 
-  private CompletableFuture<?> mint(Claims.Api account, Call call) {
-    return groups
-        .token(account, call.get("group"), call.terms())
-        .thenApply(jwt -> Json.object("jwt", jwt));
+  private CompletableFuture<?> createGroup(Claims.Api account, NewGroup body) {
+    if (!List.of("", "latest").contains(nullToEmpty(body.version()))) {
+      throw Code.BAD_REQUEST.because("\"version\" can only be latest");
+    }
+    return view(groups.create(account, body.name(), nullToEmpty(body.location())));
   }
 
   private static CompletableFuture<?> view(CompletableFuture<Group> group) {

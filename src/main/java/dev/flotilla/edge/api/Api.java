@@ -17,7 +17,7 @@ public final class Api {
   public Api(Edge edge) {
     NodeContext context = edge.context();
     this.urls = new Urls(edge.settings());
-    this.routes = new Routes(edge.management(), new Auditor(context));
+    this.routes = new Routes(new Callers(edge.management()), new Auditor(context));
     new ConsoleFiles(context).addTo(routes);
     new WatchApi(context, edge.management()).addTo(routes);
     new SearchApi(edge.management()).addTo(routes);
@@ -25,6 +25,7 @@ public final class Api {
     new MoveApi(edge.management()).addTo(routes);
     new NodeApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
+    new MintApi(edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }
@@ -35,6 +36,7 @@ public final class Api {
     return new Service() {
       @Override
       public Handler accept(Request request) {
+        Headers.refuseEncryption(request);
         return hrana.accept(request).orElseGet(() -> routes.accept(request, front));
       }
 

@@ -7,33 +7,33 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.ApiTokenRegistry;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.ApiToken;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An account's calls about its API tokens. */
 final class ApiTokenApi {
-  /** With these, Turso makes a token of less power. Ours would have it all. */
-  private static final List<String> UNSUPPORTED = List.of("group", "scopes");
+  /** With a group or scopes, Turso makes a token of less power. Ours would have it all. */
+  record NewToken(@Nullable String organization, Fields.@Nullable Unused group) {}
 
+  private static final String TOKENS = "/v1/auth/api-tokens";
   private static final int NEVER = -1;
 
   private final ApiTokenRegistry tokens;
 
   ApiTokenApi(Management management) {
-
     this.tokens = management.apiTokens();
   }
 
   void addTo(Routes routes) {
-    routes.addForAnyAccount("GET /v1/auth/api-tokens", (account, _, _) -> list(account));
-    routes.addForAnyAccount("POST /v1/auth/api-tokens/{token}", this::create);
-    routes.addForAnyAccount(
-        "DELETE /v1/auth/api-tokens/{token}", (account, call, _) -> revoke(account, call));
+    routes.forAccount(Endpoint.get(TOKENS), (account, _) -> list(account));
+    routes.forAccount(Endpoint.post(TOKENS + "/{token}"), NewToken.class, this::create);
+    routes.forAccount(Endpoint.delete(TOKENS + "/{token}"), this::revoke);
     // Turso's OpenAPI file has the first of these, and its client calls the second.
-    for (String path : List.of("/v1/auth/validate", "/v1/auth/api-tokens/validate")) {
-      routes.addForAnyAccount(
-          "GET " + path, (_, _, _) -> completedFuture(Json.object("exp", NEVER)));
+    for (String path : List.of("/v1/auth/validate", TOKENS + "/validate")) {
+      routes.forAccount(Endpoint.get(path), (_, _) -> completedFuture(Json.object("exp", NEVER)));
     }
   }
 
@@ -43,8 +43,10 @@ final class ApiTokenApi {
         .thenApply(live -> Json.object("tokens", live.stream().map(ApiTokenApi::view).toList()));
   }
 
-  private CompletableFuture<?> create(Claims.Api account, Call call, Body body) {
-    UNSUPPORTED.forEach(body::refuse);
+  private CompletableFuture<?> create(Claims.Api account, Call call, NewToken body) {
+    if (body.organization() != null && !body.organization().equals(account.slug())) {
+      throw Code.BAD_REQUEST.because("\"organization\" can only be " + account.slug());
+    }
     return tokens
         .create(account, call.get("token"))
         .thenApply(minted -> view(minted.record()).put("token", minted.jwt()));

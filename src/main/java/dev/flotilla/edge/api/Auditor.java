@@ -54,12 +54,12 @@ final class Auditor {
     this.calls = context.metrics().counter("flotilla.edge.management.calls");
   }
 
-  /** The same endpoint, audited. */
-  Routes.Endpoint watch(Routes.Endpoint endpoint) {
+  /** The same handler, audited. */
+  Routes.Handler watch(Routes.Handler handler) {
     return call -> {
       Function<ByteString, CompletableFuture<Response>> respond;
       try {
-        respond = endpoint.admit(call);
+        respond = handler.admit(call);
       } catch (Failure refusal) {
         return _ -> completedFuture(record(call, ByteString.EMPTY, Response.of(refusal)));
       }
@@ -74,16 +74,17 @@ final class Auditor {
   private Response record(Call call, ByteString body, Response response) {
     Request request = call.request();
     AuditEntry.Builder entry =
-        AuditEntry.newBuilder()
+        call.audit()
             .setRequestId(RequestLog.identify(context, request, response))
-            .setCaller(caller(request, response))
             .setAddress(request.address())
             .setMethod(request.method())
             .setPath(request.safePath())
             .setStatus(response.status());
     addDetails(entry, request, body);
     String organization =
-        call.placeholders().getOrDefault("org", entry.getDetailsOrDefault("slug", ""));
+        entry.getOrganization().isEmpty()
+            ? call.placeholders().getOrDefault("org", entry.getDetailsOrDefault("slug", ""))
+            : entry.getOrganization();
     log.add(entry.setOrganization(Request.isPlain(organization) ? organization : ""));
     calls.increment();
     if (entry.getCaller() == Caller.OPERATOR) {
@@ -97,13 +98,6 @@ final class Auditor {
     return response;
   }
 
-  private static Caller caller(Request request, Response response) {
-    if (response.status() == 401 || response.status() == 403) {
-      return Caller.DENIED;
-    }
-    return request.path().getFirst().equals("admin") ? Caller.OPERATOR : Caller.ACCOUNT;
-  }
-
   private static void addDetails(AuditEntry.Builder entry, Request request, ByteString body) {
     try {
       for (String parameter : PARAMETERS) {
@@ -113,7 +107,7 @@ final class Auditor {
       for (String field : DETAILS) {
         addDetail(entry, field, fields.path(field).asText());
       }
-      addDetail(entry, "seed", fields.at("/seed/name").asText());
+      addDetail(entry, "seed", fields.at("/seed/name").asText(fields.at("/seed/value").asText()));
     } catch (Failure malformed) {
       entry.putDetails("malformed", "true");
     }

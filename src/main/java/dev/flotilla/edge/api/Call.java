@@ -1,33 +1,44 @@
 package dev.flotilla.edge.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
-import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.audit.AuditEntry;
 import java.util.Map;
+import java.util.Optional;
 
-/** A request, with the segments that matched the placeholders of its route. */
-record Call(Request request, Map<String, String> placeholders, Deadline deadline) {
+/**
+ * A request to an endpoint.
+ *
+ * @param placeholders the segments that matched those of the endpoint's path
+ * @param audit its entry on the audit list, which learns the caller as that is checked
+ */
+record Call(
+    Endpoint endpoint,
+    Request request,
+    Map<String, String> placeholders,
+    Deadline deadline,
+    AuditEntry.Builder audit) {
   private static final int MAX_LIMIT = 200;
 
   String get(String placeholder) {
     return requireNonNull(placeholders.get(placeholder), placeholder);
   }
 
-  /** Names the account for the audit list, which the path may not. */
-  void attribute(Claims.Api account) {
-    placeholders.put("org", account.slug());
-  }
-
   String token() {
     return request.bearerToken();
   }
 
+  Optional<String> parameter(String name) {
+    checkArgument(endpoint.parameters().contains(name), "%s does not declare %s", endpoint, name);
+    return request.parameter(name);
+  }
+
   String parameter(String name, String fallback) {
-    return request.parameter(name).orElse(fallback);
+    return parameter(name).orElse(fallback);
   }
 
   /** The size of a page of an operator's list. */
@@ -37,9 +48,5 @@ record Call(Request request, Map<String, String> placeholders, Deadline deadline
       throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_LIMIT);
     }
     return limit;
-  }
-
-  Terms terms() {
-    return Terms.parse(parameter("authorization", "full-access"), parameter("expiration", "never"));
   }
 }

@@ -40,15 +40,15 @@ final class ConsoleFiles {
   }
 
   void addTo(Routes routes) {
-    routes.add("GET /openapi.yaml", _ -> _ -> serve("/openapi.yaml"));
-    routes.add("GET /console", _ -> _ -> serve("/console/index.html"));
-    routes.add(
-        "GET /console/{file}",
+    routes.forAnyone("/openapi.yaml", _ -> serve("/openapi.yaml"));
+    routes.forAnyone("/console", _ -> serve("/console/index.html"));
+    routes.forAnyone(
+        "/console/{file}",
         call -> {
           if (!FILE.matcher(call.get("file")).matches()) {
             throw noSuchFile();
           }
-          return _ -> serve("/console/" + call.get("file"));
+          return serve("/console/" + call.get("file"));
         });
   }
 

@@ -1,102 +1,159 @@
 package dev.flotilla.edge.api;
 
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.flotilla.edge.api.Routes.ORGANIZATION;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.edge.api.Endpoint.Trait;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An account's calls about its databases. */
 final class DatabaseApi {
+  record Create(
+      String name,
+      @Nullable String group,
+      @Nullable String location,
+      @Nullable Boolean token,
+      Fields.@Nullable Size sizeLimit,
+      @Nullable Seed seed,
+      Fields.@Nullable Unused schema,
+      Fields.@Nullable Unused isSchema,
+      Fields.@Nullable Unused groupId,
+      Fields.@Nullable Unused useTursodb,
+      Fields.@Nullable Unused remoteEncryption) {}
 
-  /** What Turso's create takes, and this one does not. */
-  private static final List<String> UNSUPPORTED =
-      List.of("schema", "is_schema", "remote_encryption", "group_id");
+  /** Turso's CLI says {@code value} where its API says {@code name}. */
+  record Seed(
+      String type,
+      @Nullable String name,
+      @Nullable String value,
+      Fields.@Nullable Time timestamp,
+      Fields.@Nullable Unused url) {}
 
-  private static final List<String> UNSUPPORTED_SETTINGS =
-      List.of("allow_attach", "allowed_ips", "allowed_aws_vpc_ids");
+  record Settings(
+      Fields.@Nullable Size sizeLimit,
+      @Nullable Boolean blockReads,
+      @Nullable Boolean blockWrites,
+      @Nullable Boolean deleteProtection,
+      Fields.@Nullable Unused allowAttach,
+      Fields.@Nullable Unused allowedIps,
+      Fields.@Nullable Unused allowedAwsVpcIds) {}
+
+  private static final String DATABASES = ORGANIZATION + "/databases";
+  private static final String DATABASE = DATABASES + "/{name}";
 
   private final Databases databases;
+  private final Groups groups;
   private final Urls urls;
 
   DatabaseApi(Management management, Urls urls) {
-
     this.databases = management.databases();
+    this.groups = management.groups();
     this.urls = urls;
   }
 
   void addTo(Routes routes) {
-    routes.addTimed("POST", "/databases", this::create);
-    add(routes, "GET", "", (account, call, _) -> list(account, call.request()));
-    add(routes, "GET", "/{name}", (account, call, _) -> get(account, call));
-    routes.addTimed("DELETE", "/databases/{name}", (account, call, _) -> delete(account, call));
-    add(routes, "POST", "/{name}/auth/tokens", (account, call, _) -> mint(account, call));
-    add(routes, "POST", "/{name}/auth/rotate", (account, call, _) -> rotate(account, call));
-    add(routes, "GET", "/{name}/configuration", (account, call, _) -> configuration(account, call));
-    add(routes, "PATCH", "/{name}/configuration", this::configure);
-    add(routes, "GET", "/{name}/usage", (account, call, _) -> usage(account, call));
+    routes.forAccount(
+        Endpoint.post(DATABASES).with(Trait.TIMED, Trait.KEYED), Create.class, this::create);
+    routes.forAccount(Endpoint.get(DATABASES).taking("group", "limit", "cursor"), this::list);
+    routes.forAccount(Endpoint.get(DATABASE), this::get);
+    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.TIMED, Trait.KEYED), this::delete);
+    routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);
+    routes.forAccount(Endpoint.get(DATABASE + "/configuration"), this::configuration);
+    routes.forAccount(Endpoint.patch(DATABASE + "/configuration"), Settings.class, this::configure);
+    routes.forAccount(Endpoint.get(DATABASE + "/usage"), this::usage);
   }
 
-  private void add(Routes routes, String method, String path, Routes.AccountAction action) {
-    routes.addForAccount(method, "/databases" + path, action);
-  }
-
-  private CompletableFuture<?> create(Claims.Api account, Call call, Body body) {
-    UNSUPPORTED.forEach(body::refuse);
-    boolean wantsToken = body.flag("token").orElse(false);
+  private CompletableFuture<?> create(Claims.Api account, Call call, Create body) {
     NewDatabase wanted =
         new NewDatabase(
-            body.string("name"),
-            body.string("group", AccountMap.DEFAULT_GROUP),
+            body.name(),
+            requireNonNullElse(body.group(), AccountMap.DEFAULT_GROUP),
             call.request().idempotencyKey(),
             Configuration.newBuilder()
-                .setSizeLimitBytes(body.size("size_limit").orElse(0L))
+                .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes())
                 .build(),
-            body.object("seed").flatMap(DatabaseApi::source));
-    return databases
-        .create(account, wanted)
+            Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source));
+    return checkLocation(account, wanted.group(), nullToEmpty(body.location()))
+        .thenCompose(_ -> databases.create(account, wanted))
         .thenApply(database -> {
           ObjectNode answer = Json.object("database", view(account, call.request(), database));
-          return wantsToken
+          return Boolean.TRUE.equals(body.token())
               ? answer.put("jwt", databases.token(account, database, Terms.FULL))
               : answer;
         });
   }
 
-  private static Optional<NewDatabase.Source> source(Body seed) {
-    return switch (seed.string("type")) {
-      case "database" ->
-          Optional.of(new NewDatabase.Source(seed.string("name"), seed.time("timestamp")));
-      // Any empty database takes an upload.
-      case "database_upload" -> Optional.empty();
+  /** Turso's CLI repeats the group's location. */
+  private CompletableFuture<?> checkLocation(Claims.Api account, String group, String location) {
+    if (location.isEmpty()) {
+      return completedFuture(null);
+    }
+    return groups
+        .get(account, group)
+        .thenAccept(found -> {
+          if (!found.getLocation().equals(location)) {
+            throw Code.BAD_REQUEST.because(
+                "\"location\" can only be the group's; create a group in that location, and use"
+                    + " it");
+          }
+        });
+  }
+
+  private static Optional<NewDatabase.Source> source(Seed seed) {
+    List<String> names =
+        Stream.of(seed.name(), seed.value()).filter(Objects::nonNull).distinct().toList();
+    Optional<Instant> at = Optional.ofNullable(seed.timestamp()).map(Fields.Time::instant);
+    return switch (seed.type()) {
+      case "database" -> {
+        if (names.size() != 1) {
+          throw Code.BAD_REQUEST.because("a branch needs one source, in the field \"seed.name\"");
+        }
+        yield Optional.of(new NewDatabase.Source(names.getFirst(), at));
+      }
+      case "database_upload" -> {
+        if (!names.isEmpty() || at.isPresent()) {
+          throw Code.BAD_REQUEST.because("a seed of the type database_upload has no other fields");
+        }
+        yield Optional.empty(); // Any empty database takes an upload.
+      }
       default ->
           throw Code.BAD_REQUEST.because("a seed's type must be database or database_upload");
     };
   }
 
-  private CompletableFuture<Response> list(Claims.Api account, Request request) {
+  private CompletableFuture<Response> list(Claims.Api account, Call call) {
     DatabaseList list =
         new DatabaseList(
             (after, limit) -> databases.list(account, after, limit),
-            filter(request),
-            database -> view(account, request, database));
-    Optional<String> limit = request.parameter("limit");
-    Optional<String> cursor = request.parameter("cursor");
+            filter(call),
+            database -> view(account, call.request(), database));
+    Optional<String> limit = call.parameter("limit");
+    Optional<String> cursor = call.parameter("cursor");
     if (limit.isEmpty() && cursor.isEmpty()) {
       return list.whole();
     }
@@ -107,12 +164,8 @@ final class DatabaseApi {
     return list.page(cursor.orElse(""), size);
   }
 
-  private static Predicate<Database> filter(Request request) {
-    if (request.parameter("parent").isPresent()) {
-      throw Code.BAD_REQUEST.because(
-          "the filter parent is not supported; each branch names its parent");
-    }
-    Optional<String> group = request.parameter("group");
+  private static Predicate<Database> filter(Call call) {
+    Optional<String> group = call.parameter("group");
     return database -> group.map(database.getGroup()::equals).orElse(true);
   }
 
@@ -132,14 +185,6 @@ final class DatabaseApi {
         .thenApply(_ -> Json.object("database", call.get("name")));
   }
 
-  private CompletableFuture<?> mint(Claims.Api account, Call call) {
-    Terms terms = call.terms();
-    return databases
-        .describe(account, call.get("name"))
-        .thenApply(
-            object -> Json.object("jwt", databases.token(account, object.getDatabase(), terms)));
-  }
-
   private CompletableFuture<?> rotate(Claims.Api account, Call call) {
     return databases
         .change(account, call.get("name"), ChangeDatabase.newBuilder().setRotateTokens(true))
@@ -152,13 +197,12 @@ final class DatabaseApi {
         .thenApply(object -> Views.configuration(object.getDatabase()));
   }
 
-  private CompletableFuture<?> configure(Claims.Api account, Call call, Body body) {
-    UNSUPPORTED_SETTINGS.forEach(body::refuse);
+  private CompletableFuture<?> configure(Claims.Api account, Call call, Settings body) {
     ChangeDatabase.Builder change = ChangeDatabase.newBuilder();
-    body.size("size_limit").ifPresent(change::setSizeLimitBytes);
-    body.flag("block_reads").ifPresent(change::setBlockReads);
-    body.flag("block_writes").ifPresent(change::setBlockWrites);
-    body.flag("delete_protection").ifPresent(change::setDeleteProtection);
+    Optional.ofNullable(body.sizeLimit()).ifPresent(size -> change.setSizeLimitBytes(size.bytes()));
+    Optional.ofNullable(body.blockReads()).ifPresent(change::setBlockReads);
+    Optional.ofNullable(body.blockWrites()).ifPresent(change::setBlockWrites);
+    Optional.ofNullable(body.deleteProtection()).ifPresent(change::setDeleteProtection);
     return databases.change(account, call.get("name"), change).thenApply(Views::configuration);
   }
 

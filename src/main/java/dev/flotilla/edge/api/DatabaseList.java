@@ -38,9 +38,14 @@ final class DatabaseList implements Pieces {
   CompletableFuture<Response> page(String cursor, int limit) {
     lastName = cursor;
     return fetch(limit)
-        .thenApply(views ->
-            Response.json(
-                Json.object("databases", views).put("next_cursor", more ? lastName : null)));
+        .thenApply(views -> {
+          String next = more ? lastName : null;
+          // Turso's CLI reads the second.
+          return Response.json(
+              Json.object("databases", views)
+                  .put("next_cursor", next)
+                  .set("pagination", Json.object().put("next", next)));
+        });
   }
 
   /** The first page is fetched before the status is sent, so that a refusal is a clean error. */

@@ -1,19 +1,22 @@
 package dev.flotilla.edge.api;
 
+import static dev.flotilla.edge.api.Routes.ADMIN;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.Management;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The operator's calls that move a database to another shard, and follow the move. */
 final class MoveApi {
-  private static final String PATH = "/organizations/{org}/databases/{name}/move";
+  record Move(Fields.Count shard) {}
+
+  private static final String PATH = ADMIN + "/organizations/{org}/databases/{name}/move";
 
   private final Management management;
 
@@ -22,19 +25,15 @@ final class MoveApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator("POST", PATH, this::start);
-    routes.addForOperator(
-        "GET",
-        PATH,
-        (call, _) -> answer(call, it -> management.databases().watchMove(it, call.get("name"))));
+    routes.forOperator(Endpoint.post(PATH), Move.class, this::start);
+    routes.forOperator(
+        Endpoint.get(PATH),
+        call -> answer(call, it -> management.databases().watchMove(it, call.get("name"))));
   }
 
-  private CompletableFuture<?> start(Call call, Body body) {
-    long shard =
-        body.count("shard")
-            .orElseThrow(() -> Code.BAD_REQUEST.because("the body needs the field \"shard\""));
-    return answer(
-        call, it -> management.databases().move(it, call.get("name"), Ints.saturatedCast(shard)));
+  private CompletableFuture<?> start(Call call, Move body) {
+    int shard = Ints.saturatedCast(body.shard().value());
+    return answer(call, it -> management.databases().move(it, call.get("name"), shard));
   }
 
   private CompletableFuture<?> answer(

@@ -1,5 +1,7 @@
 package dev.flotilla.edge.api;
 
+import static dev.flotilla.edge.api.Routes.ADMIN;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import dev.flotilla.edge.http.Json;
@@ -14,9 +16,20 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's calls that change the fleet's nodes. {@code flotilla fleet apply} makes them. */
 final class NodeApi {
+  record Entry(
+      String site,
+      String region,
+      List<String> roles,
+      String host,
+      Fields.Count port,
+      Fields.@Nullable Count revision,
+      @Nullable Boolean drain) {}
+
+  private static final String PATH = ADMIN + "/nodes/{node}";
   private static final int MAX_HOST_LENGTH = 253;
 
   private final Management management;
@@ -26,13 +39,13 @@ final class NodeApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator("PUT", "/nodes/{node}", this::put);
-    routes.addForOperator("DELETE", "/nodes/{node}", (call, _) -> remove(call));
+    routes.forOperator(Endpoint.put(PATH), Entry.class, this::put);
+    routes.forOperator(Endpoint.delete(PATH), this::remove);
   }
 
-  private CompletableFuture<?> put(Call call, Body body) {
-    String host = body.string("host");
-    long port = body.count("port").orElse(0);
+  private CompletableFuture<?> put(Call call, Entry body) {
+    String host = body.host();
+    long port = body.port().value();
     if (host.length() > MAX_HOST_LENGTH
         || !host.matches("[\\w.:\\[\\]-]+")
         || port < 1
@@ -41,16 +54,13 @@ final class NodeApi {
     }
     Node node =
         new Node(
-            name(call.get("node")),
-            name(body.string("site")),
-            name(body.string("region")),
-            roles(body));
+            name(call.get("node")), name(body.site()), name(body.region()), roles(body.roles()));
     NodeRecord record =
         node.toRecord()
             .setHost(host)
             .setPort((int) port)
-            .setRevision(body.count("revision").orElse(0))
-            .setState(body.flag("drain").orElse(false) ? State.DRAINING : State.ACTIVE)
+            .setRevision(body.revision() == null ? 0 : body.revision().value())
+            .setState(Boolean.TRUE.equals(body.drain()) ? State.DRAINING : State.ACTIVE)
             .build();
     return management.fleet().putNode(record).thenApply(it -> view(it.getName(), it.getState()));
   }
@@ -68,11 +78,10 @@ final class NodeApi {
     return text;
   }
 
-  private static Set<Role> roles(Body body) {
-    List<String> asked = body.strings("roles");
+  private static Set<Role> roles(List<String> asked) {
     Set<Role> roles = EnumSet.allOf(Role.class);
     roles.removeIf(role -> !asked.contains(role.label()));
-    if (roles.isEmpty() || roles.size() < Set.copyOf(asked).size()) {
+    if (roles.isEmpty() || roles.size() < asked.stream().distinct().count()) {
       throw Code.BAD_REQUEST.because("\"roles\" must list some of edge, routing, host and control");
     }
     return roles;

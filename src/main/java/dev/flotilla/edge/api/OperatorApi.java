@@ -1,11 +1,12 @@
 package dev.flotilla.edge.api;
 
+import static dev.flotilla.edge.api.Routes.ADMIN;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.edge.api.Endpoint.Trait;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.Accounts;
-import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
@@ -14,11 +15,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The calls below {@code /admin/v1}, which take the admin token. */
 final class OperatorApi {
-  private static final String LIMIT = "storage_limit_bytes";
-  private static final String HISTORY = "history_seconds";
+  record NewAccount(
+      String slug,
+      Fields.@Nullable Count storageLimitBytes,
+      Fields.@Nullable Count historySeconds) {}
+
+  /** Here a null is not the same as an absent field: it brings the default back. */
+  record AccountChange(
+      Fields.@Nullable Setting storageLimitBytes, Fields.@Nullable Setting historySeconds) {}
+
+  record Consent(@Nullable Boolean acceptDataLoss) {}
+
+  private static final String ACCOUNT = ADMIN + "/organizations/{org}";
+  private static final Duration DEFAULT_HISTORY = Duration.ofDays(1);
   private static final Duration MAX_HISTORY = Duration.ofDays(3_650);
 
   private final Management management;
@@ -30,23 +43,26 @@ final class OperatorApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator("POST", "/organizations", (_, body) -> create(body));
-    routes.addForOperator("GET", "/organizations/{org}", (call, _) -> get(call));
-    routes.addForOperator("PATCH", "/organizations/{org}", this::update);
-    routes.addForOperator("POST", "/organizations/{org}/auth/tokens", (call, _) -> mint(call));
-    routes.addForOperator(
-        "GET", "/organizations/{org}/databases/{name}", (call, _) -> locate(call));
-    routes.addForOperator(
-        "POST",
-        "/organizations/{org}/databases/{name}/auth/tokens",
-        (call, _) -> mintForDatabase(call));
-    routes.addForOperator("POST", "/shards/{shard}/override", this::override);
-    routes.addForOperator("DELETE", "/quarantine/{id}", (call, _) -> release(call.get("id")));
+    routes.forOperator(
+        Endpoint.post(ADMIN + "/organizations"), NewAccount.class, (_, body) -> create(body));
+    routes.forOperator(Endpoint.get(ACCOUNT), this::get);
+    routes.forOperator(Endpoint.patch(ACCOUNT), AccountChange.class, this::update);
+    routes.forOperator(Endpoint.post(ACCOUNT + "/auth/tokens").with(Trait.HARMLESS), this::mint);
+    routes.forOperator(Endpoint.get(ACCOUNT + "/databases/{name}"), this::locate);
+    routes.forOperator(
+        Endpoint.post(ADMIN + "/shards/{shard}/override"), Consent.class, this::override);
+    routes.forOperator(
+        Endpoint.delete(ADMIN + "/quarantine/{id}"), call -> release(call.get("id")));
   }
 
-  private CompletableFuture<?> create(Body body) {
+  private CompletableFuture<?> create(NewAccount body) {
+    Fields.Count limit = body.storageLimitBytes();
+    Fields.Count history = body.historySeconds();
     return accounts
-        .create(body.string("slug"), body.count(LIMIT), history(body))
+        .create(
+            body.slug(),
+            limit == null ? OptionalLong.empty() : OptionalLong.of(limit.value()),
+            history == null ? OptionalLong.empty() : OptionalLong.of(checkHistory(history.value())))
         .thenCompose(this::withToken);
   }
 
@@ -54,35 +70,40 @@ final class OperatorApi {
     return accounts.get(call.get("org")).thenApply(Views::account);
   }
 
-  private CompletableFuture<?> update(Call call, Body body) {
-    if (!body.mentions(LIMIT) && !body.has(HISTORY)) {
-      throw Code.BAD_REQUEST.because("the body needs \"" + LIMIT + "\" or \"" + HISTORY + "\"");
+  private CompletableFuture<?> update(Call call, AccountChange body) {
+    Fields.Setting limit = body.storageLimitBytes();
+    Fields.Setting history = body.historySeconds();
+    if (limit == null && history == null) {
+      throw Code.BAD_REQUEST.because(
+          "the body needs \"storage_limit_bytes\" or \"history_seconds\"");
     }
-    UpdateAccount.Builder change =
-        UpdateAccount.newBuilder().setKeepStorageLimit(!body.mentions(LIMIT));
-    body.count(LIMIT).ifPresent(change::setStorageLimitBytes);
-    history(body).ifPresent(change::setHistorySeconds);
+    UpdateAccount.Builder change = UpdateAccount.newBuilder().setKeepStorageLimit(limit == null);
+    if (limit != null) {
+      limit.value().ifPresent(change::setStorageLimitBytes);
+    }
+    if (history != null) {
+      change.setHistorySeconds(checkHistory(history.value().orElse(DEFAULT_HISTORY.toSeconds())));
+    }
     return accounts
         .identify(call.get("org"))
         .thenCompose(account -> accounts.update(change.setAccount(account.account()).build()))
         .thenApply(Views::account);
   }
 
-  private static OptionalLong history(Body body) {
-    OptionalLong seconds = body.count(HISTORY);
-    if (seconds.orElse(1) < 1 || seconds.orElse(1) > MAX_HISTORY.toSeconds()) {
+  private static long checkHistory(long seconds) {
+    if (seconds < 1 || seconds > MAX_HISTORY.toSeconds()) {
       throw Code.BAD_REQUEST.because(
-          "\"" + HISTORY + "\" must be from 1 to " + MAX_HISTORY.toSeconds());
+          "\"history_seconds\" must be from 1 to " + MAX_HISTORY.toSeconds());
     }
     return seconds;
   }
 
-  private CompletableFuture<?> override(Call call, Body body) {
+  private CompletableFuture<?> override(Call call, Consent body) {
     Integer shard = Ints.tryParse(call.get("shard"));
     if (shard == null) {
       throw Code.BAD_REQUEST.because("a shard is named by its number");
     }
-    if (!body.flag("accept_data_loss").orElse(false)) {
+    if (!Boolean.TRUE.equals(body.acceptDataLoss())) {
       throw Code.BAD_REQUEST.because(
           "an override loses the writes, and undoes the deletes, that only the absent members hold;"
               + " to accept that, send \"accept_data_loss\": true");
@@ -102,18 +123,6 @@ final class OperatorApi {
 
   private CompletableFuture<?> mint(Call call) {
     return accounts.get(call.get("org")).thenCompose(this::withToken);
-  }
-
-  private CompletableFuture<?> mintForDatabase(Call call) {
-    Terms terms = call.terms();
-    Databases databases = management.databases();
-    return accounts
-        .identify(call.get("org"))
-        .thenCompose(account ->
-            databases
-                .describe(account, call.get("name"))
-                .thenApply(object ->
-                    Json.object("jwt", databases.token(account, object.getDatabase(), terms))));
   }
 
   private CompletableFuture<?> locate(Call call) {

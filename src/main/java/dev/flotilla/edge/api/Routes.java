@@ -1,19 +1,17 @@
 package dev.flotilla.edge.api;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Front;
+import dev.flotilla.edge.api.Endpoint.Trait;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
-import dev.flotilla.edge.manage.Management;
+import dev.flotilla.wire.audit.AuditEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,138 +20,115 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The table of management calls, by method and path. */
+/**
+ * The table of management calls. An action runs only once the caller is known, and the parameters,
+ * headers and body are all that its row declares. It answers with a {@link Response}, or with a
+ * value to send as JSON.
+ */
 final class Routes {
+  static final String ADMIN = "/admin/v1";
+  static final String ORGANIZATION = "/v1/organizations/{org}";
+
   /**
    * Checks a call's token, on the connection's loop, and says what the node's loop is to do with
    * its body.
    */
-  interface Endpoint {
+  interface Handler {
     Function<ByteString, CompletableFuture<Response>> admit(Call call);
   }
 
-  /** An account's call. An answer that is not a {@link Response} is sent as JSON. */
-  interface AccountAction {
-    CompletableFuture<?> run(Claims.Api account, Call call, Body body);
+  interface AccountAction<B> {
+    CompletableFuture<?> run(Claims.Api account, Call call, B body);
   }
 
-  private record Row(String method, List<String> pattern, boolean timed, Endpoint endpoint) {
-    Optional<Map<String, String>> match(List<String> path) {
-      if (path.size() != pattern.size()) {
-        return Optional.empty();
-      }
-      Map<String, String> placeholders = new HashMap<>();
-      for (int i = 0; i < path.size(); i++) {
-        String part = pattern.get(i);
-        if (part.startsWith("{")) {
-          placeholders.put(part.substring(1, part.length() - 1), path.get(i));
-        } else if (!part.equals(path.get(i))) {
-          return Optional.empty();
-        }
-      }
-      return Optional.of(placeholders);
-    }
-  }
+  private record Row(Endpoint endpoint, Handler handler) {}
 
-  private final Management management;
+  private final Callers callers;
   private final Auditor auditor;
   private final List<Row> rows = new ArrayList<>();
 
-  Routes(Management management, Auditor auditor) {
-    this.management = management;
+  Routes(Callers callers, Auditor auditor) {
+    this.callers = callers;
     this.auditor = auditor;
   }
 
-  /** Adds a route such as {@code GET /v1/organizations/{org}}. All but a GET are audited. */
-  void add(String route, Endpoint endpoint) {
-    add(route, /* timed= */ false, endpoint);
+  /** Adds a page that needs no token. It has one meaning, so monitors may add what they like. */
+  void forAnyone(String path, Function<Call, CompletableFuture<?>> action) {
+    add(Endpoint.get(path), call -> _ -> respond(action.apply(call)));
   }
 
-  private void add(String route, boolean timed, Endpoint endpoint) {
-    List<String> parts = Splitter.on(CharMatcher.anyOf(" /")).omitEmptyStrings().splitToList(route);
-    String method = parts.getFirst();
-    rows.add(
-        new Row(
-            method,
-            parts.subList(1, parts.size()),
-            timed,
-            method.equals("GET") ? endpoint : auditor.watch(endpoint)));
+  void forOperator(Endpoint endpoint, Function<Call, CompletableFuture<?>> action) {
+    forOperator(endpoint, Bodies.None.class, (call, _) -> action.apply(call));
   }
 
-  /** Adds a route below {@code /admin/v1}, for the admin token. */
-  void addForOperator(
-      String method, String path, BiFunction<Call, Body, CompletableFuture<?>> action) {
+  <B extends Record> void forOperator(
+      Endpoint endpoint, Class<B> bodyType, BiFunction<Call, B, CompletableFuture<?>> action) {
     add(
-        method + " /admin/v1" + path,
+        endpoint,
         call -> {
-          management.authorizeOperator(call.token());
-          return body -> respond(action.apply(call, new Body(body)));
+          callers.admitOperator(call);
+          return bytes -> respond(action.apply(call, understand(call, bytes, bodyType)));
         });
   }
 
-  /** Adds a route below {@code /v1/organizations/{org}}, for that account's API token. */
-  void addForAccount(String method, String path, AccountAction action) {
-    addForAccount(method, path, /* timed= */ false, action);
+  void forAccount(Endpoint endpoint, BiFunction<Claims.Api, Call, CompletableFuture<?>> action) {
+    forAccount(endpoint, Bodies.None.class, (account, call, _) -> action.apply(account, call));
   }
 
-  private void addForAccount(String method, String path, boolean timed, AccountAction action) {
+  <B extends Record> void forAccount(
+      Endpoint endpoint, Class<B> bodyType, AccountAction<B> action) {
     add(
-        method + " /v1/organizations/{org}" + path,
-        timed,
-        call -> ifLive(management.authorize(call.token(), call.get("org")), call, action));
-  }
-
-  /** Adds an account's create or delete, which is held to its {@link Deadline}. */
-  void addTimed(String method, String path, AccountAction action) {
-    addForAccount(
-        method,
-        path,
-        /* timed= */ true,
-        (account, call, body) -> {
-          call.deadline().begin();
-          return action.run(account, call, body);
+        endpoint.pattern().contains("{org}") ? endpoint : endpoint.taking(Callers.ORGANIZATION),
+        call -> {
+          Supplier<CompletableFuture<Claims.Api>> caller = callers.admitToAccount(call);
+          return bytes ->
+              caller
+                  .get()
+                  .thenCompose(account -> {
+                    B body = understand(call, bytes, bodyType);
+                    if (endpoint.is(Trait.TIMED)) {
+                      call.deadline().begin();
+                    }
+                    return respond(action.run(account, call, body));
+                  });
         });
   }
 
-  /** Adds a route that takes any account's API token. */
-  void addForAnyAccount(String route, AccountAction action) {
-    add(route, call -> ifLive(management.authorize(call.token()), call, action));
+  private void add(Endpoint endpoint, Handler handler) {
+    rows.add(new Row(endpoint, endpoint.method().equals("GET") ? handler : auditor.watch(handler)));
   }
 
-  private Function<ByteString, CompletableFuture<Response>> ifLive(
-      Claims.Api account, Call call, AccountAction action) {
-    call.attribute(account);
-    return body ->
-        management
-            .apiTokens()
-            .checkLive(account)
-            .thenCompose(_ -> respond(action.run(account, call, new Body(body))));
+  private static <B extends Record> B understand(Call call, ByteString bytes, Class<B> bodyType) {
+    call.endpoint().check(call.request());
+    return Bodies.read(bytes, bodyType);
   }
 
   List<String> list() {
-    return rows.stream().map(row -> row.method() + " /" + String.join("/", row.pattern())).toList();
+    return rows.stream().map(row -> row.endpoint().toString()).toList();
   }
 
   Service.Handler accept(Request request, Front front) {
     List<String> allowed = new ArrayList<>();
     for (Row row : rows) {
-      Optional<Map<String, String>> match = row.match(request.path());
+      Optional<Map<String, String>> match = row.endpoint().match(request.path());
       if (match.isEmpty()) {
         continue;
       }
-      if (row.method().equals(request.method())) {
-        return serve(
-            row, new Call(request, match.get(), new Deadline(front.context().loop())), front);
+      if (row.endpoint().method().equals(request.method())) {
+        Deadline deadline = new Deadline(front.context().loop());
+        Call call =
+            new Call(row.endpoint(), request, match.get(), deadline, AuditEntry.newBuilder());
+        return serve(row.handler(), call, front);
       }
-      allowed.add(row.method());
+      allowed.add(row.endpoint().method());
     }
     return allowed.isEmpty()
         ? Service.Handler.of(Response.error(404, "NO_SUCH_ROUTE", "no call matches " + request))
         : wrongMethod(request, String.join(", ", allowed));
   }
 
-  private static Service.Handler serve(Row row, Call call, Front front) {
-    var respond = row.endpoint().admit(call);
+  private static Service.Handler serve(Handler handler, Call call, Front front) {
+    var respond = handler.admit(call);
     return Service.Handler.whole(
         front.budget(),
         Budget.SMALL_BYTES,
@@ -161,7 +136,9 @@ final class Routes {
         body -> {
           Supplier<CompletableFuture<Response>> answer =
               () -> Bridged.response(front.bridge(), () -> respond.apply(body));
-          return row.timed() ? call.deadline().keep(call.request().age(), answer) : answer.get();
+          return call.endpoint().is(Trait.TIMED)
+              ? call.deadline().keep(call.request().age(), answer)
+              : answer.get();
         });
   }
 

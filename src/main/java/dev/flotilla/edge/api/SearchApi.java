@@ -1,5 +1,6 @@
 package dev.flotilla.edge.api;
 
+import static dev.flotilla.edge.api.Routes.ADMIN;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
@@ -32,10 +33,13 @@ final class SearchApi {
   }
 
   void addTo(Routes routes) {
-    routes.addForOperator("GET", "/organizations", (call, _) -> accounts(call));
-    routes.addForOperator("GET", "/databases", (call, _) -> databases(call));
-    routes.addForOperator(
-        "GET", "/organizations/{org}/databases/{name}/branches", (call, _) -> branches(call));
+    routes.forOperator(paged("/organizations").taking("prefix", "order"), this::accounts);
+    routes.forOperator(paged("/databases").taking("prefix", "organization"), this::databases);
+    routes.forOperator(paged("/organizations/{org}/databases/{name}/branches"), this::branches);
+  }
+
+  private static Endpoint paged(String path) {
+    return Endpoint.get(ADMIN + path).taking("limit", "cursor");
   }
 
   private CompletableFuture<?> accounts(Call call) {
@@ -48,10 +52,7 @@ final class SearchApi {
                       .setCursor(cursor(call))
                       .setLimit(call.limit())
                       .build());
-          case "fullest" ->
-              finder
-                  .fullest(call.limit())
-                  .thenApply(accounts -> Found.newBuilder().addAllAccounts(accounts).build());
+          case "fullest" -> fullest(call);
           default -> throw Code.BAD_REQUEST.because("order must be slug or fullest");
         };
     return found.thenCompose(page ->
@@ -59,6 +60,15 @@ final class SearchApi {
             .standings(page.getAccountsList())
             .thenApply(
                 all -> page("organizations", all.stream().map(SearchApi::view).toList(), page)));
+  }
+
+  private CompletableFuture<Found> fullest(Call call) {
+    if (!call.parameter("prefix", "").isEmpty() || !cursor(call).isEmpty()) {
+      throw Code.BAD_REQUEST.because("order=fullest gives one page, and takes no prefix or cursor");
+    }
+    return finder
+        .fullest(call.limit())
+        .thenApply(accounts -> Found.newBuilder().addAllAccounts(accounts).build());
   }
 
   private CompletableFuture<?> databases(Call call) {

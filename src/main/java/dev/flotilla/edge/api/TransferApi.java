@@ -39,6 +39,11 @@ public final class TransferApi implements Service {
   /** The segments of {@code /db/{org}/{name}}. With fewer, "dump" could be a database's name. */
   private static final int BASE_SEGMENTS = 3;
 
+  // These are below a database's URL.
+  private static final Endpoint UPLOAD = Endpoint.post("/v1/upload");
+  private static final Endpoint EXPORT = Endpoint.get("/export");
+  private static final Endpoint DUMP = Endpoint.get("/dump");
+
   private final Service rest;
   private final Queries queries;
   private final Bridge bridge;
@@ -60,9 +65,9 @@ public final class TransferApi implements Service {
     String last = request.path().isEmpty() ? "" : request.path().getLast();
     Optional<Handler> handler =
         switch (last) {
-          case "upload" -> route(request, "POST", List.of("v1", last), this::upload);
-          case "export" -> route(request, "GET", List.of(last), this::exportFile);
-          case "dump" -> route(request, "GET", List.of(last), this::exportDump);
+          case "upload" -> route(request, UPLOAD, this::upload);
+          case "export" -> route(request, EXPORT, this::exportFile);
+          case "dump" -> route(request, DUMP, this::exportDump);
           default -> Optional.empty();
         };
     return handler.orElseGet(() -> rest.accept(request));
@@ -74,21 +79,22 @@ public final class TransferApi implements Service {
   }
 
   private Optional<Handler> route(
-      Request request,
-      String method,
-      List<String> suffix,
-      Function<Queries.Access, Handler> serve) {
+      Request request, Endpoint endpoint, Function<Queries.Access, Handler> serve) {
+    List<String> suffix = endpoint.pattern();
     List<String> path = request.path();
     int base = path.size() - suffix.size();
     if ((base != 0 && base != BASE_SEGMENTS) || !path.subList(base, path.size()).equals(suffix)) {
       return Optional.empty();
     }
     return urls.parse(request, path.subList(0, base))
-        .map(address ->
-            request.method().equals(method)
-                ? Bridged.handler(
-                    bridge, serve.apply(queries.authorize(request.bearerToken(), address)))
-                : Routes.wrongMethod(request, method));
+        .map(address -> {
+          if (!request.method().equals(endpoint.method())) {
+            return Routes.wrongMethod(request, endpoint.method());
+          }
+          Queries.Access access = queries.authorize(request.bearerToken(), address);
+          endpoint.check(request);
+          return Bridged.handler(bridge, serve.apply(access));
+        });
   }
 
   private CompletableFuture<Snapshot> snapshot(Queries.Access access) {

@@ -1,9 +1,11 @@
 package dev.flotilla.edge.api;
 
+import static dev.flotilla.edge.api.Routes.ADMIN;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.http.Json;
@@ -14,6 +16,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.audit.AuditEntry;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.audit.Caller;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,14 +32,16 @@ final class WatchApi {
 
   void addTo(Routes routes) {
     ObjectNode ok = Json.object("ok", true);
-    routes.add("GET /health", _ -> _ -> completedFuture(Response.json(ok)));
-    routes.add(
-        "GET /ready",
-        _ -> _ -> management.fleet().reachRouting().thenApply(_ -> Response.json(ok)));
-    routes.addForOperator("GET", "/status", (call, _) -> status(call));
-    routes.addForOperator("GET", "/audit", (call, _) -> audit(call));
-    routes.addForOperator(
-        "GET", "/routes", (_, _) -> completedFuture(Json.object("routes", routes.list())));
+    routes.forAnyone("/health", _ -> completedFuture(ok));
+    routes.forAnyone("/ready", _ -> management.fleet().reachRouting().thenApply(_ -> ok));
+    routes.forOperator(Endpoint.get(ADMIN + "/status"), this::status);
+    routes.forOperator(
+        Endpoint.get(ADMIN + "/audit")
+            .taking("organization", "database", "method", "caller", "limit", "cursor"),
+        this::audit);
+    routes.forOperator(
+        Endpoint.get(ADMIN + "/routes"),
+        _ -> completedFuture(Json.object("routes", routes.list())));
   }
 
   /** A large fleet's status is megabytes of JSON, so the loop neither writes nor packs it. */
@@ -57,10 +62,19 @@ final class WatchApi {
     AuditQuery.Builder query =
         AuditQuery.newBuilder()
             .setOrganization(call.parameter("organization", ""))
+            .setDatabase(call.parameter("database", ""))
+            .setMethod(call.parameter("method").map(WatchApi::method).orElse(""))
             .setBeforeMicros(before)
             .setLimit(call.limit());
-    call.request().parameter("caller").map(WatchApi::caller).ifPresent(query::addCallers);
+    call.parameter("caller").map(WatchApi::caller).ifPresent(query::addCallers);
     return management.fleet().audit(query.build()).thenApply(WatchApi::view);
+  }
+
+  private static String method(String name) {
+    if (!List.of("POST", "PUT", "PATCH", "DELETE").contains(name)) {
+      throw Code.BAD_REQUEST.because("method must be POST, PUT, PATCH or DELETE");
+    }
+    return name;
   }
 
   private static Caller caller(String name) {
@@ -80,12 +94,19 @@ final class WatchApi {
             list.more() ? Long.toString(list.entries().getLast().getTimeMicros()) : null);
   }
 
+  private static ObjectNode view(AuditEntry.Token token) {
+    return Json.object()
+        .put("id", Long.toString(token.getSerial()))
+        .put("name", Strings.emptyToNull(token.getName()));
+  }
+
   private static ObjectNode view(AuditEntry entry) {
     return Json.object()
         .put("time", Views.time(entry.getTimeMicros() / 1_000))
         .put("request_id", entry.getRequestId())
         .put("edge", entry.getEdge())
         .put("caller", Ascii.toLowerCase(entry.getCaller().name()))
+        .putPOJO("api_token", entry.hasApiToken() ? view(entry.getApiToken()) : null)
         .put("address", entry.getAddress())
         .put("method", entry.getMethod())
         .put("path", entry.getPath())

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.audit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.NodeCalls;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * This edge's part of the audit list. Each kind of caller has a ring of its own, so neither a busy
@@ -29,6 +32,9 @@ public final class AuditLog {
   private static final int ACCOUNT_ENTRIES = 250_000;
 
   static final int OTHER_ENTRIES = 20_000;
+
+  private static final Pattern ABOUT_DATABASE =
+      Pattern.compile("(?:/admin)?/v1/organizations/[^/]+/databases(?:/([^/]+))?");
 
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
 
@@ -69,11 +75,7 @@ public final class AuditLog {
 
   private CompletableFuture<AuditPage> read(AuditQuery query) {
     flush();
-    String organization = query.getOrganization();
-    Predicate<AuditEntry> wanted =
-        entry ->
-            entry.getTimeMicros() < query.getBeforeMicros()
-                && (organization.isEmpty() || entry.getOrganization().equals(organization));
+    Predicate<AuditEntry> wanted = entry -> matches(entry, query);
     int limit = query.getLimit();
     return context.offload(() -> {
       List<AuditEntry> found =
@@ -88,5 +90,24 @@ public final class AuditLog {
           .setMore(found.size() > limit)
           .build();
     });
+  }
+
+  private static boolean matches(AuditEntry entry, AuditQuery query) {
+    return entry.getTimeMicros() < query.getBeforeMicros()
+        && isAnyOr(query.getOrganization(), entry.getOrganization())
+        && isAnyOr(query.getMethod(), entry.getMethod())
+        && (query.getDatabase().isEmpty() || query.getDatabase().equals(databaseOf(entry)));
+  }
+
+  private static boolean isAnyOr(String wanted, String actual) {
+    return wanted.isEmpty() || wanted.equals(actual);
+  }
+
+  /** A create has the name in its body, and the other calls in their path. */
+  private static String databaseOf(AuditEntry entry) {
+    Matcher path = ABOUT_DATABASE.matcher(entry.getPath());
+    return path.lookingAt()
+        ? requireNonNullElse(path.group(1), entry.getDetailsOrDefault("name", ""))
+        : "";
   }
 }

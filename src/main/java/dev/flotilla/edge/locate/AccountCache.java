@@ -2,6 +2,7 @@ package dev.flotilla.edge.locate;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.catalog.TokenLists;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Accounts' groups and API tokens as a routing replica had them a few seconds ago at most. If none
- * can say, the last answer stands, because queries must go on: a partition can delay a revocation.
+ * can say, the last answer about a group stands, because queries must go on. One about API tokens
+ * stands for {@link #REVOCATION_BOUND}.
  */
 public final class AccountCache {
   private static final int CACHED_ACCOUNTS = 50_000;
@@ -35,6 +37,9 @@ public final class AccountCache {
   /** An older answer is not used until it has been refreshed. */
   private static final Duration USABLE = Duration.ofSeconds(4);
 
+  /** However this edge or its replica is cut off, no API token outlives its revocation longer. */
+  private static final Duration REVOCATION_BOUND = Duration.ofSeconds(30);
+
   /** The token's share of a create's 3 s. */
   private static final Duration MANAGEMENT_PATIENCE = Duration.ofMillis(700);
 
@@ -44,11 +49,15 @@ public final class AccountCache {
     CompletableFuture<?> refresh = completedFuture(null);
     long askedAtNanos;
 
+    /** Until then, every revocation that {@link #apiTokens} may lack is within the bound. */
+    long trustedUntilNanos;
+
     /** A replica has listed the groups, so one that is missing here does not exist. */
     boolean hasAllGroups;
 
     Known(long askedAtNanos) {
       this.askedAtNanos = askedAtNanos;
+      this.trustedUntilNanos = askedAtNanos;
     }
 
     boolean knowsGroup(String name) {
@@ -62,11 +71,26 @@ public final class AccountCache {
       return groups.getOrDefault(name, Group.getDefaultInstance());
     }
 
-    ApiTokens apiTokens() {
-      if (apiTokens == null) {
+    boolean knowsApiToken(long serial, long nowNanos) {
+      return isTrusted(nowNanos) && apiTokens != null && serial < apiTokens.getMinted();
+    }
+
+    /** A revocation that is known stays known, however old the list. */
+    ApiTokens apiTokens(long serial, long nowNanos) {
+      if (apiTokens == null || !(isTrusted(nowNanos) || TokenLists.isRevoked(apiTokens, serial))) {
         throw unheard();
       }
       return apiTokens;
+    }
+
+    private boolean isTrusted(long nowNanos) {
+      return trustedUntilNanos - nowNanos > 0;
+    }
+
+    /** The list of API tokens had every change that was acknowledged before {@code nanos}. */
+    void confirm(long nanos) {
+      long untilNanos = nanos + REVOCATION_BOUND.toNanos();
+      trustedUntilNanos += Math.max(0, untilNanos - trustedUntilNanos);
     }
 
     void learn(ApiTokens heard) {
@@ -110,18 +134,20 @@ public final class AccountCache {
     return refreshed(account, known, !known.knowsGroup(name)).thenApply(_ -> known.group(name));
   }
 
-  /** It fails as {@link #group} does, but waits less for a replica that is slow. */
-  public CompletableFuture<ApiTokens> apiTokens(long account) {
+  /** A list by which to judge the token {@code serial}. Fails if there is none new enough. */
+  public CompletableFuture<ApiTokens> apiTokens(long account, long serial) {
     Known known = of(account);
-    CompletableFuture<?> ready = refreshed(account, known, known.apiTokens == null).copy();
+    boolean blind = !known.knowsApiToken(serial, loop.nanoTime());
+    CompletableFuture<?> ready = refreshed(account, known, blind).copy();
     if (!ready.isDone()) {
       loop.schedule(MANAGEMENT_PATIENCE, () -> ready.complete(null));
     }
-    return ready.thenApply(_ -> known.apiTokens());
+    return ready.thenApply(_ -> known.apiTokens(serial, loop.nanoTime()));
   }
 
   private CompletableFuture<?> refreshed(long account, Known known, boolean blind) {
-    long ageNanos = loop.nanoTime() - known.askedAtNanos;
+    long nowNanos = loop.nanoTime();
+    long ageNanos = nowNanos - known.askedAtNanos;
     if ((blind || ageNanos >= FRESH.toNanos()) && known.refresh.isDone()) {
       known.refresh =
           reads
@@ -129,6 +155,7 @@ public final class AccountCache {
               .thenAccept(view -> {
                 known.learnAll(view.getGroupsList());
                 known.learn(view.getAccount().getApiTokens());
+                known.confirm(nowNanos - MILLISECONDS.toNanos(view.getAgeMillis()));
               })
               .handle((_, _) -> known.askedAtNanos = loop.nanoTime());
     }

@@ -45,14 +45,23 @@ public final class ApiTokenRegistry {
     this.cache = cache;
   }
 
-  /** Fails with {@code UNAUTHORIZED} if the token has been revoked. */
-  public CompletableFuture<Void> checkLive(Claims.Api token) {
+  /**
+   * Gives the token's name, which is empty if it is too new for this edge to know. Fails with
+   * {@code UNAUTHORIZED} if it has been revoked, and with {@code UNAVAILABLE} if this edge has been
+   * cut off for too long to say.
+   */
+  public CompletableFuture<String> checkLive(Claims.Api token) {
     return cache
-        .apiTokens(token.account())
-        .thenAccept(known -> {
+        .apiTokens(token.account(), token.serial())
+        .thenApply(known -> {
           if (TokenLists.isRevoked(known, token.serial())) {
             throw Code.UNAUTHORIZED.because("the API token has been revoked");
           }
+          return known.getLiveList().stream()
+              .filter(live -> live.getSerial() == token.serial())
+              .map(ApiToken::getName)
+              .findFirst()
+              .orElse("");
         });
   }
 

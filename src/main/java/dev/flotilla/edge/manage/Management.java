@@ -51,9 +51,8 @@ public final class Management {
             quotas);
   }
 
-  /** Throws a failure unless {@code token} is the operator's. */
-  public void authorizeOperator(String token) {
-    adminToken.check(token);
+  public boolean isOperator(String token) {
+    return adminToken.matches(token);
   }
 
   /**
@@ -66,15 +65,6 @@ public final class Management {
     }
     throw Code.FORBIDDEN.because(
         "this call needs the organization's API token, not a database or group token");
-  }
-
-  /** Throws a failure unless {@code token} is the API token of the account {@code slug}. */
-  public Claims.Api authorize(String token, String slug) {
-    Claims.Api account = authorize(token);
-    if (!account.slug().equals(slug)) {
-      throw Code.FORBIDDEN.because("the token belongs to another organization");
-    }
-    return account;
   }
 
   public Accounts accounts() {

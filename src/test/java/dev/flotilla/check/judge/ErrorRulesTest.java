@@ -22,6 +22,7 @@ import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.TokenUse;
+import dev.flotilla.check.history.Operation.Unsupported;
 import org.junit.jupiter.api.Test;
 
 class ErrorRulesTest {
@@ -139,6 +140,14 @@ class ErrorRulesTest {
     story
         .add(new Close(exchange(2, 3, 403, "FORBIDDEN"), Story.ID))
         .breaks(Judge.KNOWN_ERRORS, "403");
+  }
+
+  @Test
+  void whatIsNotSupportedMustBeRefused() {
+    story.add(new Unsupported(status(1, 503), "a")).add(new Unsupported(status(30, 400), "b"));
+    story.isSound();
+
+    story.add(new Unsupported(ok(2), "c")).breaks(Judge.NOTHING_IGNORED, "not refused");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApiTest {
   private static final String EMPTY = "{\"requests\":[]}";
@@ -70,6 +71,16 @@ class ApiTest {
           api   | POST   | ~                                     | {"name":"a","token":"yes"}   | 400 | true or false
           api   | POST   | ~                                     | {"name":"a","schema":"b"}    | 400 | not supported
           api   | POST   | ~                                     | {"name":"a","size_limit":-1} | 400 | 256mb
+          api   | POST   | ~                                     | {"name":7}                   | 400 | "name" must be a string
+          api   | POST   | ~                                     | {"name":"a","token":1}       | 400 | true or false
+          api   | POST   | ~                                     | {"name":"a","token":""}      | 400 | true or false
+          api   | POST   | ~                                     | {"name":"a","seed":"b"}      | 400 | "seed" must be an object
+          api   | POST   | ~                                     | {"name":"a","seed":{}}       | 400 | the field "seed.type"
+          api   | POST   | ~                                     | {"name":"a","nam":null}      | 400 | "nam" is not supported
+          admin | PUT    | /admin/v1/nodes/a                     | {"roles":"edge"}             | 400 | "roles" must be a list
+          admin | PATCH  | /admin/v1/organizations/acme          | {"history_seconds":"1"}      | 400 | "history_seconds" must be a whole
+          admin | GET    | /v1/auth/api-tokens                   | ''                           | 400 | "organization"
+          api   | GET    | /v1/auth/api-tokens?organization=x    | ''                           | 403 | another organization
           api   | POST   | ~ | {"name":"a","seed":{"type":"dump"}}                                | 400 | database_upload
           api   | POST   | ~ | {"name":"a","seed":{"type":"database","name":"b","timestamp":"1"}} | 400 | a time such as
           api   | POST   | /v1/organizations/acme/groups | {"name":"a","location":"moon"}         | 400 | one of site-1
@@ -120,6 +131,25 @@ class ApiTest {
     assertThat(rig.peers.queries.getFirst().getGrant().getReadOnly()).isTrue();
     wire.runFor(Duration.ofSeconds(62));
     assertThat(wire.call("POST", "/v2/pipeline", jwt, EMPTY).message()).contains("expired");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anApiTokenMintsOnlyWhileItsRevocationWouldBeRecent(boolean reachesItsReplica) {
+    String mint = DATABASES + "/my--app/auth/tokens";
+    String group = rig.groupToken();
+    assertThat(wire.call("POST", mint, token("api"), "").status()).isEqualTo(200);
+    assertThat(wire.call("POST", "/db/acme/my--app/v2/pipeline", group, EMPTY).status())
+        .isEqualTo(200);
+
+    rig.peers.cutOffRouting();
+    rig.world.network().dropIf(message -> !reachesItsReplica && message.from().equals("routing"));
+    wire.runFor(Duration.ofSeconds(25));
+    assertThat(wire.call("POST", mint, token("api"), "").status()).isEqualTo(200);
+    wire.runFor(Duration.ofSeconds(6));
+    assertThat(wire.call("POST", mint, token("api"), "").status()).isEqualTo(503);
+    assertThat(wire.call("POST", "/db/acme/my--app/v2/pipeline", group, EMPTY).status())
+        .isEqualTo(200);
   }
 
   private String token(String kind) {
