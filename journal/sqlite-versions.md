@@ -14,3 +14,19 @@ Only the last was built. An outdated leader then had to get out of the way. Mark
 standing for election, and so stop the shard when the upgraded host is the one that is down. Handing over once would
 have it take the shard back ten seconds later, as the preferred leader. So it reports itself unfit for five minutes, and
 still stands.
+
+## Bringing our own
+
+Debian's 3.40 is older than Turso's 3.45: `unixepoch('subsec')` stored NULL. The JDBC driver's SQLite exports only JNI, and we
+compile no C, so the build takes conda-forge's, by checksum. Its builds before 3.48 or so lack the pre-update hook, which we need.
+
+The step from 3.40 is not free. `(0.1 + 0.2) || ''` was `0.3` and is now `0.30000000000000004`, so an index on it misses its row.
+
+| Option | Verdict |
+|---|---|
+| Set 15 digits again | Covers one difference. `'subsec'` in a partial index is another, and each release may add one. |
+| Rebuild every database when a host starts | Wakes millions that have no such index. |
+| `REINDEX` at the first query | Rewrites sound indexes, which can pass the limit on a transaction, and fills the history. |
+| Check such tables at the first query, and rebuild what fails | Chosen. The commit moves the version in page 1, so it happens once. |
+
+Not covered: a full-text index over a column of reals keeps the tokens of the old spelling until the tenant rebuilds it.

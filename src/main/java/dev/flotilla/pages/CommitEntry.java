@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
  * 24  u64  version
  * 32  u64  time, in milliseconds
  * 40  u64  the leader's clock if that is well behind the time, or 0
- * 48  u64  rows written
+ * 48  i64  rows written, or -1 for upkeep
  * 56  u32  the file's pages
  * 60  u32  those of them in use
  * 64  u32  where the receipt starts
@@ -109,7 +109,12 @@ public final class CommitEntry {
   }
 
   public long rowsWritten() {
-    return bytes.getLong(ROWS);
+    return Math.max(0, bytes.getLong(ROWS));
+  }
+
+  /** Whether the tenant made it, and so whether it counts in usage. */
+  public boolean isTenants() {
+    return bytes.getLong(ROWS) >= 0;
   }
 
   /** How many pages this part changes. */

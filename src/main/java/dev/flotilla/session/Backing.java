@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface Backing {
   int PAGE_BYTES = Page.BYTES;
 
+  /** In place of a commit's count of rows: it is ours, and no part of the tenant's usage. */
+  long UPKEEP = -1;
+
   /** The answer to a request for the write lock. */
   enum Lock {
     GRANTED,
@@ -54,7 +57,7 @@ public interface Backing {
    * Commits a transaction, and moves the snapshot to it. The write lock stays held.
    *
    * @param pages those that were written, all within {@code pageCount}
-   * @param rowsWritten SQLite's count of the rows that the transaction changed
+   * @param rowsWritten SQLite's count of the rows that the transaction changed, or {@link #UPKEEP}
    */
   void commit(SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten);
 

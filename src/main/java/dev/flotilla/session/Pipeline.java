@@ -121,7 +121,9 @@ final class Pipeline implements Session.Run {
       return run(waiting);
     }
     String sql = session.storedSql().resolve(stmt);
-    return run(session.runner(terms).start(sql, stmt, terms));
+    return session.upgradeIndexes(terms)
+        ? run(session.runner(terms).start(sql, stmt, terms))
+        : null;
   }
 
   private @Nullable StmtResult run(Execution execution) {
@@ -154,6 +156,9 @@ final class Pipeline implements Session.Run {
   private boolean runSequence(SqlText text) {
     if (script == null) {
       script = Compiler.script(session.storedSql().resolve(text));
+    }
+    if (!session.upgradeIndexes(terms)) {
+      return false;
     }
     long answerBytes = terms.answer().bytes();
     while (true) {

@@ -170,7 +170,7 @@ final class Runner {
       tally.follow(prepared.traits());
       freshness.afterStatement(prepared, prepared.kind().rollsBack());
     }
-    settle();
+    settle(execution.terms().isUpkeep());
     return result;
   }
 
@@ -200,7 +200,11 @@ final class Runner {
   }
 
   private void settle() {
-    long rowsWritten = tally.total().rowsWritten();
+    settle(/* upkeep= */ false);
+  }
+
+  private void settle(boolean upkeep) {
+    long rowsWritten = upkeep ? Backing.UPKEEP : tally.total().rowsWritten();
     if (connection.isAutocommit()) {
       tally.reset();
     }

@@ -134,6 +134,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   /** Why nothing may be written now, or null. */
   @Nullable SqlFailure writeRefusal(Terms terms) {
+    if (terms.isUpkeep()) {
+      return null;
+    }
     if (terms.isReadOnly()) {
       return SQLITE_READONLY.because(
           "attempt to write a readonly database: this request may only read");
@@ -182,7 +185,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       throw new IllegalStateException("a commit outside any statement");
     }
     beforeWrite();
-    checkGrowth(running.transactionEffect());
+    if (!running.terms().isUpkeep()) {
+      checkGrowth(running.transactionEffect());
+    }
     stagedPages.passTo(running.terms().committedPages());
     if (running.endsAtCommit()) {
       // SQLite checks progress once more on its way out, and must not call a commit interrupted.

@@ -89,6 +89,10 @@ final class SqlFailure extends RuntimeException {
     return bytes % (1 << 20) == 0 ? (bytes >> 20) + " MiB" : bytes + " bytes";
   }
 
+  SqlFailure during(String work) {
+    return new SqlFailure(code, reason + ", while " + work);
+  }
+
   @Override
   public String getMessage() {
     return reason;

@@ -23,6 +23,7 @@ final class SqlSession implements Session {
   private @Nullable Kind kind;
   private @Nullable Pipeline unfinished;
   private boolean closed;
+  private boolean indexesMayBeStale;
 
   /** From another node, until a statement needs the connection. */
   private @Nullable StreamState carried;
@@ -64,7 +65,7 @@ final class SqlSession implements Session {
 
   Runner runner(Terms terms) {
     if (runner == null) {
-      OlderSqliteException.check(backing, shared.library().versionNumber());
+      indexesMayBeStale = OlderSqliteException.check(backing, shared.library().versionNumber());
     }
     if (runner == null && !shared.spares().isEmpty()) {
       kind = Kind.of(backing, kind).orElse(null);
@@ -83,6 +84,13 @@ final class SqlSession implements Session {
       carried = null;
     }
     return runner;
+  }
+
+  /** Must come before a request's statements. False if it waits for the write lock. */
+  boolean upgradeIndexes(Terms terms) {
+    Runner open = runner(terms);
+    indexesMayBeStale = indexesMayBeStale && !new IndexUpgrade(open, terms).run();
+    return !indexesMayBeStale;
   }
 
   private void adopt(Spare spare) {

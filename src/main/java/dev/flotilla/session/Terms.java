@@ -14,6 +14,7 @@ final class Terms {
   private final Answer answer;
   private final Allowance.Debt committedPages;
   private volatile boolean interrupted;
+  private boolean upkeep;
   private long rowsRead;
 
   Terms(boolean readOnly, long deadlineNanos, Sessions.Shared shared, Backing backing) {
@@ -28,6 +29,15 @@ final class Terms {
 
   boolean isReadOnly() {
     return readOnly;
+  }
+
+  /** Whether the statements are ours for now. They may always write, and count for nothing. */
+  boolean isUpkeep() {
+    return upkeep;
+  }
+
+  void setUpkeep(boolean upkeep) {
+    this.upkeep = upkeep;
   }
 
   Answer answer() {
@@ -81,7 +91,7 @@ final class Terms {
   }
 
   void addRowsRead(long rows) {
-    rowsRead += rows;
+    rowsRead += upkeep ? 0 : rows;
   }
 
   long rowsRead() {

@@ -5,6 +5,7 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.ComputedIndexes;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
 import java.io.IOException;
@@ -52,6 +53,11 @@ final class DatabaseCheck {
   private static void checkIntegrity(LocalDatabase database, String subject) {
     // Asked for more, SQLite goes on to read the damaged page, and fails without naming it.
     String finding = database.column("PRAGMA integrity_check(1)").getFirst();
+    if (!finding.equals("ok") && database.column("PRAGMA quick_check(1)").contains("ok")) {
+      // It may be sound under the SQLite that wrote it.
+      new ComputedIndexes(database::column).rebuildStale();
+      finding = database.column("PRAGMA integrity_check(1)").getFirst();
+    }
     if (!finding.equals("ok")) {
       throw Code.BAD_REQUEST.because(
           subject + " is corrupt: " + finding.replace("*** in database main ***\n", ""));

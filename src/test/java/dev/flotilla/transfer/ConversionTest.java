@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sqlite.Sqlite;
@@ -296,6 +297,13 @@ class ConversionTest {
     assertThatThrownBy(() -> load(upload))
         .isInstanceOf(Failure.class)
         .hasMessageContainingAll(words);
+  }
+
+  @Test
+  void fileOfOlderSqliteHasItsIndexesRebuilt() throws Exception {
+    byte[] imported = load(Resources.toByteArray(Resources.getResource("stored/sqlite-3.40.db")));
+
+    assertThat(read(imported, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
   }
 
   private Scratch scratch() {
