@@ -9,7 +9,12 @@ import { eventually } from "./support/wait.js";
 
 /** Starts a new fleet on a store, and requires that it says why it takes no changes. */
 async function assertShutOut(store: string, reason: RegExp): Promise<void> {
-  const second = await Cluster.plan("second", ["--sites", "1", "--catalog", `jdbc:sqlite:${store}`]);
+  const second = await Cluster.plan("second", [
+    "--sites",
+    "1",
+    "--catalog",
+    `jdbc:sqlite:${store}`,
+  ]);
   const up = second.up().catch(() => undefined);
   await eventually(async () => {
     await second.load();

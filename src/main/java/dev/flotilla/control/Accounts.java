@@ -1,5 +1,7 @@
 package dev.flotilla.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.TokenLists;
@@ -158,10 +160,11 @@ final class Accounts {
           null, Code.BLOCKED.because("an organization can have " + MAX_GROUPS + " groups"));
     } else {
       if (!wanted.getLocation().isEmpty()) {
-        pins.add(wanted.getLocation());
+        pins.check(wanted.getLocation());
       }
       Group group = wanted.toBuilder().setId(Ids.random(term.context.random())).build();
-      request.carryOut(Entry.newBuilder().setGroupCreated(group), group);
+      save(request, Entry.newBuilder().setGroupCreated(group), group);
+      pins.add(group.getLocation());
     }
   }
 
@@ -172,7 +175,7 @@ final class Accounts {
       request.refuse(latest, noSuchGroup(rotate.getName()));
     } else {
       Group rotated = group.toBuilder().setTokenGeneration(group.getTokenGeneration() + 1).build();
-      request.carryOut(Sequencer.replacing(latest).setGroupCreated(rotated), rotated);
+      save(request, Sequencer.replacing(latest).setGroupCreated(rotated), rotated);
     }
   }
 
@@ -188,9 +191,15 @@ final class Accounts {
       request.refuse(latest, Code.CONFLICT.because("the group " + name + " still has databases"));
     } else {
       Group group = latest.getGroupCreated();
-      request.carryOut(Sequencer.replacing(latest).setGroupDeleted(group), group);
+      save(request, Sequencer.replacing(latest).setGroupDeleted(group), group);
       pins.remove(group.getLocation());
     }
+  }
+
+  /** The ledger shard keeps an account's groups for the routing replicas that are cut off. */
+  private void save(Request<Group> request, Entry.Builder change, Group group) {
+    Account owner = requireNonNull(accounts.account(group.getAccount())).getAccount();
+    request.carryOut(change.setShard(owner.getLedgerShard()), group);
   }
 
   private static Failure noSuchGroup(String name) {

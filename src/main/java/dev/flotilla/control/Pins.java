@@ -25,8 +25,8 @@ final class Pins {
     this.term = term;
   }
 
-  /** Throws unless the site's region can hold whole shards. Call it before the group's entry. */
-  void add(String site) {
+  /** Throws unless the site's region can hold whole shards. */
+  void check(String site) {
     String region = regionOf(site);
     int needed = Math.min(Shards.MEMBERS, term.context.topology().active(Role.HOST).size());
     long hosts =
@@ -38,7 +38,10 @@ final class Pins {
           "a group cannot be pinned to %s: its replicas need %d hosts in the region %s, which has %d"
               .formatted(site, needed, region, hosts));
     }
-    if (sites != null) {
+  }
+
+  void add(String site) {
+    if (sites != null && !site.isEmpty()) {
       sites.add(site);
     }
   }

@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.routing.Recall;
+import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.FindByName;
@@ -55,6 +57,14 @@ public final class ShardCalls {
   /** For a routing replica that is looking into a digest that differs from the catalog's. */
   public static final Method<ListObjects, ObjectPage> LIST_OBJECTS =
       new Method<>(310, "shard.list_objects", Lane.BULK, ListObjects.parser(), ObjectPage.parser());
+
+  /** To a data shard, from a routing replica that is cut off from the feed. */
+  public static final Method<Recall, Recalled> RECALL_DATABASES =
+      new Method<>(311, "shard.recall_databases", Lane.BULK, Recall.parser(), Recalled.parser());
+
+  /** The same, to a ledger shard. */
+  public static final Method<Recall, Recalled> RECALL_ACCOUNTS =
+      new Method<>(312, "shard.recall_accounts", Lane.BULK, Recall.parser(), Recalled.parser());
 
   private ShardCalls() {}
 }

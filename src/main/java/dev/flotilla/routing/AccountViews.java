@@ -3,12 +3,16 @@ package dev.flotilla.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.catalog.Hints;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountIds;
 import dev.flotilla.wire.routing.AccountList;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +23,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountViews {
   private final AccountMap published;
+  private final Hints hints;
   private final Rounds rounds;
   private final Freshness freshness;
+  private final ShardRounds shardRounds;
   private final Announcer announcer;
 
-  AccountViews(AccountMap published, Rounds rounds, Freshness freshness, Announcer announcer) {
+  AccountViews(
+      AccountMap published,
+      Hints hints,
+      Rounds rounds,
+      ShardRounds shardRounds,
+      Freshness freshness,
+      Announcer announcer) {
+    this.hints = hints;
+    this.shardRounds = shardRounds;
+
     this.published = published;
     this.rounds = rounds;
     this.freshness = freshness;
@@ -37,6 +52,10 @@ final class AccountViews {
     }
     return rounds
         .joinToLearnPublished()
+        .thenCompose(complete ->
+            query.getAfterRound() || view(query) != null
+                ? completedFuture(complete)
+                : shardRounds.after(complete))
         .thenCompose(complete -> {
           AccountView found = view(query);
           if (!complete && (found == null || query.getAfterRound())) {
@@ -74,13 +93,26 @@ final class AccountViews {
   private @Nullable AccountView view(AccountQuery query) {
     Entry entry =
         query.hasId() ? published.account(query.getId()) : published.account(query.getSlug());
+    // An answer after a round must be the log's, which is what the announcer vouches for.
+    if (!query.getAfterRound()) {
+      entry =
+          query.hasId()
+              ? hints.account(entry, query.getId())
+              : hints.account(entry, query.getSlug());
+    }
     if (entry == null) {
       return null;
+    }
+    long id = entry.getAccount().getId();
+    Map<String, Group> groups = new LinkedHashMap<>();
+    published.groups(id).forEach(group -> groups.put(group.getName(), group));
+    if (!query.getAfterRound()) {
+      hints.groups(id).forEach(group -> groups.put(group.getName(), group));
     }
     return AccountView.newBuilder()
         .setAccount(entry.getAccount())
         .setAgeMillis(freshness.age().toMillis())
-        .addAllGroups(published.groups(entry.getAccount().getId()))
+        .addAllGroups(groups.values())
         .build();
   }
 }

@@ -34,8 +34,10 @@ final class Listings {
   private final CatalogMap map;
   private final ShardClient shards;
   private final Rounds rounds;
+  private final ShardRounds shardRounds;
 
-  Listings(CatalogLog log, Rounds rounds, ShardClient shards) {
+  Listings(CatalogLog log, Rounds rounds, ShardRounds shardRounds, ShardClient shards) {
+    this.shardRounds = shardRounds;
     this.shards = shards;
     this.log = log;
     this.map = log.map();
@@ -119,12 +121,15 @@ final class Listings {
 
   CompletableFuture<Placements> placements(PlacementsQuery query) {
     return query.getAfterRound()
-        ? rounds.join().thenApply(_ -> placementsSince(query.getKnownVersion()))
+        ? rounds
+            .join()
+            .thenCompose(shardRounds::after)
+            .thenApply(_ -> placementsSince(query.getKnownVersion()))
         : completedFuture(placementsSince(query.getKnownVersion()));
   }
 
   private Placements placementsSince(long knownVersion) {
-    Placements.Builder placements = Placements.newBuilder();
+    Placements.Builder placements = Placements.newBuilder().addAllHints(shardRounds.strays());
     for (Entry entry : map.placementEntries().values()) {
       placements.setVersion(Math.max(placements.getVersion(), entry.getSequence()));
       if (entry.getSequence() > knownVersion) {

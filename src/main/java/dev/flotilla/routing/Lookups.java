@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.catalog.Hints;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -30,10 +31,14 @@ final class Lookups {
 
   private final Loop loop;
   private final CatalogMap map;
+  private final Hints hints;
   private final Rounds rounds;
+  private final ShardRounds shardRounds;
   private final ListMultimap<Name, Waiter> waiters = ArrayListMultimap.create();
 
-  Lookups(Loop loop, CatalogMap map, Rounds rounds) {
+  Lookups(Loop loop, CatalogMap map, Hints hints, Rounds rounds, ShardRounds shardRounds) {
+    this.hints = hints;
+    this.shardRounds = shardRounds;
     this.loop = loop;
     this.map = map;
     this.rounds = rounds;
@@ -50,11 +55,16 @@ final class Lookups {
     }
     Waiter waiter = new Waiter(lookup, missing, new CompletableFuture<>());
     missing.forEach(name -> waiters.put(name, waiter));
-    rounds.join().thenAccept(complete -> answer(waiter, complete)).exceptionally(waiter::fail);
+    rounds
+        .join()
+        .thenCompose(complete ->
+            waiter.answer().isDone() ? completedFuture(complete) : shardRounds.after(complete))
+        .thenAccept(complete -> answer(waiter, complete))
+        .exceptionally(waiter::fail);
     return waiter.answer();
   }
 
-  /** Call it for each entry that joins the log. */
+  /** Call it for each entry that joins the log or the hints. */
   void onEntry(Entry entry) {
     if (waiters.isEmpty() || !entry.hasDatabaseCreated()) {
       return;
@@ -107,6 +117,10 @@ final class Lookups {
       } else if (latest != null && latest.getSequence() > map.delivered()) {
         // The object may still answer, and it must not do so after a 404.
         candidates.addDatabases(latest.getDatabaseDeleted());
+      }
+      Entry hint = complete ? latest : hints.database(latest, name.getAccount(), name.getName());
+      if (hint != null && !hint.equals(latest)) {
+        candidates.addDatabases(hint.getDatabaseCreated());
       }
       located.addAnswers(candidates);
     }

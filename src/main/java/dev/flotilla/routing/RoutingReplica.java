@@ -7,6 +7,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.FeedSource;
+import dev.flotilla.catalog.Hints;
 import dev.flotilla.catalog.Mender;
 import dev.flotilla.catalog.Search;
 import dev.flotilla.catalog.Trimmer;
@@ -38,6 +39,9 @@ public final class RoutingReplica {
   private final Recovery recovery;
   private final Rounds rounds;
   private final Freshness freshness;
+  private final Hints hints;
+  private final ShardRounds shardRounds;
+
   private final Inspector inspector;
   private long copiedThrough;
 
@@ -49,6 +53,8 @@ public final class RoutingReplica {
     this.reader = new FeedReader(context, log);
     this.voter = new Voter(context, log, reader);
     this.rounds = new Rounds(context, log, voter, reader);
+    this.hints = new Hints(context.store(), Space.ROUTING, log);
+    this.shardRounds = new ShardRounds(context, log, voter, hints);
     this.recovery = new Recovery(context, log, rounds, voter, reader);
     this.freshness = new Freshness(context.loop(), voter, rounds);
     this.inspector = new Inspector(context, log);
@@ -62,6 +68,7 @@ public final class RoutingReplica {
     Duration phase = Duration.ofNanos(context.random().nextLong(FOLLOW_PERIOD.toNanos()));
     context.loop().repeat(phase, FOLLOW_PERIOD, freshness::tick);
     context.loop().repeat(STALL, STALL, this::reviveStalledCopy);
+    context.loop().repeat(STALL, STALL, shardRounds::dropWhatIsPassed);
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -106,14 +113,21 @@ public final class RoutingReplica {
   }
 
   private void serveEdgesAndHosts() {
-    Lookups lookups = new Lookups(context.loop(), log.map(), rounds);
+    Lookups lookups = new Lookups(context.loop(), log.map(), hints, rounds, shardRounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
-    Listings listings = new Listings(log, rounds, shards);
+    Listings listings = new Listings(log, rounds, shardRounds, shards);
     AccountViews accounts =
         new AccountViews(
-            log.map().publishedAccounts(), rounds, freshness, new Announcer(context, log));
+            log.map().publishedAccounts(),
+            hints,
+            rounds,
+            shardRounds,
+            freshness,
+            new Announcer(context, log));
+
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);
+    shardRounds.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));
     serve(RoutingCalls.ACCOUNT, (_, query) -> accounts.account(query));
     serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(accounts.accounts(query)));

@@ -3,6 +3,7 @@ package dev.flotilla.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's copy of where the shards are, which also brings news of the fleet's nodes. It is
@@ -35,6 +37,7 @@ public final class ShardDirectory implements ShardClient.Directory {
   private final SharedRun<Void> search;
   private final Map<Integer, Placement> byShard = new TreeMap<>();
   private List<Placement> inOrder = List.of();
+  private Map<Integer, Placement> hints = Map.of();
   private long version;
 
   public ShardDirectory(NodeContext context, RoutingClient routing) {
@@ -51,14 +54,14 @@ public final class ShardDirectory implements ShardClient.Directory {
 
   @Override
   public CompletableFuture<Placement> placement(int shard) {
-    Placement known = byShard.get(shard);
+    Placement known = find(shard);
     if (known != null) {
       return completedFuture(known);
     }
     return search
         .join()
         .thenApply(_ -> {
-          Placement found = byShard.get(shard);
+          Placement found = find(shard);
           if (found == null) {
             throw Code.UNAVAILABLE.because("no site within reach knows shard " + shard);
           }
@@ -101,7 +104,12 @@ public final class ShardDirectory implements ShardClient.Directory {
     return routing.call(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
   }
 
+  private @Nullable Placement find(int shard) {
+    return hints.getOrDefault(shard, byShard.get(shard));
+  }
+
   private void adopt(Placements answer) {
+    hints = Maps.uniqueIndex(answer.getHintsList(), Placement::getShard);
     if (answer.getVersion() > version) {
       version = answer.getVersion();
       answer.getNodesList().forEach(context.roster()::adopt);

@@ -1,6 +1,7 @@
 package dev.flotilla.usage;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.transport.Network;
 import java.util.function.IntFunction;
 
@@ -15,6 +16,9 @@ public final class Ledger {
    */
   public static void serve(NodeContext context, IntFunction<LedgerShard> shards) {
     Network network = context.network();
+    network.serve(
+        ShardCalls.RECALL_ACCOUNTS,
+        (_, recall) -> shards.apply(recall.getShard()).recall(recall.getAfter()));
     network.serve(
         LedgerCalls.USAGE,
         (_, query) -> shards.apply(query.getLedgerShard()).usage(query.getAccount()));

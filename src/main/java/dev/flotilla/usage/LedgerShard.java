@@ -13,8 +13,10 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Balance;
@@ -39,6 +41,11 @@ public final class LedgerShard extends Shard {
 
   /** Then the account and the data shard. The value is a {@link Total}. */
   private static final char TOTAL = 't';
+
+  /** Then a sequence number. The value is the last feed entry about an account or a live group. */
+  private static final char ENTRY = 'e';
+
+  private static final int PAGE_ENTRIES = 200;
 
   /** A relay sends a few reports a second, so this is reached only when commits stall. */
   private static final int MAX_REPORTS_IN_FLIGHT = 1_024;
@@ -89,8 +96,27 @@ public final class LedgerShard extends Shard {
         : failedFuture(replica.notLeader());
   }
 
+  /** Applied entries are published, so any member may answer. */
+  CompletableFuture<Recalled> recall(long after) {
+    Recalled.Builder page = Recalled.newBuilder().setThrough(cursor());
+    try (View.Scan scan =
+        context.store().scan(Space.STATE, entryKey(after + 1), entryKey(Long.MAX_VALUE))) {
+      while (page.getEntriesCount() < PAGE_ENTRIES && scan.next()) {
+        page.addEntries(Records.parse(Entry.parser(), scan.value()));
+      }
+    }
+    if (page.getEntriesCount() == PAGE_ENTRIES) {
+      page.setThrough(page.getEntries(PAGE_ENTRIES - 1).getSequence());
+    }
+    return completedFuture(page.build());
+  }
+
   @Override
   protected void applyEntry(long index, Entry entry, Batch batch) {
+    entry.getReplacesList().forEach(earlier -> batch.delete(Space.STATE, entryKey(earlier)));
+    if (entry.hasAccount() || entry.hasGroupCreated()) {
+      batch.put(Space.STATE, entryKey(entry.getSequence()), entry.toByteArray());
+    }
     if (entry.hasAccount()) {
       Account account = entry.getAccount();
       Balance.Builder balance = balance(account.getId()).toBuilder().clearStorageLimitBytes();
@@ -156,6 +182,10 @@ public final class LedgerShard extends Shard {
     return requireNonNullElse(
         Records.get(context.store(), Space.STATE, totalKey(total), Total.parser()),
         Total.getDefaultInstance());
+  }
+
+  private byte[] entryKey(long sequence) {
+    return key(replica.shard(), ENTRY).int64(sequence).bytes();
   }
 
   private byte[] balanceKey(long account) {
