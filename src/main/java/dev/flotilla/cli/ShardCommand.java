@@ -39,7 +39,7 @@ final class ShardCommand {
               .at("shards", Integer.toString(shard), "override")
               .post(Api.object().put("accept_data_loss", true));
       target.print(
-          answer, "Shard " + shard + " no longer waits. Follow it with `flotilla status`.");
+          answer, "Shard " + shard + " has a leader. `flotilla status` names what it has lost.");
     }
   }
 }

@@ -28,7 +28,11 @@ final class Promises {
   }
 
   static long firstTermOfNextEra(long term) {
-    return (era(term) + 1) << ERA_SHIFT;
+    return firstTermOf(era(term) + 1);
+  }
+
+  static long firstTermOf(long era) {
+    return era << ERA_SHIFT;
   }
 
   /** The node knows nothing of what it may have promised. */

@@ -2,11 +2,13 @@ package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Probe;
@@ -120,11 +122,31 @@ final class Raft {
    */
   void found(Membership founders, long now) {
     this.now = now;
-    if (log.membership().hasPosition()) {
-      return;
+    if (!log.membership().hasPosition()) {
+      begin(founders, Positions.of(1, 1), List.of());
     }
-    Position origin = Positions.of(1, 1);
+  }
+
+  /** Starts a shard again whose every copy is lost, unless this one is not. */
+  void foundAnew(Membership founders, int era, ByteString firstCommand, long now) {
+    this.now = now;
+    if (isEmpty()) {
+      long start = Promises.firstTermOf(era);
+      begin(
+          founders,
+          Positions.of(start, start),
+          List.of(LogEntry.newBuilder().setTerm(start).setCommand(firstCommand).build()));
+    }
+  }
+
+  /** Whether it has no state, and knows of nobody who has. */
+  boolean isEmpty() {
+    return condition == Condition.ABSENT && role.leader().isEmpty();
+  }
+
+  private void begin(Membership founders, Position origin, List<LogEntry> entries) {
     log.reset(origin, founders.toBuilder().setPosition(origin).build());
+    entries.forEach(log::append);
     promises.restore(node.incarnation(), origin.getTerm(), node.name(), origin);
     setCondition(Condition.SOUND);
     votesHeldUntil = now;

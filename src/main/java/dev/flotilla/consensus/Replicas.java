@@ -4,7 +4,6 @@ import static dev.flotilla.fleet.Role.HOST;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.ReplicaCalls;
@@ -21,6 +20,7 @@ import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.Overridden;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
@@ -114,13 +114,17 @@ public final class Replicas {
     }
     List<String> voters = request.getFoundersList().stream().map(Founder::getNode).toList();
     Member member = member(request.getShard());
-    member.raft.found(
+    Membership founders =
         Membership.newBuilder()
             .addAllVoters(voters)
             .addAllTarget(voters)
             .setPreferredLeader(request.getPreferredLeader())
-            .build(),
-        turns.now());
+            .build();
+    if (request.getEra() == 0) {
+      member.raft.found(founders, turns.now());
+    } else {
+      member.raft.foundAnew(founders, request.getEra(), request.getFirstCommand(), turns.now());
+    }
     member.settle();
     if (!Set.copyOf(member.members()).equals(Set.copyOf(voters))) {
       return failedFuture(
@@ -280,13 +284,17 @@ public final class Replicas {
     return member.confirmLeadership().thenApply(_ -> answer);
   }
 
-  private CompletableFuture<Empty> override(int shard) {
+  private CompletableFuture<Overridden> override(int shard) {
     Member member = members.get(shard);
     if (member != null && Recovering.tryOverride(member.raft)) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
       member.settle();
     }
-    return completedFuture(Empty.getDefaultInstance());
+    return completedFuture(
+        Overridden.newBuilder()
+            .setEmpty(member == null || member.raft.isEmpty())
+            .setIncarnation(node.incarnation())
+            .build());
   }
 
   private boolean leadsOthers() {

@@ -103,6 +103,7 @@ public final class Control {
     serve(MoveCalls.START, _ -> OPERATOR, office -> office.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, office -> office.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
+    context.network().serve(FleetCalls.REFOUND, (_, order) -> active().refounding.refound(order));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, office -> office.steward.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, office -> office.steward.nodes::remove);
     serve(

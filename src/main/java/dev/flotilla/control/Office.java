@@ -12,6 +12,7 @@ final class Office {
   final Moves moves;
   final Repairs repairs;
   final Steward steward;
+  final Refounding refounding;
   private final Term term;
   private final Sequencer sequencer;
 
@@ -32,6 +33,7 @@ final class Office {
     this.repairs = new Repairs(term, sequencer);
 
     this.steward = new Steward(term, sequencer, census, policy, pins, moves::move, succession);
+    this.refounding = new Refounding(term, sequencer);
     this.scrubber = new Scrubber(term);
   }
 

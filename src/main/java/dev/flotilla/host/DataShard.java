@@ -1,6 +1,7 @@
 package dev.flotilla.host;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
@@ -14,6 +15,7 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.ObjectPage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,26 @@ final class DataShard extends Shard implements ShardState.Listener {
     });
   }
 
+  /** Applied entries are published, so any member may answer. */
+  Recalled recall(long after) {
+    List<ObjectRecord> records =
+        state.records.stored.after(after, PAGE_OBJECTS).stream()
+            .filter(record -> !ObjectRecords.isTemplate(record))
+            .toList();
+    Recalled.Builder page =
+        Recalled.newBuilder()
+            .setThrough(
+                records.size() == PAGE_OBJECTS
+                    ? ObjectRecords.sequenceOf(records.getLast())
+                    : cursor());
+    for (ObjectRecord record : records) {
+      page.addEntriesBuilder()
+          .setSequence(ObjectRecords.sequenceOf(record))
+          .setDatabaseCreated(record.getDatabase());
+    }
+    return page.build();
+  }
+
   @Override
   public void apply(long index, ByteString command, Batch batch) {
     if (CommitEntry.isOne(command)) {
@@ -100,6 +122,14 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   protected void applyEntry(long index, Entry entry, Batch batch) {
+    Route joining = Changes.joining(entry);
+    if (joining != null && entry.getSequence() <= state.summary().getLostThrough()) {
+      state.markLost(
+          index,
+          Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build(),
+          batch);
+      return;
+    }
     switch (entry.getChangeCase()) {
       case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
       case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);
@@ -141,7 +171,11 @@ final class DataShard extends Shard implements ShardState.Listener {
     leadership = new Leadership(services, this);
     leadership.inherit(bequest);
     bequest = Bequest.getDefaultInstance();
-    state.totals.forEach(leadership.totals::report);
+    reportTotals();
+  }
+
+  void reportTotals() {
+    state.totals.forEach(leadership().totals::report);
   }
 
   @Override

@@ -143,6 +143,11 @@ public final class Host {
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
     network.serve(
+        ShardCalls.RECALL_DATABASES,
+        (_, recall) ->
+            completedFuture(shard(recall.getShard(), DataShard.class).recall(recall.getAfter())));
+    network.listen(FleetCalls.RECOUNT, (_, _) -> recount());
+    network.serve(
         ShardCalls.LIST_OBJECTS,
         (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
     network.serve(ShardCalls.QUERY, (_, query) -> query(query));
@@ -218,6 +223,14 @@ public final class Host {
       }
     }
     return loads;
+  }
+
+  private void recount() {
+    for (Shard shard : shards.values()) {
+      if (shard instanceof DataShard data && data.replica().isLeading()) {
+        data.reportTotals();
+      }
+    }
   }
 
   private void rebuild(int shard) {

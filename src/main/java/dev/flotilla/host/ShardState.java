@@ -167,6 +167,7 @@ final class ShardState {
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
       case DEPART -> moves.depart(index, command.getDepart(), batch);
       case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
+      case LOST_THROUGH -> sums.setLostThrough(command.getLostThrough());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }

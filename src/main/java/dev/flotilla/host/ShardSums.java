@@ -48,6 +48,11 @@ final class ShardSums {
     changed = true;
   }
 
+  void setLostThrough(long sequence) {
+    sums.setLostThrough(sequence);
+    changed = true;
+  }
+
   void addUnborn(Database database) {
     sums.addUnborn(database);
     changed = true;

@@ -7,6 +7,7 @@ import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.placer.RollCall;
 import dev.flotilla.wire.placer.SiteSummary;
+import dev.flotilla.wire.raft.OverrideSafety;
 
 /** The calls that keep track of the fleet's nodes. */
 public final class FleetCalls {
@@ -25,6 +26,17 @@ public final class FleetCalls {
   /** The member that is called takes these streams up, if it becomes the leader in a moment. */
   public static final Method<Bequest, Empty> BEQUEATH =
       new Method<>(391, "host.bequeath", Lane.REQUEST, Bequest.parser(), Empty.parser());
+
+  /**
+   * The sequencer founds a shard anew. {@code CONFLICT} unless every member says that it has no
+   * copy.
+   */
+  public static final Method<OverrideSafety, Empty> REFOUND =
+      new Method<>(142, "control.refound", Lane.REQUEST, OverrideSafety.parser(), Empty.parser());
+
+  /** One-way, to hosts: a ledger shard has lost its totals, so send them all again. */
+  public static final Method<Empty, Empty> RECOUNT =
+      new Method<>(395, "host.recount", Lane.REQUEST, Empty.parser(), Empty.parser());
 
   private FleetCalls() {}
 }

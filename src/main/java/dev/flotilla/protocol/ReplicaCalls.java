@@ -1,10 +1,10 @@
 package dev.flotilla.protocol;
 
-import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
+import dev.flotilla.wire.raft.Overridden;
 import dev.flotilla.wire.raft.OverrideSafety;
 
 /** What the placer and the operator can ask of a shard's Raft group. */
@@ -22,8 +22,9 @@ public final class ReplicaCalls {
    * hold is lost, even if it was acknowledged. Send it to all members at once. One that has a
    * leader does nothing.
    */
-  public static final Method<OverrideSafety, Empty> OVERRIDE =
-      new Method<>(501, "replica.override", Lane.REQUEST, OverrideSafety.parser(), Empty.parser());
+  public static final Method<OverrideSafety, Overridden> OVERRIDE =
+      new Method<>(
+          501, "replica.override", Lane.REQUEST, OverrideSafety.parser(), Overridden.parser());
 
   private ReplicaCalls() {}
 }

@@ -129,10 +129,14 @@ public final class LedgerShard extends Shard {
 
   @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
+    Report report = Records.parse(Report.parser(), command);
+    if (report.getAnew()) {
+      overLimit.startAnew(index, batch);
+    }
     // The store does not show this batch yet, so its own changes are tracked here.
     Map<Source, Total> totals = new LinkedHashMap<>();
     Map<Long, Balance.Builder> balances = new LinkedHashMap<>();
-    for (Total total : Records.parse(Report.parser(), command).getTotalsList()) {
+    for (Total total : report.getTotalsList()) {
       Total counted = totals.computeIfAbsent(Source.of(total), _ -> counted(total));
       if (total.getVersion() > counted.getVersion()) {
         totals.put(Source.of(total), total);

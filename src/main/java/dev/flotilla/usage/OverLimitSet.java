@@ -47,6 +47,12 @@ final class OverLimitSet {
     }
   }
 
+  /** Makes every copy take the whole set again. */
+  void startAnew(long index, Batch batch) {
+    set.reset(index, List.of());
+    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(index));
+  }
+
   QuotaUpdate since(long version) {
     return set.since(version);
   }

@@ -1,5 +1,7 @@
 package dev.flotilla.edge.manage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.Empty;
 import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
@@ -10,14 +12,18 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.Overridden;
 import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
+import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.status.Suspect;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -96,7 +102,8 @@ public final class Fleet {
 
   /**
    * Lets a leaderless shard go on from the best copy in reach, at the risk of acknowledged writes.
-   * Gives the members that took the order.
+   * If no member has one, the shard is founded anew. Gives the members that took the order, once
+   * the shard has a leader.
    */
   public CompletableFuture<List<String>> override(int shard) {
     return placements()
@@ -134,13 +141,48 @@ public final class Fleet {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
     return rollCall
         .ask(shard.getMembersList(), ReplicaCalls.OVERRIDE, order, TIMEOUT)
-        .thenApply(answers -> {
+        .thenCompose(answers -> {
+          List<String> absent =
+              shard.getMembersList().stream()
+                  .filter(member -> !answers.containsKey(member))
+                  .toList();
           if (answers.isEmpty()) {
             throw Code.OUTCOME_UNKNOWN.because(
                 "no member of shard " + shard.getShard() + " answered");
           }
-          return List.copyOf(answers.keySet());
+          boolean noCopy = answers.values().stream().allMatch(Overridden::getEmpty);
+          if (noCopy && !absent.isEmpty()) {
+            throw stillStuck(shard.getShard(), absent);
+          }
+          CompletableFuture<?> ordered =
+              noCopy ? sequencer.call(FleetCalls.REFOUND, order) : completedFuture(null);
+          return ordered
+              .thenCompose(_ -> awaitLeader(shard.getShard(), absent))
+              .thenApply(_ -> List.copyOf(answers.keySet()));
         });
+  }
+
+  /** It looks twice, since an override and the election after it can outlast one search. */
+  private CompletableFuture<?> awaitLeader(int shard, List<String> absent) {
+    Follow nothing = Follow.newBuilder().setShard(shard).build();
+    return reads
+        .fromShard(shard, ShardCalls.FOLLOW, nothing)
+        .exceptionallyCompose(_ -> reads.fromShard(shard, ShardCalls.FOLLOW, nothing))
+        .exceptionally(_ -> {
+          throw stillStuck(shard, absent);
+        });
+  }
+
+  private static Failure stillStuck(int shard, List<String> absent) {
+    return Code.CONFLICT.because(
+        "shard "
+            + shard
+            + " still has no leader; "
+            + (absent.isEmpty()
+                ? "the status says what it waits for"
+                : "start "
+                    + String.join(" and ", absent)
+                    + ", with an empty folder if need be, and repeat the override"));
   }
 
   private CompletableFuture<List<Placement>> placements() {
