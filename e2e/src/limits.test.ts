@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { Cluster } from "./support/cluster.js";
-import { isWaiting, sleep, times } from "./support/wait.js";
+import { ok } from "./support/http.js";
+import { eventually, isWaiting, sleep, times } from "./support/wait.js";
 
 // The limits whose defaults take too long to reach, on the smallest cluster.
 const limits = [
@@ -10,6 +11,7 @@ const limits = [
   "idle_stream_millis=5000",
   "database_bytes=3000000",
   "transaction_bytes=2500000",
+  "history_bytes=4000000",
 ];
 const cluster = await Cluster.start("limits", [
   ...["--sites", "1", "--object-memory", "2000000"],
@@ -37,6 +39,27 @@ describe("an operator's limits", () => {
       .failure(`${ENDLESS} SELECT quick_check FROM n, pragma_quick_check(1 + i % 2)
                 WHERE quick_check != 'ok' LIMIT 1`);
     assert.match(message, /out of time/);
+  });
+
+  it("cut a history that is too large from its oldest end, and say so", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE doc AS SELECT 0 AS body");
+    const historyFrom = async (): Promise<string> => {
+      const path = `/databases/${database.name}`;
+      const reply = await database.account.call<{ database: { history_from: string } }>(path);
+      return ok(reply).database.history_from;
+    };
+    const born = await historyFrom();
+    for (let i = 0; i < 40; i++) {
+      await database.column("UPDATE doc SET body = randomblob(500000)");
+    }
+
+    await eventually(async () => {
+      const { writes, history_bytes } = await database.account.usage();
+      assert.equal(writes, 41);
+      assert.ok(history_bytes > 2_000_000 && history_bytes < 6_100_000, String(history_bytes));
+    });
+    assert.ok((await historyFrom()) > born);
+    assert.deepEqual(await database.column("SELECT length(body) FROM doc"), [500000]);
   });
 
   it("roll back an idle transaction, whose later statements never run", async () => {

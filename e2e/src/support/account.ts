@@ -11,6 +11,7 @@ export interface Usage {
   rows_written: number;
   rows_read: number;
   storage_bytes: number;
+  history_bytes: number;
   databases: number;
 }
 

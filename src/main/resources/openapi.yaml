@@ -1464,12 +1464,13 @@ components:
           description: Null at the end. A page may be short, or empty, before that.
     Usage:
       type: object
-      required: [writes, rows_written, rows_read, storage_bytes, databases]
+      required: [writes, rows_written, rows_read, storage_bytes, history_bytes, databases]
       properties:
         writes: { type: integer }
         rows_written: { type: integer }
         rows_read: { type: integer }
         storage_bytes: { type: integer }
+        history_bytes: { type: integer, description: "Kept for branches from the past. No part of storage_bytes." }
         databases: { type: integer }
     Group:
       type: object
@@ -1687,6 +1688,7 @@ components:
         - leader
         - databases
         - bytes
+        - history_bytes
         - requests_per_second
         - replicas
       properties:
@@ -1697,6 +1699,7 @@ components:
         leader: { type: [string, "null"] }
         databases: { type: integer }
         bytes: { type: integer }
+        history_bytes: { type: integer }
         requests_per_second: { type: number }
         replicas:
           type: array

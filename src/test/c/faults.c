@@ -15,6 +15,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
@@ -25,6 +26,7 @@ struct switches {
   int64_t sync_delay_millis;
   int64_t sync_fails;
   int64_t disk_full;
+  int64_t free_mebibytes;
 };
 
 static const struct switches all_off;
@@ -94,3 +96,15 @@ ssize_t write(int fd, const void *bytes, size_t count) {
   errno = ENOSPC;
   return -1;
 }
+
+// A disk that is nearly full says so, and still takes what is written.
+int statvfs(const char *path, struct statvfs *system) {
+  REAL(statvfs);
+  int result = real(path, system);
+  if (result == 0 && switches->free_mebibytes && strncmp(path, disk, strlen(disk)) == 0) {
+    system->f_bfree = system->f_bavail = (switches->free_mebibytes << 20) / system->f_frsize;
+  }
+  return result;
+}
+
+int statvfs64(const char *path, struct statvfs64 *system) __attribute__((alias("statvfs")));

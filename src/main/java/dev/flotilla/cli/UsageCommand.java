@@ -28,6 +28,7 @@ final class UsageCommand implements Callable<Integer> {
     }
     table
         .row("Storage", Sizes.format(usage.path("storage_bytes").asLong()))
+        .row("History", Sizes.format(usage.path("history_bytes").asLong()))
         .row("Writes", count(usage, "writes"))
         .row("Rows written", count(usage, "rows_written"))
         .row("Rows read", count(usage, "rows_read"));

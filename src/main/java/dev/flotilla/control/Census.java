@@ -61,6 +61,12 @@ final class Census {
     return hasBeen(host, /* present= */ true, policy.patience());
   }
 
+  /** Whether it answers, and has the room to take another replica. */
+  boolean hasRoom(String host) {
+    HostSummary summary = summaries.get(host);
+    return summary != null && !summary.getShortOfDisk();
+  }
+
   boolean isLost(String host) {
     return hasBeen(host, /* present= */ false, policy.lostAfter());
   }

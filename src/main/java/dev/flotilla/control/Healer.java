@@ -185,7 +185,7 @@ final class Healer {
       Spread spread = new Spread();
       placements.forEach(placement -> spread.add(members(placement), weight(placement)));
       topology.active(Role.HOST).stream()
-          .filter(host -> candidate.test(host.name()))
+          .filter(host -> candidate.test(host.name()) && census.hasRoom(host.name()))
           .forEach(spread::offer);
       return spread;
     }

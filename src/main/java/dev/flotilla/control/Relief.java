@@ -147,8 +147,10 @@ final class Relief {
   private boolean move(DatabaseLoad database, ShardLoad source, Stream<ShardLoad> targets) {
     ShardLoad target =
         targets
-            .filter(
-                it -> isSettled(it) && it.getBytes() + database.getBytes() <= policy.fullBytes())
+            .filter(it ->
+                isSettled(it)
+                    && !it.getShortOfDisk()
+                    && it.getBytes() + database.getBytes() <= policy.fullBytes())
             .min(comparingLong(ShardLoad::getBytes))
             .orElse(null);
     if (target == null || unsettledUntil.size() >= 2 * MAX_MOVES) {

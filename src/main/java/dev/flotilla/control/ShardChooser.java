@@ -61,6 +61,9 @@ final class ShardChooser {
             "the source has not been copied to " + pinned + " yet",
             Integer.toString(at(pinned)));
       }
+      if (census.load(shard).getOutOfDisk()) {
+        throw Code.UNAVAILABLE.because("a disk of the source's shard is nearly full");
+      }
       return shard;
     }
     return pinned.isEmpty() ? near(create.getNearSite()) : at(pinned);
@@ -90,8 +93,11 @@ final class ShardChooser {
   private int choose(List<List<Integer>> tiers, String otherwise) {
     List<IntPredicate> standards =
         List.of(
-            shard -> !courier.isSlow(shard) && census.bytes(shard) < policy.fullBytes(),
-            shard -> !courier.isStuck(shard));
+            shard ->
+                !courier.isSlow(shard)
+                    && census.bytes(shard) < policy.fullBytes()
+                    && !census.load(shard).getShortOfDisk(),
+            shard -> !courier.isStuck(shard) && !census.load(shard).getOutOfDisk());
     for (IntPredicate usable : standards) {
       for (List<Integer> tier : tiers) {
         OptionalInt one = any(tier, usable);
@@ -100,7 +106,9 @@ final class ShardChooser {
         }
       }
     }
-    throw Code.UNAVAILABLE.because(otherwise);
+    boolean full =
+        tiers.stream().flatMap(List::stream).anyMatch(it -> census.load(it).getOutOfDisk());
+    throw Code.UNAVAILABLE.because(full ? "the hosts' disks are nearly full" : otherwise);
   }
 
   /** The lighter of two at random, since the lightest of all would get every create of a burst. */

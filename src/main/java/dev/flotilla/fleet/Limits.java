@@ -7,6 +7,8 @@ package dev.flotilla.fleet;
  * @param requestMillis one request's running time
  * @param transactionBytes the pages that one transaction changes
  * @param queryMemoryBytes what SQLite may allocate for one stream
+ * @param historyBytes the history that an account may keep in one shard, beyond four times its
+ *     storage there
  */
 public record Limits(
     int statementBytes,
@@ -20,7 +22,8 @@ public record Limits(
     long idleStreamMillis,
     long transactionBytes,
     long databaseBytes,
-    long queryMemoryBytes) {
+    long queryMemoryBytes,
+    long historyBytes) {
 
   private static final int MIB = 1 << 20;
 
@@ -37,5 +40,6 @@ public record Limits(
           /* idleStreamMillis= */ 300_000,
           /* transactionBytes= */ 256L * MIB,
           /* databaseBytes= */ 10_240L * MIB,
-          /* queryMemoryBytes= */ 512L * MIB);
+          /* queryMemoryBytes= */ 512L * MIB,
+          /* historyBytes= */ 256L * MIB);
 }

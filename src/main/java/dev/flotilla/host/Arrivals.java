@@ -150,6 +150,11 @@ final class Arrivals {
       if (!isCurrent()) {
         return;
       }
+      // The source cannot have frozen during the first round, so no query waits for this.
+      if (!progress.hasAfter() && leadership.restrictions.isShortOfDisk()) {
+        pullLater("the shard that it would move to is short of disk");
+        return;
+      }
       Pull pull =
           Pull.newBuilder()
               .setSource(source)

@@ -53,7 +53,11 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   /** For the placer. Only the leader knows it. */
   ShardLoad load() {
-    return leadership().load.load();
+    Restrictions restrictions = leadership().restrictions;
+    return leadership().load.load().toBuilder()
+        .setShortOfDisk(restrictions.isShortOfDisk())
+        .setOutOfDisk(restrictions.isOutOfDisk())
+        .build();
   }
 
   /** Keeps the leader's idle streams for the moment that it takes to hand over. */
@@ -107,6 +111,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public void apply(long index, ByteString command, Batch batch) {
+    services.disks().onApplied(command.size());
     if (CommitEntry.isOne(command)) {
       state.commit(index, new CommitEntry(command), batch);
     } else {

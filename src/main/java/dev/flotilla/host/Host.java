@@ -27,7 +27,7 @@ import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
@@ -35,7 +35,6 @@ import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -80,6 +79,8 @@ public final class Host {
             quotas,
             meter,
             new Retention(context.loop(), routing),
+            new HistoryClock(context),
+            new DiskWatch(context, this::dataShards),
             new Quarantine(context),
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
@@ -90,6 +91,8 @@ public final class Host {
   public void start() {
     services.quarantine().start();
     replicas.start();
+    services.historyClock().start();
+    services.disks().start();
     serve(context.network());
     Ledger.serve(context, number -> shard(number, LedgerShard.class));
     heartbeats.start();
@@ -103,6 +106,7 @@ public final class Host {
   public void describe(NodeStatus.Builder status) {
     replicas.describe(status);
     services.quarantine().describe(status);
+    services.disks().describe(status);
     for (ReplicaStatus.Builder replica : status.getReplicasBuilderList()) {
       Shard shard = shards.get(replica.getShard());
       if (shard != null) {
@@ -110,6 +114,7 @@ public final class Host {
       }
       if (shard instanceof DataShard data) {
         replica.setDatabases(data.state.summary().getDatabases());
+        replica.setHistoryBytes(data.state.summary().getHistoryBytes());
         replica.setBytes(data.state.summary().getBytes());
         if (data.replica().isLeading()) {
           long lost = data.state.summary().getLost();
@@ -131,7 +136,7 @@ public final class Host {
   }
 
   private void serve(Network network) {
-    RollCalls.serve(context, this::loads);
+    RollCalls.serve(context, this::summary);
     network.serve(
         FleetCalls.BEQUEATH,
         (_, bequest) -> {
@@ -215,14 +220,22 @@ public final class Host {
         });
   }
 
-  private List<ShardLoad> loads() {
-    List<ShardLoad> loads = new ArrayList<>();
-    for (Shard shard : shards.values()) {
-      if (shard instanceof DataShard data && data.replica().isLeading()) {
-        loads.add(data.load());
-      }
-    }
-    return loads;
+  private HostSummary summary() {
+    return HostSummary.newBuilder()
+        .setShortOfDisk(services.disks().isShort())
+        .addAllShards(
+            dataShards().stream()
+                .filter(it -> it.replica().isLeading())
+                .map(DataShard::load)
+                .toList())
+        .build();
+  }
+
+  private List<DataShard> dataShards() {
+    return shards.values().stream()
+        .filter(DataShard.class::isInstance)
+        .map(DataShard.class::cast)
+        .toList();
   }
 
   private void recount() {
@@ -240,6 +253,8 @@ public final class Host {
   private void tick() {
     phase = (phase + 1) % PHASES;
     if (phase == 0) {
+      services.disks().tick();
+      services.historyClock().tick();
       replicas.askAround(services.shards().directory().known());
     }
     for (Shard shard : shards.values()) {

@@ -69,7 +69,7 @@ final class Leadership implements Home {
   Leadership(Services services, DataShard shard) {
     this.services = services;
     this.shard = shard;
-    this.restrictions = new Restrictions(services.quotas());
+    this.restrictions = new Restrictions(services, shard.replica());
     this.snapshots = new Snapshots(services.context(), shard, this);
     this.templates = new Templates(services, shard, this);
     this.repeats = new Repeats(services.context().loop(), shard, this);
@@ -80,7 +80,7 @@ final class Leadership implements Home {
     this.farewell = new Farewell(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context().loop(), shard.state);
     this.reclaimer = new Reclaimer(services, shard, this);
-    this.totals = new TotalReports(services.context().loop(), services.meter());
+    this.totals = new TotalReports(services.context().loop(), services.meter(), reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 
@@ -158,6 +158,7 @@ final class Leadership implements Home {
   /** Does the leader's periodic work. */
   void tick() {
     reads.flush();
+    restrictions.tick();
     reclaimer.tick();
     snapshots.tick();
     templates.tick();

@@ -14,6 +14,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Departure.Stage;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,11 @@ final class ObjectRecords {
 
   void markChanged(ObjectState object) {
     cache.markChanged(object);
+  }
+
+  /** The records that the store does not have as they are. */
+  Stream<ObjectRecord> changed() {
+    return cache.changed().map(ObjectState::toRecord);
   }
 
   void checkpoint(Batch batch) {

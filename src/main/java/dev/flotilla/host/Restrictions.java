@@ -1,13 +1,32 @@
 package dev.flotilla.host;
 
+import dev.flotilla.consensus.Replica;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.session.Restriction.Kind;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.placer.DiskReport.Pressure;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a shard's databases may grow, or be written at all. Thread-safe. */
+/** Decides whether a shard's databases may grow, or be written at all. Any thread may ask. */
 final class Restrictions {
+  private static final Restriction DISK_CRITICAL =
+      new Restriction(
+          Kind.ONLY_DELETES,
+          "a disk that holds the database is almost full, so it takes only reads and deletes "
+              + "until there is room again");
+  private static final Restriction DISK_IN_RESERVE =
+      new Restriction(
+          Kind.NO_GROWTH,
+          "a disk that holds the database is nearly full, so it cannot grow until there is room "
+              + "again");
+  private static final Restriction HISTORY_HELD =
+      new Restriction(
+          Kind.ONLY_DELETES,
+          "the account's history is far over its bound, and an open transaction, an export or a "
+              + "move still needs it; writes resume when that ends");
   private static final Restriction OVER_LIMIT =
       new Restriction(
           Kind.NO_GROWTH,
@@ -15,14 +34,31 @@ final class Restrictions {
               + "delete some data or raise the limit");
 
   private final Quotas quotas;
+  private final DiskWatch disks;
+  private final Replica replica;
+  private volatile List<String> members;
+  private volatile Set<Long> holdingHistory = Set.of();
 
-  Restrictions(Quotas quotas) {
-    this.quotas = quotas;
+  Restrictions(Services services, Replica replica) {
+    this.quotas = services.quotas();
+    this.disks = services.disks();
+    this.replica = replica;
+    this.members = replica.members();
   }
 
   /** The strictest that holds for the account's databases, or null. */
   @Nullable Restriction on(long account) {
-    return quotas.isOverLimit(account) ? OVER_LIMIT : null;
+    Pressure pressure = disks.among(members);
+    if (pressure == Pressure.CRITICAL) {
+      return DISK_CRITICAL;
+    }
+    if (!holdingHistory.isEmpty() && holdingHistory.contains(account)) {
+      return HISTORY_HELD;
+    }
+    if (quotas.isOverLimit(account)) {
+      return OVER_LIMIT;
+    }
+    return pressure == Pressure.IN_RESERVE ? DISK_IN_RESERVE : null;
   }
 
   /** Throws if the account's databases may not grow. */
@@ -31,5 +67,22 @@ final class Restrictions {
     if (restriction != null) {
       throw Code.BLOCKED.because(restriction.reason());
     }
+  }
+
+  /** Whether a replica is too short of room for what could as well go to another shard. */
+  boolean isShortOfDisk() {
+    return disks.among(members) != Pressure.NONE;
+  }
+
+  boolean isOutOfDisk() {
+    return disks.among(members).compareTo(Pressure.IN_RESERVE) >= 0;
+  }
+
+  void setHoldingHistory(Set<Long> accounts) {
+    holdingHistory = Set.copyOf(accounts);
+  }
+
+  void tick() {
+    members = replica.members();
   }
 }

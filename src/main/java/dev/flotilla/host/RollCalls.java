@@ -17,16 +17,16 @@ public final class RollCalls {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeContext context;
-  private final Supplier<List<ShardLoad>> led;
+  private final Supplier<HostSummary> summary;
 
-  private RollCalls(NodeContext context, Supplier<List<ShardLoad>> led) {
+  private RollCalls(NodeContext context, Supplier<HostSummary> summary) {
     this.context = context;
-    this.led = led;
+    this.summary = summary;
   }
 
-  /** {@code led} gives the loads of the data shards that this host leads. */
-  public static void serve(NodeContext context, Supplier<List<ShardLoad>> led) {
-    RollCalls calls = new RollCalls(context, led);
+  /** {@code summary} gives this host's disk, and the loads of the data shards that it leads. */
+  public static void serve(NodeContext context, Supplier<HostSummary> summary) {
+    RollCalls calls = new RollCalls(context, summary);
     context.network().serve(FleetCalls.ROLL_CALL, (_, call) -> calls.answer(call));
   }
 
@@ -47,7 +47,7 @@ public final class RollCalls {
         HostSummary.newBuilder()
             .setHost(context.name())
             .setIncarnation(context.store().incarnation())
-            .addAllShards(led.get());
+            .mergeFrom(summary.get());
     long requests = host.getShardsList().stream().mapToLong(ShardLoad::getRequestsPerSecond).sum();
     for (ShardLoad.Builder shard : host.getShardsBuilderList()) {
       if (requests < call.getHotRequestsPerSecond()) {

@@ -23,6 +23,8 @@ record Services(
     Quotas quotas,
     Meter meter,
     Retention retention,
+    HistoryClock historyClock,
+    DiskWatch disks,
     Quarantine quarantine,
     IntSupplier cachedRecords,
     IntConsumer rebuild) {}

@@ -61,6 +61,9 @@ final class Templates {
       if (copies.size() >= MAX_COPIES) {
         throw Code.OVERLOADED.because("the shard holds " + MAX_COPIES + " templates");
       }
+      if (leadership.restrictions.isShortOfDisk()) {
+        throw Code.OVERLOADED.because("the shard is short of disk");
+      }
       copy = start(snapshot);
     }
     long layer = copy.layer();

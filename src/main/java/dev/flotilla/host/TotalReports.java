@@ -7,15 +7,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gives a leader's changed totals to the meter, once for all the commits of a moment. */
+/**
+ * Gives a leader's changed totals to those who watch them, once for all the commits of a moment.
+ */
 final class TotalReports {
   private static final Duration DELAY = Duration.ofMillis(100);
 
   private final Loop loop;
   private final Meter meter;
+  private final Reclaimer reclaimer;
   private final List<Totals.Running> changed = new ArrayList<>();
 
-  TotalReports(Loop loop, Meter meter) {
+  TotalReports(Loop loop, Meter meter, Reclaimer reclaimer) {
+    this.reclaimer = reclaimer;
     this.loop = loop;
     this.meter = meter;
   }
@@ -32,6 +36,7 @@ final class TotalReports {
 
   void report(Total total) {
     meter.record(total);
+    reclaimer.onTotal(total);
   }
 
   /** Totals are committed, so this may outlive the term. */

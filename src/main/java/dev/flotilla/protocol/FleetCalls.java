@@ -5,6 +5,8 @@ import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.placer.ClockReading;
+import dev.flotilla.wire.placer.DiskReport;
 import dev.flotilla.wire.placer.RollCall;
 import dev.flotilla.wire.placer.SiteSummary;
 import dev.flotilla.wire.raft.OverrideSafety;
@@ -37,6 +39,14 @@ public final class FleetCalls {
   /** One-way, to hosts: a ledger shard has lost its totals, so send them all again. */
   public static final Method<Empty, Empty> RECOUNT =
       new Method<>(395, "host.recount", Lane.REQUEST, Empty.parser(), Empty.parser());
+
+  /** One-way, from a host whose disk is short of room, or has just stopped being so. */
+  public static final Method<DiskReport, Empty> DISK =
+      new Method<>(395, "host.disk", Lane.REQUEST, DiskReport.parser(), Empty.parser());
+
+  /** The time by which the host would let history expire. */
+  public static final Method<Empty, ClockReading> CLOCK =
+      new Method<>(396, "host.clock", Lane.REQUEST, Empty.parser(), ClockReading.parser());
 
   private FleetCalls() {}
 }

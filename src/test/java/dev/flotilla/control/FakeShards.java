@@ -24,6 +24,7 @@ import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.routing.Heartbeat;
@@ -85,7 +86,8 @@ final class FakeShards {
 
   void serve(NodeContext context) {
     Network network = context.network();
-    RollCalls.serve(context, () -> loads(context.name()));
+    RollCalls.serve(
+        context, () -> HostSummary.newBuilder().addAllShards(loads(context.name())).build());
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,

@@ -12,6 +12,7 @@ import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.move.DatabaseLoad;
 import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.placer.HostSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,7 +51,9 @@ class ReliefTest {
     List<Node> hosts = world.topology().with(Role.HOST);
     for (Node host : hosts) {
       int first = 2 * hosts.indexOf(host);
-      RollCalls.serve(world.context(host.name()), () -> List.of(load(first), load(first + 1)));
+      RollCalls.serve(
+          world.context(host.name()),
+          () -> HostSummary.newBuilder().addShards(load(first)).addShards(load(first + 1)).build());
     }
     Term term = new Term(world.context("central-a"), null, null, null, 1);
     Census census = new Census(term, POLICY);

@@ -100,6 +100,21 @@ final class DiskFaults {
         });
   }
 
+  /** Replicas hold the same bytes, so their disks fill together. No node may stop for it. */
+  static void nearlyFillAll(Stage stage) throws IOException, InterruptedException {
+    List<Machine> hosts = stage.fleet().machines(DiskFaults::isHost);
+    stage.window(
+        "nearly fill the disks of " + hosts,
+        Scope.ROOM,
+        () -> {
+          for (int mebibytes : new int[] {1_500, 200}) {
+            set(hosts, Switch.FREE_MEBIBYTES, mebibytes);
+            stage.linger(3, 6);
+          }
+          set(hosts, Switch.FREE_MEBIBYTES, 0);
+        });
+  }
+
   static void wipe(Stage stage) throws IOException, InterruptedException {
     Machine machine = stage.any(stage.fleet().machines());
     healing(

@@ -31,6 +31,7 @@ enum Kind {
   SLOW_DISK(DiskFaults::slow),
   FAILED_SYNC(DiskFaults::failSync),
   FULL_DISK(DiskFaults::fill),
+  NEARLY_FULL_DISKS(DiskFaults::nearlyFillAll),
   CORRUPT_LOG(stage -> DiskFaults.corrupt(stage, ".log")),
   CORRUPT_TABLES(stage -> DiskFaults.corrupt(stage, ".sst")),
   EMPTY_DISK(DiskFaults::wipe),

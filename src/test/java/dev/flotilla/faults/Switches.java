@@ -16,7 +16,8 @@ record Switches(Path file) {
     CLOCK_OFFSET_SECONDS,
     SYNC_DELAY_MILLIS,
     SYNC_FAILS,
-    DISK_FULL
+    DISK_FULL,
+    FREE_MEBIBYTES
   }
 
   static Switches allOff(Path file) throws IOException {

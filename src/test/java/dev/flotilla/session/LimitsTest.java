@@ -20,8 +20,19 @@ class LimitsTest extends SessionFixture {
   private static final int MIB = 1 << 20;
   private static final Limits SMALL =
       new Limits(
-          MIB, 16 * MIB, 8 * MIB, MIB, 32_766, 2000, 30_000, 10_000, 300_000, 8 * MIB, 12 * MIB,
-          32 * MIB);
+          MIB,
+          16 * MIB,
+          8 * MIB,
+          MIB,
+          32_766,
+          2000,
+          30_000,
+          10_000,
+          300_000,
+          8 * MIB,
+          12 * MIB,
+          32 * MIB,
+          Limits.DEFAULT.historyBytes());
 
   private static String repeat(int count, String separator, IntFunction<String> part) {
     return IntStream.rangeClosed(1, count).mapToObj(part).collect(Collectors.joining(separator));

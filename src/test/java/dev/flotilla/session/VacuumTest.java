@@ -10,7 +10,21 @@ class VacuumTest extends SessionFixture {
 
   @Test
   void theLimitOnATransactionBoundsWhatIsLeftAndNotTheFile() {
-    limits = new Limits(MIB, MIB, MIB, MIB, 100, 100, 30_000, 1, 1, 8 * MIB, 100 * MIB, 100 * MIB);
+    limits =
+        new Limits(
+            MIB,
+            MIB,
+            MIB,
+            MIB,
+            100,
+            100,
+            30_000,
+            1,
+            1,
+            8 * MIB,
+            100 * MIB,
+            100 * MIB,
+            Limits.DEFAULT.historyBytes());
     Client client = connect("CREATE TABLE t (a)");
     for (int round = 0; round < 5; round++) {
       client.run(NUMBERS.formatted(60) + "INSERT INTO t SELECT randomblob(100000) FROM n");

@@ -35,7 +35,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConversionTest {
   private static final int KIB = 1 << 10;
   private static final Limits SMALL =
-      new Limits(KIB, KIB, 20 * KIB, KIB, 100, 100, 30_000, 1, 1, KIB, 4096 * KIB, 65_536 * KIB);
+      new Limits(
+          KIB,
+          KIB,
+          20 * KIB,
+          KIB,
+          100,
+          100,
+          30_000,
+          1,
+          1,
+          KIB,
+          4096 * KIB,
+          65_536 * KIB,
+          Limits.DEFAULT.historyBytes());
 
   private static final String AWKWARD =
       """

@@ -15,6 +15,8 @@ public record Fault(
   public enum Scope {
     /** Wall clocks. It excuses only the point that a restore starts from. */
     CLOCK,
+    /** The room on the hosts' disks. It excuses refused writes and creates, but no failed read. */
+    ROOM,
     /** Control nodes, the central store or the links to them. It excuses management calls. */
     CENTRE,
     /** Edges, routing replicas, hosts or the links between them. */

@@ -162,6 +162,11 @@ final class ErrorRules {
               || operation instanceof SettingProbe
               || (operation instanceof Create create && limited.contains(create.name().account()));
       for (Exchange exchange : operation.exchanges()) {
+        if (exchange.blocked()
+            && !evidence.timeline().disksHadRoom(exchange)
+            && !onlyReads(operation)) {
+          continue;
+        }
         boolean known =
             switch (exchange.status()) {
               case Reply.NOT_SENT, Reply.LOST, 429, 503, 504 -> true;
@@ -230,5 +235,11 @@ final class ErrorRules {
       case UsageReading reading -> !reading.id().isEmpty();
       default -> true;
     };
+  }
+
+  private static boolean onlyReads(Operation operation) {
+    return operation instanceof Lookup
+        || operation instanceof Audit
+        || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
   }
 }

@@ -26,7 +26,8 @@ final class LimitRules {
       for (LimitProbe probe : probes) {
         if (probe.action() == Action.GROW || probe.action() == Action.GROW_BY_DELETE) {
           judgeGrowth(probe.exchange(), over, evidence.timeline(), verdict);
-        } else if (probe.action() != Action.FILL) {
+        } else if (probe.action() != Action.FILL
+            && evidence.timeline().disksHadRoom(probe.exchange())) {
           verdict.expect(!probe.exchange().blocked(), "refused, though it adds nothing: %s", probe);
         }
       }
@@ -64,7 +65,7 @@ final class LimitRules {
     }
     if (period.getValue()) {
       verdict.expect(!growth.ok(), "grew more than 5 s after going over the limit: %s", growth);
-    } else {
+    } else if (timeline.disksHadRoom(growth)) {
       verdict.expect(!growth.blocked(), "refused, though 5 s under the limit: %s", growth);
     }
   }

@@ -45,7 +45,9 @@ final class LivenessRules {
     Timeline timeline = evidence.timeline();
     for (Operation operation : evidence.all(Operation.class)) {
       for (Exchange exchange : operation.exchanges()) {
-        if (timeline.sitesWell(exchange) && timeline.centreWell(exchange)) {
+        if (timeline.sitesWell(exchange)
+            && timeline.centreWell(exchange)
+            && (timeline.disksHadRoom(exchange) || !needsRoom(operation))) {
           verdict.expect(
               served(operation, exchange, evidence), "with nothing broken: %s", operation);
         }
@@ -99,6 +101,11 @@ final class LivenessRules {
         verdict.expect(call.exchange().micros() <= MANAGEMENT_DEADLINE, "over 3 s: %s", call);
       }
     }
+  }
+
+  /** These get 503 from full disks. A write gets an answer, though it may be a refusal. */
+  private static boolean needsRoom(Operation operation) {
+    return operation instanceof Create || operation instanceof Chore || operation instanceof Move;
   }
 
   private static boolean isManagement(Operation operation) {

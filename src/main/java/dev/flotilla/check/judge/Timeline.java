@@ -17,6 +17,7 @@ final class Timeline {
 
   private final RangeSet<Long> sitesUnwell = TreeRangeSet.create();
   private final RangeSet<Long> centreUnwell = TreeRangeSet.create();
+  private final RangeSet<Long> disksFull = TreeRangeSet.create();
   private final RangeSet<Long> clocksWrong = TreeRangeSet.create();
   private final Map<String, RangeSet<Long>> stoppedEdges = new HashMap<>();
 
@@ -26,6 +27,7 @@ final class Timeline {
       switch (fault.scope()) {
         case SITES -> sitesUnwell.add(unwell);
         case CENTRE -> centreUnwell.add(unwell);
+        case ROOM -> disksFull.add(unwell);
         case CLOCK -> clocksWrong.add(Range.closed(fault.start(), fault.end()));
       }
       for (String edge : fault.stoppedEdges()) {
@@ -59,6 +61,10 @@ final class Timeline {
     unwell.addAll(centreUnwell);
     Range<Long> spell = unwell.rangeContaining(time);
     return spell == null ? time : spell.upperEndpoint();
+  }
+
+  boolean disksHadRoom(Exchange exchange) {
+    return !disksFull.intersects(span(exchange));
   }
 
   boolean clocksRight(long from, long to) {

@@ -73,6 +73,7 @@ final class Views {
         .put("rows_written", usage.getRowsWritten())
         .put("rows_read", usage.getRowsRead())
         .put("storage_bytes", usage.getStorageBytes())
+        .put("history_bytes", usage.getHistoryBytes())
         .put("databases", usage.getDatabases());
   }
 

@@ -53,6 +53,7 @@ public record FleetStatus(
       @Nullable String leader,
       long databases,
       long bytes,
+      long historyBytes,
       double requestsPerSecond,
       List<ReplicaState> replicas) {}
 

@@ -224,6 +224,7 @@ final class Reports {
         leader.map(Map.Entry::getKey).orElse(null),
         lead.getDatabases(),
         lead.getBytes(),
+        lead.getHistoryBytes(),
         Math.rint(lead.getRequestsPerSecond()),
         replicas.entrySet().stream().map(it -> replicaState(it.getKey(), it.getValue())).toList());
   }

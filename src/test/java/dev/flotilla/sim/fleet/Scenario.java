@@ -128,6 +128,7 @@ record Scenario(
         /* idleStreamMillis= */ 2_000,
         limits.transactionBytes(),
         limits.databaseBytes(),
-        limits.queryMemoryBytes());
+        limits.queryMemoryBytes(),
+        Limits.DEFAULT.historyBytes());
   }
 }

@@ -1,0 +1,166 @@
+package dev.flotilla.host;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.storage.Store;
+import dev.flotilla.wire.placer.DiskReport;
+import dev.flotilla.wire.placer.DiskReport.Pressure;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How close this host's disk is to full, and the disks of the hosts that share a shard with it.
+ * Replicas hold the same bytes, so a leader has to stop for the fullest of them.
+ *
+ * <p>The reserve is a fifth of the disk, and at most 2 GiB. It is what compaction, the log and
+ * deletes work in. A host speaks only while it is short of room, so silence means that all is well.
+ */
+final class DiskWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
+  private static final long MAX_RESERVE_BYTES = 2L << 30;
+
+  /** A fast writer must not get through the reserve between two ticks. */
+  private static final long BYTES_BETWEEN_LOOKS = 8 << 20;
+
+  /** A report is repeated at each tick, and counts for a few. */
+  private static final Duration REPORT_LIFE = Duration.ofSeconds(4);
+
+  private record Report(Pressure pressure, long atNanos) {}
+
+  private final NodeContext context;
+  private final Supplier<List<DataShard>> shards;
+
+  /** By host, this one included. Any thread reads it. */
+  private final Map<String, Report> pressed = new ConcurrentHashMap<>();
+
+  private Pressure own = Pressure.NONE;
+  private long capacityBytes;
+  private long historyBytes;
+  private int shardCount;
+  private long bytesSinceLook;
+
+  DiskWatch(NodeContext context, Supplier<List<DataShard>> shards) {
+    this.context = context;
+    this.shards = shards;
+  }
+
+  void start() {
+    context.network().listen(FleetCalls.DISK, (from, report) -> note(from, report.getPressure()));
+    context.metrics().gauge("flotilla.disk.pressure", this, it -> it.own.getNumber());
+    context.metrics().gauge("flotilla.history.bytes", this, it -> it.historyBytes);
+    look();
+  }
+
+  /** Call it about once a second. */
+  void tick() {
+    long now = context.loop().nanoTime();
+    List<DataShard> held = shards.get();
+    shardCount = held.size();
+    historyBytes = held.stream().mapToLong(it -> it.state.summary().getHistoryBytes()).sum();
+    if (!look() && own != Pressure.NONE) {
+      announce();
+    }
+    pressed.values().removeIf(report -> now - report.atNanos() > REPORT_LIFE.toNanos());
+  }
+
+  void onApplied(int bytes) {
+    bytesSinceLook += bytes;
+    if (bytesSinceLook >= BYTES_BETWEEN_LOOKS) {
+      look();
+    }
+  }
+
+  boolean isShort() {
+    return own != Pressure.NONE;
+  }
+
+  /** The highest among some hosts. For any thread. */
+  Pressure among(List<String> hosts) {
+    Pressure highest = Pressure.NONE;
+    if (!pressed.isEmpty()) {
+      for (String host : hosts) {
+        Report report = pressed.get(host);
+        highest = report == null ? highest : Comparators.max(highest, report.pressure());
+      }
+    }
+    return highest;
+  }
+
+  /**
+   * The history that a shard may keep. All shards share a quarter of the disk, or a sixteenth once
+   * a replica is short of room. Each is sure of an equal part, and may use what the others leave.
+   */
+  long historyAllowance(DataShard shard) {
+    long budget = capacityBytes / (among(shard.replica().members()) == Pressure.NONE ? 4 : 16);
+    long others = historyBytes - shard.state.summary().getHistoryBytes();
+    return Math.max(budget / Math.max(1, shardCount), budget - Math.max(0, others));
+  }
+
+  void describe(NodeStatus.Builder status) {
+    String effect =
+        switch (own) {
+          case NONE, UNRECOGNIZED -> "";
+          case SHORT -> "take no new databases, and keep less history";
+          case IN_RESERVE -> "refuse growth";
+          case CRITICAL -> "refuse every write but deletes";
+        };
+    if (!effect.isEmpty()) {
+      status.addStuck(
+          "the disk has only %d MiB free, so its shards %s"
+              .formatted(context.store().room().freeBytes() >> 20, effect));
+    }
+  }
+
+  /** True if the pressure has changed, which it then announces. */
+  private boolean look() {
+    bytesSinceLook = 0;
+    Store.Room room = context.store().room();
+    capacityBytes = room.capacityBytes();
+    long reserve = Math.min(capacityBytes / 5, MAX_RESERVE_BYTES);
+    // It takes a little more room to ease than it took to press, so that it does not flap.
+    Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, reserve));
+    Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), reserve));
+    if (now == own) {
+      return false;
+    }
+    LOG.warn("The disk has {} MiB free, and its pressure is {}", room.freeBytes() >> 20, now);
+    own = now;
+    announce();
+    return true;
+  }
+
+  private static Pressure pressureAt(long freeBytes, long reserveBytes) {
+    if (freeBytes < reserveBytes) {
+      return freeBytes < reserveBytes / 2 ? Pressure.CRITICAL : Pressure.IN_RESERVE;
+    }
+    return freeBytes < reserveBytes + reserveBytes / 2 ? Pressure.SHORT : Pressure.NONE;
+  }
+
+  private void announce() {
+    note(context.name(), own);
+    DiskReport report = DiskReport.newBuilder().setPressure(own).build();
+    shards.get().stream()
+        .flatMap(shard -> shard.replica().members().stream())
+        .filter(member -> !member.equals(context.name()))
+        .distinct()
+        .forEach(member -> context.network().send(member, FleetCalls.DISK, report));
+    if (isShort()) {
+      context.store().reclaim();
+    }
+  }
+
+  private void note(String host, Pressure pressure) {
+    if (pressure == Pressure.NONE) {
+      pressed.remove(host);
+    } else {
+      pressed.put(host, new Report(pressure, context.loop().nanoTime()));
+    }
+  }
+}

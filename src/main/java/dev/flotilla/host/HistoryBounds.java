@@ -1,0 +1,115 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import dev.flotilla.pages.History;
+import dev.flotilla.wire.host.ObjectRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Works out how much history each database of a shard may keep. An account has a bound of its own,
+ * and all share the shard's allowance. Past either, the largest are cut down to one level, so small
+ * histories stay whole. A cut goes to three quarters of the bound, so that cuts come in bulk.
+ */
+final class HistoryBounds {
+  /** Beyond the base that every account has, it may keep this many times its storage. */
+  private static final int TIMES_STORAGE = 4;
+
+  /** A database's history, in bytes. */
+  record Holder(long sequence, long bytes) {}
+
+  private static final class Account {
+    final List<Holder> holders = new ArrayList<>();
+    long storageBytes;
+    long historyBytes;
+  }
+
+  private final long baseBytes;
+  private final Map<Long, Account> accounts = new HashMap<>();
+
+  HistoryBounds(long baseBytes) {
+    this.baseBytes = baseBytes;
+  }
+
+  void add(ObjectRecord record) {
+    if (ObjectRecords.isTemplate(record) || ObjectRecords.isFrozen(record)) {
+      return;
+    }
+    Account account =
+        accounts.computeIfAbsent(record.getDatabase().getAccount(), _ -> new Account());
+    long bytes = History.bytes(record.getVolume());
+    account.storageBytes += ShardState.storageBytes(record.getVolume());
+    account.historyBytes += bytes;
+    if (bytes > 0) {
+      account.holders.add(new Holder(sequenceOf(record), bytes));
+    }
+  }
+
+  /** The bounds of the accounts that have more history than the base. */
+  Map<Long, Long> largeBounds() {
+    return ImmutableMap.copyOf(
+        Maps.transformValues(
+            Maps.filterValues(accounts, it -> it.historyBytes > baseBytes), this::boundOf));
+  }
+
+  boolean isFarOver(long id) {
+    Account account = accounts.get(id);
+    return account != null && account.historyBytes / 2 > boundOf(account);
+  }
+
+  /** The databases that must give history up, each with the bytes that it may keep. */
+  List<Holder> cuts(long allowanceBytes) {
+    long accountLevel =
+        level(accounts.values().stream().mapToLong(this::withinBound), allowanceBytes);
+    List<Holder> cuts = new ArrayList<>();
+    for (Account account : accounts.values()) {
+      long keeps = Math.min(withinBound(account), accountLevel);
+      long level = fill(account.holders.stream().mapToLong(Holder::bytes).toArray(), keeps);
+      for (Holder holder : account.holders) {
+        if (holder.bytes() > level) {
+          cuts.add(new Holder(holder.sequence(), level));
+        }
+      }
+    }
+    return cuts;
+  }
+
+  private long boundOf(Account account) {
+    return LongMath.saturatedAdd(baseBytes, TIMES_STORAGE * account.storageBytes);
+  }
+
+  private long withinBound(Account account) {
+    long bound = boundOf(account);
+    return account.historyBytes > bound ? afterCut(bound) : account.historyBytes;
+  }
+
+  private static long level(LongStream sizes, long bound) {
+    long[] all = sizes.toArray();
+    return LongStream.of(all).sum() > bound ? fill(all, afterCut(bound)) : Long.MAX_VALUE;
+  }
+
+  private static long afterCut(long bound) {
+    return bound / 4 * 3;
+  }
+
+  /** The level to cut the sizes down to, so that they add up to at most {@code total}. */
+  private static long fill(long[] sizes, long total) {
+    Arrays.sort(sizes);
+    for (int i = 0; i < sizes.length; i++) {
+      long share = total / (sizes.length - i);
+      if (sizes[i] > share) {
+        return share;
+      }
+      total -= sizes[i];
+    }
+    return Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.History;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Goes round a leader's databases, a few at a time, for history that has outlived its period. */
+final class HistorySweeper {
+  private static final int SWEPT_PER_RUN = 128;
+
+  /** History may outstay its period by this share, so that a busy database is pruned in bulk. */
+  private static final int SLACK_DIVISOR = 4;
+
+  private final NodeContext context;
+  private final Retention retention;
+  private final HistoryClock clock;
+  private final DataShard shard;
+  private final Floors floors;
+  private final LoadMeter load;
+  private long sweptUpTo;
+
+  HistorySweeper(Services services, DataShard shard, Floors floors, LoadMeter load) {
+    this.context = services.context();
+    this.retention = services.retention();
+    this.clock = services.historyClock();
+    this.shard = shard;
+    this.floors = floors;
+    this.load = load;
+  }
+
+  CompletableFuture<?> run() {
+    if (shard.state.summary().getDatabases() == 0) {
+      return completedFuture(null);
+    }
+    long after = sweptUpTo;
+    return context
+        .offload(() -> shard.state.records.stored.after(after, SWEPT_PER_RUN))
+        .thenCompose(records -> {
+          sweptUpTo = records.size() < SWEPT_PER_RUN ? 0 : sequenceOf(records.getLast());
+          load.onSwept(records);
+          return dueAmong(records.stream().filter(HistorySweeper::hasHistory).toList());
+        })
+        .thenCompose(due -> due.isEmpty() ? completedFuture(Map.of()) : confirm(due))
+        .thenCompose(floors::raise);
+  }
+
+  /** By this host's clock and the periods that it remembers, which costs no call. */
+  private CompletableFuture<List<ObjectRecord>> dueAmong(List<ObjectRecord> records) {
+    long now = context.loop().wallMillis();
+    return retention
+        .recent(records)
+        .thenCompose(periods -> context.offload(() -> newFloors(records, periods, now)))
+        .thenApply(due -> records.stream().filter(it -> due.containsKey(sequenceOf(it))).toList());
+  }
+
+  private CompletableFuture<Map<Long, Revision>> confirm(List<ObjectRecord> due) {
+    return clock
+        .agreedMillis(shard.replica().members())
+        .thenCompose(now ->
+            retention
+                .current(due)
+                .thenCompose(periods -> context.offload(() -> newFloors(due, periods, now))));
+  }
+
+  private Map<Long, Revision> newFloors(
+      List<ObjectRecord> records, Map<Long, Long> periods, long now) {
+    Map<Long, Revision> found = new HashMap<>();
+    for (ObjectRecord record : records) {
+      Long period = periods.get(record.getDatabase().getAccount());
+      Volume volume = record.getVolume();
+      History history = shard.state.volumes.history(sequenceOf(record), volume);
+      if (period != null
+          && history
+              .at(now - period - period / SLACK_DIVISOR)
+              .filter(at -> at.getVersion() > volume.getFloor().getVersion())
+              .isPresent()) {
+        history.at(now - period).ifPresent(at -> found.put(sequenceOf(record), at));
+      }
+    }
+    return found;
+  }
+
+  private static boolean hasHistory(ObjectRecord record) {
+    return !ObjectRecords.isTemplate(record)
+        && record.getVolume().getHead().getVersion() > record.getVolume().getFloor().getVersion();
+  }
+}

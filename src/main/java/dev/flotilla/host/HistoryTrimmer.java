@@ -1,0 +1,97 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.HistoryBounds.Holder;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.storage.Store;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.usage.Total;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps a shard's history within {@link HistoryBounds}, on its leader. The running totals say when
+ * a bound may have been passed. Only then does it read the records, and raise floors.
+ */
+final class HistoryTrimmer {
+  private record Cut(long account, long sequence, Revision floor) {}
+
+  private record Plan(HistoryBounds bounds, List<Cut> cuts) {}
+
+  private final NodeContext context;
+  private final DiskWatch disks;
+  private final DataShard shard;
+  private final Floors floors;
+  private final Restrictions restrictions;
+
+  /** By account, as of the last pass. The others are taken to have only the base. */
+  private Map<Long, Long> bounds = Map.of();
+
+  private boolean due;
+
+  HistoryTrimmer(Services services, DataShard shard, Floors floors, Restrictions restrictions) {
+    this.context = services.context();
+    this.disks = services.disks();
+    this.shard = shard;
+    this.floors = floors;
+    this.restrictions = restrictions;
+  }
+
+  void onTotal(Total total) {
+    long bytes = total.getUsage().getHistoryBytes();
+    long base = context.limits().historyBytes();
+    due |= bytes > base && bytes > bounds.getOrDefault(total.getAccount(), base);
+  }
+
+  CompletableFuture<Void> run() {
+    long allowance = disks.historyAllowance(shard);
+    if (!due && shard.state.summary().getHistoryBytes() <= allowance) {
+      return completedFuture(null);
+    }
+    due = false;
+    Map<Long, ObjectRecord> latest =
+        shard.state.records.changed().collect(toMap(ObjectRecords::sequenceOf, it -> it));
+    return context.offload(() -> plan(latest, allowance)).thenCompose(this::carryOut);
+  }
+
+  private Plan plan(Map<Long, ObjectRecord> latest, long allowance) {
+    try (Store.Snapshot snapshot = context.store().snapshot()) {
+      int number = shard.replica().shard();
+      StoredRecords records = new StoredRecords(snapshot, number);
+      Volumes volumes = new Volumes(snapshot, number);
+      HistoryBounds found = new HistoryBounds(context.limits().historyBytes());
+      records.forEach(stored -> found.add(latest.getOrDefault(sequenceOf(stored), stored)));
+      List<Cut> cuts = new ArrayList<>();
+      for (Holder cut : found.cuts(allowance)) {
+        long sequence = cut.sequence();
+        ObjectRecord record = latest.getOrDefault(sequence, records.get(sequence).orElseThrow());
+        Revision floor = volumes.history(sequence, record.getVolume()).floorWithin(cut.bytes());
+        cuts.add(new Cut(record.getDatabase().getAccount(), sequence, floor));
+      }
+      return new Plan(found, cuts);
+    }
+  }
+
+  private CompletableFuture<Void> carryOut(Plan plan) {
+    bounds = plan.bounds().largeBounds();
+    return floors
+        .raise(plan.cuts().stream().collect(toMap(Cut::sequence, Cut::floor)))
+        .thenAccept(held -> {
+          due |= !held.isEmpty();
+          restrictions.setHoldingHistory(
+              plan.cuts().stream()
+                  .filter(cut -> held.contains(cut.sequence()))
+                  .map(Cut::account)
+                  .filter(plan.bounds()::isFarOver)
+                  .collect(Collectors.toSet()));
+        });
+  }
+}

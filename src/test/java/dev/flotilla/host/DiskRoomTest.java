@@ -1,0 +1,121 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.HOSTS;
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.pages.Page;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.shard.ObjectInfo;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Hosts whose disks fill, with history or with anything else. */
+class DiskRoomTest extends OneDatabase {
+  private static final long MIB = 1 << 20;
+  private static final String REWRITE = "UPDATE t SET v = randomblob(500000)";
+
+  @Test
+  void aFollowerNearItsReserveStopsGrowthAndThenUpdatesButNeverReadsOrDeletes() {
+    rig.run(database, INSERT, INSERT);
+
+    setRoom("c", 150 * MIB, 1_000 * MIB);
+    assertThat(refusal(INSERT)).contains("BLOCKED", "nearly full");
+    rig.run(database, "UPDATE t SET v = 2");
+
+    setRoom("c", 50 * MIB, 1_000 * MIB);
+    assertThat(refusal("UPDATE t SET v = 3")).contains("BLOCKED", "only reads and deletes");
+    rig.run(database, "DELETE FROM t WHERE rowid = 1");
+    assertThat(rig.number(database, "SELECT sum(v) FROM t")).isEqualTo(2);
+
+    setRoom("c", 500 * MIB, 1_000 * MIB);
+    rig.run(database, INSERT);
+  }
+
+  @Test
+  void aNewLeaderKnowsOfAFullFollower() {
+    setRoom("c", 150 * MIB, 1_000 * MIB);
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(refusal(INSERT)).contains("nearly full");
+  }
+
+  @Test
+  void historyPastItsShareOfTheDiskGoesOldestFirstAndSmallHistoriesStayWhole() {
+    HOSTS.forEach(host -> setRoom(host, 40 * MIB, 40 * MIB));
+    Database quiet = rig.create();
+    rig.run(quiet, "CREATE TABLE t(v)", INSERT, INSERT);
+    long quietFrom = rig.describe(quiet).getHistoryFromMillis();
+    rig.run(database, INSERT);
+    Snapshot first = rewrite(1);
+    world.runFor(Duration.ofSeconds(61));
+    rewrite(50);
+    long lately = rig.describe(database).getHistoryFromMillis() + 1_000;
+    world.runFor(Duration.ofSeconds(3));
+
+    ObjectInfo info = rig.describe(database);
+    assertThat(info.getUsage().getHistoryBytes()).isBetween(5 * MIB, 10 * MIB);
+    assertThat(info.getHistoryFromMillis()).isGreaterThan(first.getRevision().getTimeMillis());
+    assertThat(rig.pageRecords("b", SHARD)).isLessThan((int) (11 * MIB / Page.BYTES));
+    assertThat(rig.describe(quiet).getHistoryFromMillis()).isEqualTo(quietFrom);
+    var take = TakeSnapshot.newBuilder().setAtMillis(Math.max(lately, info.getHistoryFromMillis()));
+    Database past = rig.branch(world.await(rig.snapshot(database, take)));
+    assertThat(rig.number(past, "SELECT length(v) FROM t")).isEqualTo(500_000);
+  }
+
+  @Test
+  void aClockThatJumpsAheadOnTheLeaderExpiresNothing() {
+    assertHistoryOutlivesAJumpOf(List.of("a"));
+  }
+
+  @Test
+  void aClockThatAllReplicasShareExpiresNothingEither() {
+    assertHistoryOutlivesAJumpOf(HOSTS);
+  }
+
+  @Test
+  void aLeaderThatStartsWithItsClockAheadExpiresNothing() {
+    rig.history = Duration.ofHours(1);
+    rig.run(database, INSERT, INSERT);
+    long from = rig.describe(database).getHistoryFromMillis();
+    world.machine("a").crash();
+    world.machine("a").jumpWallClock(Duration.ofDays(3));
+    world.machine("a").restart();
+    world.runFor(Duration.ofMinutes(3));
+
+    assertThat(rig.describe(database).getLeader()).isEqualTo("a");
+    assertThat(rig.describe(database).getHistoryFromMillis()).isEqualTo(from);
+  }
+
+  private void assertHistoryOutlivesAJumpOf(List<String> hosts) {
+    rig.run(database, INSERT, INSERT);
+    long from = rig.describe(database).getHistoryFromMillis();
+    hosts.forEach(host -> world.machine(host).jumpWallClock(Duration.ofDays(3)));
+    world.runFor(Duration.ofSeconds(60));
+    assertThat(rig.describe(database).getHistoryFromMillis()).isEqualTo(from);
+
+    world.runFor(HostRig.HISTORY);
+    assertThat(rig.describe(database).getHistoryFromMillis()).isGreaterThan(from);
+  }
+
+  private Snapshot rewrite(int times) {
+    for (int i = 0; i < times; i++) {
+      rig.run(database, REWRITE);
+      world.runFor(Duration.ofMillis(200));
+    }
+    return rig.snapshot(database);
+  }
+
+  private void setRoom(String host, long freeBytes, long capacityBytes) {
+    world.machine(host).disk().setRoom(freeBytes, capacityBytes);
+    world.runFor(Duration.ofMillis(1_500));
+  }
+
+  private String refusal(String sql) {
+    return world.await(rig.send(rig.query(database, sql))).getResults(0).getError().toString();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.host.HistoryBounds.Holder;
+import dev.flotilla.pages.Page;
+import dev.flotilla.wire.host.ObjectRecord;
+import org.junit.jupiter.api.Test;
+
+class HistoryBoundsTest {
+  private static final long BASE = 1_000_000;
+  private static final long PLENTY = Long.MAX_VALUE;
+
+  private final HistoryBounds bounds = new HistoryBounds(BASE);
+
+  @Test
+  void anAccountPastItsBoundHasItsLargestHistoriesCutToOneLevel() {
+    add(/* account= */ 1, /* sequence= */ 1, 50_000);
+    add(1, 2, 600_000);
+    add(1, 3, 900_000);
+    add(2, 4, BASE);
+
+    assertThat(bounds.cuts(PLENTY)).containsExactly(new Holder(2, 350_000), new Holder(3, 350_000));
+    assertThat(bounds.isFarOver(1)).isFalse();
+  }
+
+  @Test
+  void aShardPastItsAllowanceCutsByAccountHoweverManyDatabasesOneHas() {
+    add(1, 1, 200_000);
+    for (long sequence = 2; sequence <= 101; sequence++) {
+      add(2, sequence, 9_000);
+    }
+
+    assertThat(bounds.cuts(800_000)).hasSize(100).allMatch(cut -> cut.bytes() == 4_000);
+  }
+
+  @Test
+  void storageRaisesTheBound() {
+    ObjectRecord.Builder large = record(1, 1, 3 * BASE);
+    large.getVolumeBuilder().getHeadBuilder().setPagesInUse(200);
+    bounds.add(large.build());
+
+    assertThat(bounds.cuts(PLENTY)).isEmpty();
+    assertThat(bounds.largeBounds()).containsEntry(1L, BASE + 4 * 200 * Page.BYTES);
+  }
+
+  private void add(long account, long sequence, long historyBytes) {
+    bounds.add(record(account, sequence, historyBytes).build());
+  }
+
+  private static ObjectRecord.Builder record(long account, long sequence, long historyBytes) {
+    ObjectRecord.Builder record = ObjectRecord.newBuilder();
+    record.getDatabaseBuilder().setAccount(account).getRouteBuilder().setSequence(sequence);
+    record.getVolumeBuilder().getHeadBuilder().setHistoryBytes(historyBytes);
+    return record;
+  }
+}
