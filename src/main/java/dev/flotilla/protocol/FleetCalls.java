@@ -42,7 +42,7 @@ public final class FleetCalls {
 
   /** One-way, from a host whose disk is short of room, or has just stopped being so. */
   public static final Method<DiskReport, Empty> DISK =
-      new Method<>(395, "host.disk", Lane.REQUEST, DiskReport.parser(), Empty.parser());
+      new Method<>(397, "host.disk", Lane.REQUEST, DiskReport.parser(), Empty.parser());
 
   /** The time by which the host would let history expire. */
   public static final Method<Empty, ClockReading> CLOCK =
