@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { promisify } from "node:util";
@@ -37,8 +39,9 @@ describe("a second fleet with the same catalog_url", () => {
     await first.healthy();
   });
 
-  it("does not adopt a store of the first release, which names no fleet", async () => {
-    const { dir } = await Cluster.plan("released");
+  it("does not adopt a store of the first release, which names no fleet", async (test) => {
+    const dir = await mkdtemp(join(tmpdir(), "flotilla-released-"));
+    test.after(() => rm(dir, { recursive: true }));
     const archive = join(import.meta.dirname, "../stored/0.1.0.tar.gz");
     await promisify(execFile)("tar", ["-xzf", archive, "-C", dir, "--no-same-owner"]);
 

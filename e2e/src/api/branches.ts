@@ -89,3 +89,38 @@ describe("a branch", () => {
     ]);
   });
 });
+
+describe("a branch into a pinned group", () => {
+  it("is born at the group's site, also from a large source that is being written to", async () => {
+    const source = await cluster.newDatabase(`${SEEDED}; CREATE TABLE files (data)`);
+    const { account } = source;
+    ok(await account.call("/groups", { body: { name: "pinned", location: "site-2" } }));
+    const create = (name: string) =>
+      account.call<Created>("/databases", {
+        body: { name, group: "pinned", seed: { type: "database", name: "app" }, token: true },
+        headers: { "Idempotency-Key": name },
+      });
+
+    for (const [name, megabytes] of [
+      ["small", 0],
+      ["large", 60],
+    ] as const) {
+      for (let filled = 0; filled < megabytes; filled += 5) {
+        await source.column("INSERT INTO files VALUES (randomblob(5000000))");
+      }
+      const { database, jwt = "" } = await eventually(async () => {
+        await source.column("UPDATE t SET x = ?", 0, [name]);
+        await source.column("INSERT INTO files VALUES (1)");
+        return ok(await create(name));
+      });
+
+      const made = new Database(account, name, database.DbId, jwt);
+      const { shard } = await cluster.locate(made);
+      const { shards } = ok(
+        await cluster.admin<{ shards: { shard: number; home_site: string }[] }>("/status"),
+      );
+      assert.equal(shards.find((each) => each.shard === shard)?.home_site, "site-2");
+      assert.deepEqual(await made.column(ROWS), [name]);
+    }
+  });
+});

@@ -60,7 +60,7 @@ final class DiskFaults {
     int millis = stage.random().nextInt(50, 2_000);
     stage.window(
         "slow the syncs of " + machine + " by " + millis + " ms",
-        Scope.SITES,
+        Scope.NODE,
         () -> {
           set(machine, Switch.SYNC_DELAY_MILLIS, millis);
           stage.linger(3, 10);
@@ -128,6 +128,34 @@ final class DiskFaults {
                   machine.kill();
                   machine.disk().wipe();
                 }));
+  }
+
+  /** As the runbook allows, the next host is stopped as soon as the status is clean. */
+  static void wipeAndStopNext(Stage stage) throws IOException, InterruptedException {
+    List<Machine> members = membersOfAShard(stage);
+    Machine wiped = members.get(0);
+    Machine next = members.get(1);
+    healing(
+        stage,
+        LOSS,
+        () -> {
+          stage.outage(
+              "empty the disk of",
+              List.of(wiped),
+              () -> {
+                wiped.kill();
+                wiped.disk().wipe();
+              });
+          stage.fleet().await("shown a clean status", status -> status.path("stuck").isEmpty());
+          stage.linger(0.2, 0.3); // For the workload to read it too.
+          stage.outage(
+              "kill, on a clean status,",
+              List.of(next),
+              () -> {
+                next.kill();
+                stage.linger(10, 12);
+              });
+        });
   }
 
   /** The host stays away until others have taken its place, if the fleet has any to spare. */

@@ -35,6 +35,7 @@ enum Kind {
   CORRUPT_LOG(stage -> DiskFaults.corrupt(stage, ".log")),
   CORRUPT_TABLES(stage -> DiskFaults.corrupt(stage, ".sst")),
   EMPTY_DISK(DiskFaults::wipe),
+  EMPTY_DISK_AND_STOP_NEXT(DiskFaults::wipeAndStopNext),
   LOSE_HOST(DiskFaults::loseHost),
   OLD_DISK(DiskFaults::rollBack),
   FORGET_WHILE_WITNESS_IS_DOWN(DiskFaults::forgetWhileWitnessIsDown),

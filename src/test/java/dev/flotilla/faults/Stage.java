@@ -85,7 +85,10 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
   }
 
   static Scope scopeOf(List<Machine> machines) {
-    return machines.stream().allMatch(Machine::isCentral) ? Scope.CENTRE : Scope.SITES;
+    if (machines.stream().allMatch(Machine::isCentral)) {
+      return Scope.CENTRE;
+    }
+    return machines.size() == 1 ? Scope.NODE : Scope.SITES;
   }
 
   private void window(String description, Scope scope, List<Machine> stopped, Action action)

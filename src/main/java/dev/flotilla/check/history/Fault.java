@@ -19,6 +19,8 @@ public record Fault(
     ROOM,
     /** Control nodes, the central store or the links to them. It excuses management calls. */
     CENTRE,
+    /** One node of a site, or all of its links. While no other is broken, usage and limits hold. */
+    NODE,
     /** Edges, routing replicas, hosts or the links between them. */
     SITES
   }

@@ -169,6 +169,16 @@ public sealed interface Operation {
       long databases)
       implements Call {}
 
+  /**
+   * The fleet's status.
+   *
+   * @param clean it was given, and nothing in it was stuck
+   * @param shortShards those that it shows with fewer than three members taking part, or than the
+   *     fleet has hosts
+   */
+  record StatusReading(Exchange exchange, boolean clean, List<Integer> shortShards)
+      implements Call {}
+
   /** A query in an account that has a storage limit. */
   record LimitProbe(Exchange exchange, Name name, Action action) implements Call {
     /** What the query does. */

@@ -28,6 +28,7 @@ public enum Judge {
   SETTINGS(SettingRules::settings),
   AVAILABLE(LivenessRules::available),
   AVAILABLE_WITHOUT_CENTRE(LivenessRules::availableWithoutCentre),
+  CLEAN_STATUS(StatusRules::cleanStatus),
   MANAGEMENT_DEADLINE(LivenessRules::managementDeadline),
   NO_HUNG_CALL(LivenessRules::noHungCall),
   MOVES(LivenessRules::moves),

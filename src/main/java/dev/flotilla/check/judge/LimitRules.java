@@ -60,7 +60,7 @@ final class LimitRules {
     var period = over.getEntry(growth.start());
     if (period == null
         || !period.getKey().contains(growth.end())
-        || !timeline.sitesWell(growth, LAG)) {
+        || !timeline.usagePathWell(growth, LAG)) {
       return;
     }
     if (period.getValue()) {

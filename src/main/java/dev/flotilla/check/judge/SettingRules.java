@@ -28,7 +28,7 @@ final class SettingRules {
         if (probe.setting() == setting
             && period != null
             && period.getKey().contains(exchange.end())
-            && (!lags || evidence.timeline().sitesWell(exchange, LAG))) {
+            && (!lags || evidence.timeline().usagePathWell(exchange, LAG))) {
           if (period.getValue()) {
             verdict.expect(!exchange.ok(), "allowed, though the setting is on: %s", probe);
           } else if (evidence.timeline().disksHadRoom(exchange)) {

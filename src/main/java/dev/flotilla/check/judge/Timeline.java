@@ -16,16 +16,29 @@ final class Timeline {
   static final long RECOVERY = 10 * Micros.SECOND;
 
   private final RangeSet<Long> sitesUnwell = TreeRangeSet.create();
+  private final List<Fault> faults;
+
+  /** More than one node of the sites was unwell. */
+  private final RangeSet<Long> severalUnwell = TreeRangeSet.create();
+
   private final RangeSet<Long> centreUnwell = TreeRangeSet.create();
   private final RangeSet<Long> disksFull = TreeRangeSet.create();
   private final RangeSet<Long> clocksWrong = TreeRangeSet.create();
   private final Map<String, RangeSet<Long>> stoppedEdges = new HashMap<>();
 
   Timeline(List<Fault> faults) {
+    this.faults = faults;
     for (Fault fault : faults) {
       Range<Long> unwell = Range.closed(fault.start(), fault.end() + RECOVERY);
       switch (fault.scope()) {
-        case SITES -> sitesUnwell.add(unwell);
+        case SITES -> {
+          sitesUnwell.add(unwell);
+          severalUnwell.add(unwell);
+        }
+        case NODE -> {
+          severalUnwell.addAll(sitesUnwell.subRangeSet(unwell));
+          sitesUnwell.add(unwell);
+        }
         case CENTRE -> centreUnwell.add(unwell);
         case ROOM -> disksFull.add(unwell);
         case CLOCK -> clocksWrong.add(Range.closed(fault.start(), fault.end()));
@@ -41,6 +54,22 @@ final class Timeline {
   /** Whether the sites were well from {@code before} ahead of the exchange until its end. */
   boolean sitesWell(Exchange exchange, long before) {
     return !sitesUnwell.intersects(Range.closed(exchange.start() - before, exchange.end()));
+  }
+
+  /** As {@link #sitesWell}, but one node at a time may have been unwell. */
+  boolean usagePathWell(Exchange exchange, long before) {
+    return !severalUnwell.intersects(Range.closed(exchange.start() - before, exchange.end()));
+  }
+
+  List<Fault> nodeFaults() {
+    return faults.stream().filter(fault -> fault.scope() == Fault.Scope.NODE).toList();
+  }
+
+  /** Whether nothing else but clocks was broken, from {@code since} until the fault's end. */
+  boolean isOnlyFault(Fault fault, long since) {
+    return faults.stream()
+        .filter(other -> !other.equals(fault) && other.scope() != Fault.Scope.CLOCK)
+        .noneMatch(other -> other.start() <= fault.end() && other.end() >= since);
   }
 
   boolean sitesWell(Exchange exchange) {

@@ -98,7 +98,7 @@ final class UsageRules {
           && exchange.ok()
           && reading.id().isEmpty()
           && all.getLast().exchange().start() + LAG < exchange.start()
-          && evidence.timeline().sitesWell(exchange, LAG)) {
+          && evidence.timeline().usagePathWell(exchange, LAG)) {
         long bytes = all.stream().mapToLong(Audit::bytes).sum();
         verdict.expect(
             reading.databases() == all.size() && reading.storageBytes() == bytes,
@@ -125,7 +125,7 @@ final class UsageRules {
         }
       }
       for (UsageReading reading : readings) {
-        if (evidence.timeline().sitesWell(reading.exchange(), LAG)) {
+        if (evidence.timeline().usagePathWell(reading.exchange(), LAG)) {
           long least = certain.of(owner(reading)).before(reading.exchange().start() - LAG);
           verdict.expect(
               counter.read().applyAsLong(reading) >= least,

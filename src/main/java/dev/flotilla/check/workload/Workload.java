@@ -54,6 +54,7 @@ public final class Workload implements AutoCloseable {
   private final List<Database> databases = new ArrayList<>();
   private final List<Configuring> settings = new ArrayList<>();
   private final Load load;
+  private final String adminToken;
   private final JsonLines<Operation> history;
   private final Edges edges;
   private final Transactions transactions;
@@ -72,6 +73,7 @@ public final class Workload implements AutoCloseable {
   /** Makes the accounts and the lasting databases, for which the cluster must be well. */
   public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
     this.load = load;
+    adminToken = cluster.adminToken();
     history = new JsonLines<>(historyFile);
     edges = new Edges(cluster, http, history);
     transactions = new Transactions(edges);
@@ -119,6 +121,7 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> atRate(load.rate(), end, () -> transactions.any(anyDatabase())));
       clients.start(() -> atRate(USAGE_READINGS_PER_SECOND, end, this::readUsage));
       clients.start(() -> limitCycle.run(end));
+      clients.start(() -> StatusWatch.run(edges, adminToken, end));
       clients.start(() -> idleInTransactions(end));
       clients.start(() -> branching.chains(this::anyDatabase, end));
       clients.start(() -> branching.litters(template, end));

@@ -8,6 +8,7 @@ import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 
 import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
@@ -49,6 +50,14 @@ class LimitRulesTest {
   @Test
   void growthThroughADelete() {
     story.add(probe(ok(16), Action.GROW_BY_DELETE)).breaks(Judge.STORAGE_LIMITS, "grew");
+  }
+
+  @Test
+  void lateEnforcementWithOneNodeDown() {
+    story
+        .fault(Fault.Scope.NODE, 0, 30)
+        .add(probe(ok(16), Action.GROW))
+        .breaks(Judge.STORAGE_LIMITS, "grew");
   }
 
   @Test

@@ -10,6 +10,7 @@ import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.put;
 import static dev.flotilla.check.judge.Story.status;
 
+import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.UsageReading;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,23 @@ class UsageRulesTest {
   @Test
   void anUnknownWriteMayCountUntilAnAuditSettlesIt() {
     withUnknownWrite().add(reading(30, 1, 2)).add(reading(31, 2, 3)).isSound();
+  }
+
+  @Test
+  void lateCountWithOneNodeDown() {
+    story
+        .fault(Fault.Scope.NODE, 1, 20)
+        .add(reading(7, 0, 0))
+        .breaks(Judge.USAGE_ON_TIME, "writes was at least 1");
+  }
+
+  @Test
+  void twoNodesThatAreDownMayDelayCounting() {
+    story
+        .fault(Fault.Scope.NODE, 1, 20)
+        .fault(Fault.Scope.NODE, 2, 9)
+        .add(reading(7, 0, 0))
+        .isSound();
   }
 
   @Test
