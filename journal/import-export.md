@@ -14,6 +14,15 @@ A dump runs with defensive mode off, and so can corrupt its own file. Its result
 SQLite finds where a dump's statements end, in a window twice as long as the longest statement. Asking `sqlite3_complete` after each
 line would be quadratic in a long value with many lines.
 
+**Real exporters' dumps** were refused whole, where the shell prints an error and goes on. Going on after *any* error would lose rows
+without a word, so each habit is allowed for by name, and only after SQLite has refused the statement: a sound dump pays nothing.
+Trying the shell (3.40 and 3.53) and reading DB Browser's exporter found more than had been reported. The worst was silent: a dump that
+adds a row to `sqlite_sequence` without emptying it leaves two counters, and SQLite uses the lower. Still refused, as by the shell
+itself: the bare `Inf` that the shell 3.53 writes for an infinity.
+
+**Line ends.** The first version turned every CR into LF once the file had no lone LF, which changed `'c<CR>d'`. Now only the file's own
+line end is replaced, and only if it occurs outside quotes.
+
 Other page sizes are converted with `VACUUM INTO`. A plain `VACUUM` may renumber rowids, which breaks a full-text index over another
 table's content. Dumps spell out rowids for the same reason.
 

@@ -71,7 +71,7 @@ async function searchTables(): Promise<string> {
   return lines.join("\n") + "\n";
 }
 
-async function load(dump: string): Promise<Database> {
+async function load(dump: string | Buffer): Promise<Database> {
   const database = await cluster.newDatabase();
   const headers = { authorization: `Bearer ${database.token}` };
   const reply = await fetch(`${database.url()}v1/upload`, { method: "POST", headers, body: dump });
@@ -99,6 +99,51 @@ async function assertIsTheShop(shop: Database): Promise<void> {
 describe("a dump", () => {
   it("from D1 loads", async () => {
     await assertIsTheShop(await load(D1));
+  });
+
+  it("from DB Browser loads, which fills a full-text table and then those behind it", async () => {
+    const [, , ...behind] = (await searchTables()).split("\n");
+    const tables = behind.filter((line) => line.startsWith("CREATE"));
+    const shop = await load(
+      [
+        "BEGIN TRANSACTION;",
+        "CREATE VIRTUAL TABLE IF NOT EXISTS search USING fts5 (body);",
+        ...tables,
+        `INSERT INTO "search" ("body") VALUES ('small boats');`,
+        ...behind.filter((line) => line.startsWith("INSERT")),
+        "COMMIT;\r\n",
+      ].join("\r\n"),
+    );
+    await shop.column("INSERT INTO search VALUES ('large boats')");
+    assert.deepEqual(await shop.column("SELECT rowid FROM search('boats')"), [1, 2]);
+    assert.deepEqual(await shop.column("PRAGMA integrity_check"), ["ok"]);
+  });
+
+  it("loads with SQLite's own tables, a trigger before its view, and any bytes in values", async () => {
+    const dump = String.raw`CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT, a);
+      CREATE TABLE sqlite_sequence(name,seq);
+      INSERT INTO t VALUES (1, 'Zoë'), (2, unistr('ë\u000a\u00eb'));
+      INSERT INTO sqlite_sequence VALUES ('t', 8);
+      CREATE TRIGGER adds INSTEAD OF INSERT ON v BEGIN INSERT INTO t (a) VALUES (new.a || ';'); END;
+      CREATE VIEW v AS SELECT a FROM t;`;
+    const database = await load(Buffer.from(dump, "latin1"));
+    await database.column("INSERT INTO v VALUES ('')");
+    const rows = await database.column("SELECT id || ' ' || hex(a) FROM t");
+    assert.deepEqual(rows, ["1 5A6FEB", "2 EB0AC3AB", "9 3B"]);
+  });
+
+  it("with CRLF for its line ends keeps a CR in a value", async () => {
+    const database = await load("CREATE TABLE t (a);\r\nINSERT INTO t VALUES ('c\rd\r\ne');\r\n");
+    assert.deepEqual(await database.column("SELECT a FROM t"), ["c\rd\ne"]);
+  });
+
+  it("keeps what follows a definition that ends in an open comment", async () => {
+    const source = await cluster.newDatabase("CREATE TABLE t (x)");
+    await source.column("CREATE INDEX i ON t(x) /* todo");
+    await source.column("CREATE VIEW v AS SELECT 1 /* one */");
+    const headers = { authorization: `Bearer ${source.token}` };
+    const copy = await load(await (await fetch(`${source.url()}dump`, { headers })).text());
+    assert.deepEqual(await copy.column("SELECT name FROM sqlite_schema"), ["t", "i", "v"]);
   });
 
   it("from Turso loads", async () => {

@@ -10,6 +10,7 @@ import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.Reply;
 import dev.flotilla.client.Result;
 import dev.flotilla.client.Sql;
+import dev.flotilla.runtime.SqlSplitter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;

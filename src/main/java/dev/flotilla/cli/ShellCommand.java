@@ -2,6 +2,7 @@ package dev.flotilla.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStreamReader;

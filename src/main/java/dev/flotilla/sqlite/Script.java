@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 
 /**
  * SQL text that holds no NUL, in native memory, and how far into it {@link Connection#prepareNext}
@@ -37,7 +38,7 @@ public final class Script implements AutoCloseable {
     return script;
   }
 
-  /** A part of a file of UTF-8. */
+  /** A part of a file. */
   public static Script read(VfsFile file, long offset, long bytes) throws IOException {
     Script script = new Script(bytes);
     try {
@@ -65,6 +66,11 @@ public final class Script implements AutoCloseable {
   /** Goes back to the start of the statement that was last prepared, or that failed to be. */
   public void stepBack() {
     position = previous;
+  }
+
+  /** Goes on from an offset within the text, such as the end of a statement that failed. */
+  public void moveTo(long offset) {
+    position = start + Objects.checkIndex(offset, end - start + 1);
   }
 
   long beginStatement() {

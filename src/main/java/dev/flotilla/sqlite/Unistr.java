@@ -1,5 +1,8 @@
 package dev.flotilla.sqlite;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -21,10 +24,15 @@ final class Unistr {
   static void call(long result, int count, long arguments) {
     Api api = CallingThread.caller().api();
     try (Arena arena = Arena.ofConfined()) {
-      String text = Memory.getStringOrNull(api.valueText.call(Memory.getLong(arguments)));
-      if (text != null) {
-        MemorySegment utf8 = arena.allocateFrom(ESCAPE.matcher(text).replaceAll(Unistr::decode));
-        api.resultText.call(result, utf8.address(), utf8.byteSize() - 1, Memory.TRANSIENT);
+      long argument = Memory.getLong(arguments);
+      long address = api.valueText.call(argument);
+      if (address != Memory.NULL) {
+        // A character for each byte, so that text which is not UTF-8 keeps its bytes.
+        String text =
+            new String(Memory.getBytes(address, (int) api.valueBytes.call(argument)), ISO_8859_1);
+        MemorySegment bytes =
+            arena.allocateFrom(ESCAPE.matcher(text).replaceAll(Unistr::decode), ISO_8859_1);
+        api.resultText.call(result, bytes.address(), bytes.byteSize() - 1, Memory.TRANSIENT);
       }
     } catch (RuntimeException e) {
       // Left alone, the failure would pass for a NULL.
@@ -38,9 +46,8 @@ final class Unistr {
       throw new IllegalArgumentException();
     }
     int digits = Character.digit(code.charAt(0), 16) < 0 ? 1 : 0;
-    return Matcher.quoteReplacement(
-        code.equals("\\")
-            ? code
-            : Character.toString(Integer.parseInt(code.substring(digits), 16)));
+    String character =
+        code.equals("\\") ? code : Character.toString(Integer.parseInt(code.substring(digits), 16));
+    return Matcher.quoteReplacement(new String(character.getBytes(UTF_8), ISO_8859_1));
   }
 }

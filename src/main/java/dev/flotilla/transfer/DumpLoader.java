@@ -1,5 +1,7 @@
 package dev.flotilla.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
@@ -9,36 +11,64 @@ import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Runs a SQL dump into a new file, as the sqlite3 shell would, but stops at the first error. SQLite
  * itself finds where each statement ends, in a window that always holds the longest one allowed.
  */
 final class DumpLoader {
+  private static final Pattern NEEDS_A_TABLE =
+      Pattern.compile("(?i)CREATE\\s+(TRIGGER|(UNIQUE\\s+)?INDEX)\\b");
+  private static final int MAX_POSTPONED = 10_000;
+
+  private record Span(long offset, int bytes) {}
+
   private final DiskFile dump;
   private final DumpText text;
   private final Connection connection;
-  private final long statementBytes;
+  private final InternalTables internals;
+  private final int statementBytes;
+
+  /** Triggers and indexes that came before their view or table. */
+  private final List<Span> postponed = new ArrayList<>();
 
   private long statementOffset;
+  private long lastCompiledOffset;
   private long statements;
-
-  // What the statement that was last compiled does.
-  private boolean inserts;
-  private boolean rollsBack;
+  private Effects effects = new Effects();
+  private String lastFilled = "";
 
   /** A run of INSERTs outside a transaction, as D1 writes them, shares one of ours. */
   private boolean inOwnTransaction;
 
-  private DumpLoader(DiskFile dump, DumpText text, Connection connection, long statementBytes) {
+  /** What a statement does, as it compiles. A table's name is empty if there is none. */
+  private static final class Effects {
+    String fills = "";
+    String creates = "";
+    boolean rollsBack;
+
+    void observe(Action action, String subject) {
+      fills = action == Action.INSERT && fills.isEmpty() ? subject : fills;
+      creates = action == Action.CREATE_TABLE && creates.isEmpty() ? subject : creates;
+      rollsBack |= action == Action.TRANSACTION && subject.equals("ROLLBACK");
+    }
+  }
+
+  private DumpLoader(DiskFile dump, DumpText text, LocalDatabase database, int statementBytes) {
     this.dump = dump;
     this.text = text;
-    this.connection = connection;
+    this.connection = database.connection();
+    this.internals = new InternalTables(database);
     this.statementBytes = statementBytes;
+    database.distrust((action, subject) -> effects.observe(action, subject));
   }
 
   static DiskFile load(Scratch scratch, DiskFile dump) throws IOException {
-    DumpText text = new DumpText(dump);
+    int statementBytes = LocalDatabase.statementBytes(scratch.limits());
+    DumpText text = new DumpText(dump, statementBytes);
     text.normalize();
     DiskFile file = scratch.newFile();
     try (LocalDatabase database = scratch.openWatched(file, dump.size())) {
@@ -49,34 +79,33 @@ final class DumpLoader {
       connection.execute("PRAGMA cache_size = -16000");
       // Dumps list children before their parents, and not all of them say so.
       connection.execute("PRAGMA foreign_keys = OFF");
-      // Only some builds of SQLite have this table of statistics, so its rows are let go.
-      connection.execute("PRAGMA writable_schema = ON");
-      connection.execute("CREATE TEMP TABLE sqlite_stat4 (tbl, idx, neq, nlt, ndlt, sample)");
-      connection.execute("PRAGMA writable_schema = OFF");
-
-      DumpLoader loader =
-          new DumpLoader(dump, text, connection, LocalDatabase.statementBytes(scratch.limits()));
-      database.distrust(loader::observe);
-      loader.run();
+      new DumpLoader(dump, text, database, statementBytes).run();
+      database.refuseForeignSchema("save the dump as UTF-8");
+    } catch (SqliteException e) {
+      throw LocalDatabase.explain("the database that the dump makes cannot be read", e);
     }
     return file;
-  }
-
-  private void observe(Action action, String subject) {
-    inserts |= action == Action.INSERT;
-    rollsBack |= action == Action.TRANSACTION && subject.equals("ROLLBACK");
   }
 
   private void run() throws IOException {
     try {
       long size = dump.size();
-      for (long offset = 0; offset < size; ) {
+      for (long offset = text.start(); offset < size; ) {
         offset = runWindow(offset, size);
       }
       endOwnTransaction();
+      refuseIfIncomplete();
+      for (Span span : postponed) {
+        runPostponed(span);
+      }
+      internals.finish();
     } catch (SqliteException e) {
       throw explain(e);
     }
+  }
+
+  private void refuseIfIncomplete() throws IOException {
+    text.refuseEndlessComment(lastCompiledOffset);
     if (statements == 0) {
       throw Code.BAD_REQUEST.because("the upload is empty, or holds no SQL statement");
     }
@@ -89,46 +118,88 @@ final class DumpLoader {
 
   /** Runs the statements that start in the first half of a window, and says where it got to. */
   private long runWindow(long start, long size) throws IOException {
-    long bytes = Math.min(size - start, 2 * statementBytes + 1);
+    long bytes = Math.min(size - start, 2L * statementBytes + 1);
     long lastStart = start + bytes == size ? bytes - 1 : statementBytes;
     try (Script script = Script.read(dump, start, bytes)) {
       while (script.offset() <= lastStart) {
-        runNext(script, start + script.offset());
+        runNext(script, start);
       }
       return start + script.offset();
     }
   }
 
-  private void runNext(Script script, long offset) throws IOException {
+  private void runNext(Script script, long windowStart) throws IOException {
     long previousOffset = statementOffset;
-    statementOffset = offset;
-    inserts = false;
-    rollsBack = false;
-    try (Statement statement = connection.prepareNext(script)) {
+    statementOffset = windowStart + script.offset();
+    lastCompiledOffset = statementOffset;
+    effects = new Effects();
+    Statement compiled;
+    try {
+      compiled = connection.prepareNext(script);
+    } catch (SqliteException e) {
+      script.moveTo(recover(e) - windowStart);
+      return;
+    }
+    try (Statement statement = compiled) {
       if (statement == null) {
         statementOffset = previousOffset;
-      } else if (rollsBack) {
+      } else if (effects.rollsBack) {
         throw Code.BAD_REQUEST.because(
             "line %d of the dump: it rolls back, as the sqlite3 shell does when it could not read everything"
-                .formatted(text.lineOfStatement(offset)));
-      } else if (inOwnTransaction && !inserts) {
+                .formatted(text.lineOfStatement(statementOffset)));
+      } else if (inOwnTransaction && effects.fills.isEmpty()) {
         // Compiled again afterward, because a PRAGMA takes effect as it compiles.
         endOwnTransaction();
         script.stepBack();
       } else {
-        execute(statement);
+        execute(statement, effects.fills, effects.creates);
       }
     }
   }
 
-  private void execute(Statement statement) {
-    if (inserts && connection.isAutocommit()) {
+  /** Gives the offset to go on from, if a statement failed only for its exporter's habits. */
+  private long recover(SqliteException error) throws IOException {
+    if (internals.supply(error)) {
+      return statementOffset;
+    }
+    String statement = text.statementAt(statementOffset);
+    boolean isEarly =
+        error.getMessage().startsWith("no such table")
+            && NEEDS_A_TABLE
+                .matcher(statement.substring(DumpText.gapBefore(statement)))
+                .lookingAt();
+    if (isEarly && postponed.size() < MAX_POSTPONED) {
+      postponed.add(new Span(statementOffset, statement.length()));
+    } else if (!internals.isNeedless(error)) {
+      throw error;
+    }
+    statements++;
+    return statementOffset + statement.length();
+  }
+
+  private void runPostponed(Span span) throws IOException {
+    statementOffset = span.offset();
+    try (Script script = Script.read(dump, span.offset(), span.bytes());
+        Statement statement = requireNonNull(connection.prepareNext(script))) {
+      statement.step();
+    }
+  }
+
+  private void execute(Statement statement, String fills, String creates) {
+    if (!fills.isEmpty() && connection.isAutocommit()) {
       connection.execute("BEGIN");
       inOwnTransaction = true;
+    }
+    if (!fills.equals(lastFilled)) {
+      lastFilled = fills;
+      internals.beforeInsert(fills);
     }
     statements++;
     while (statement.step() == Statement.Step.ROW) {
       // Nobody reads a dump's results.
+    }
+    if (!creates.isEmpty()) {
+      internals.onCreate(creates);
     }
   }
 

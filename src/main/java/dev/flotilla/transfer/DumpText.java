@@ -1,61 +1,59 @@
 package dev.flotilla.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.sqlite.DiskFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A dump as text: its encoding, its line ends and its line numbers. */
+/** A dump as text. Its bytes are not decoded, since a value may hold any, as it may in SQLite. */
 final class DumpText {
   private static final int CHUNK_BYTES = 256 << 10;
+  private static final int USUAL_STATEMENT_BYTES = 1 << 10;
   private static final Pattern SPACE_AND_COMMENTS =
-      Pattern.compile("(?:[\\s;\\x{feff}]++|--[^\\n]*+|/\\*.*?\\*/)*+", Pattern.DOTALL);
+      Pattern.compile("(?:[\\s;]++|\\xef\\xbb\\xbf|--[^\\n]*+|/\\*.*?\\*/)*+", Pattern.DOTALL);
+
+  /** The shell's own command at the top of what its {@code .recover} writes. */
+  private static final String SHELL_PREAMBLE = ".dbconfig defensive off";
 
   private final DiskFile file;
+  private final int statementBytes;
 
-  DumpText(DiskFile file) {
+  DumpText(DiskFile file, int statementBytes) {
     this.file = file;
+    this.statementBytes = statementBytes;
   }
 
   /**
-   * Refuses what is not UTF-8, and undoes a conversion of the whole file's line ends, so that
-   * values of several lines arrive as they were. Where a lone LF shows that there was no such
-   * conversion, a CR is part of a value, or else is space to SQLite.
+   * Refuses what is not text, and undoes a conversion of the whole file's line ends, so that values
+   * of several lines arrive as they were. Any other CR is part of a value, or space to SQLite.
    */
   void normalize() throws IOException {
-    CharsetDecoder decoder = UTF_8.newDecoder();
-    CharBuffer decoded = CharBuffer.allocate(CHUNK_BYTES);
     boolean hasReturn = false;
+    boolean hasFeed = false;
     boolean hasLoneFeed = false;
     byte previous = 0;
-    for (long offset = 0, size = file.size(); offset < size; ) {
-      ByteBuffer chunk = ByteBuffer.wrap(file.read(offset, CHUNK_BYTES));
-      boolean malformed =
-          decoder.decode(chunk, decoded.clear(), offset + chunk.limit() == size).isError();
-      for (int index = 0; index < chunk.position(); index++) {
-        byte next = chunk.get(index);
+    long offset = 0;
+    for (long size = file.size(); offset < size; ) {
+      for (byte next : file.read(offset, CHUNK_BYTES)) {
         if (next == 0) {
-          throw notText(offset + index);
+          throw notText(offset);
         }
         hasReturn |= next == '\r';
+        hasFeed |= next == '\n';
         hasLoneFeed |= next == '\n' && previous != '\r';
         previous = next;
-      }
-      offset += chunk.position();
-      if (malformed) {
-        throw notText(offset);
+        offset++;
       }
     }
-    if (hasReturn && !hasLoneFeed) {
-      rewriteLineEnds();
+    String lineEnd = hasFeed ? "\r\n" : "\r";
+    if (hasReturn && !hasLoneFeed && endsALineOfSql(lineEnd)) {
+      replaceWithFeeds(lineEnd);
     }
   }
 
@@ -65,31 +63,76 @@ final class DumpText {
             .formatted(lineAt(offset), offset));
   }
 
-  private void rewriteLineEnds() throws IOException {
-    long written = 0;
-    byte previous = 0;
-    for (long offset = 0, size = file.size(); offset < size; offset += CHUNK_BYTES) {
-      byte[] chunk = file.read(offset, CHUNK_BYTES);
-      int kept = 0;
-      for (byte next : chunk) {
-        if (next != '\n' || previous != '\r') {
-          chunk[kept++] = next == '\r' ? (byte) '\n' : next;
-        }
-        previous = next;
+  /** A dump of one line has line ends only in its values. */
+  private boolean endsALineOfSql(String lineEnd) throws IOException {
+    SqlSplitter splitter = new SqlSplitter();
+    String start = read(0, statementBytes);
+    for (int from = 0, to; (to = start.indexOf(lineEnd, from)) >= 0; from = to + 1) {
+      splitter.feed(start.substring(from, to));
+      if (splitter.closer().isEmpty()) {
+        return true;
       }
-      file.write(MemorySegment.ofArray(chunk).asSlice(0, kept), written);
-      written += kept;
+    }
+    return false;
+  }
+
+  private void replaceWithFeeds(String lineEnd) throws IOException {
+    long written = 0;
+    for (long offset = 0, size = file.size(); offset < size; ) {
+      String chunk = read(offset, CHUNK_BYTES);
+      // A CR at the end waits for the LF that may follow it.
+      int whole = chunk.length() - (chunk.length() == CHUNK_BYTES && chunk.endsWith("\r") ? 1 : 0);
+      byte[] changed = chunk.substring(0, whole).replace(lineEnd, "\n").getBytes(ISO_8859_1);
+      file.write(MemorySegment.ofArray(changed), written);
+      written += changed.length;
+      offset += whole;
     }
     file.truncate(written);
   }
 
-  /** The line on which the first statement after an offset starts. */
-  long lineOfStatement(long offset) throws IOException {
-    Matcher gap = SPACE_AND_COMMENTS.matcher(new String(file.read(offset, CHUNK_BYTES), UTF_8));
-    return lineAt(offset + (gap.lookingAt() ? gap.group().getBytes(UTF_8).length : 0));
+  /** Where its SQL starts. */
+  long start() throws IOException {
+    return read(0, SHELL_PREAMBLE.length()).equals(SHELL_PREAMBLE) ? SHELL_PREAMBLE.length() : 0;
   }
 
-  long lineAt(long end) throws IOException {
+  /** The first statement after an offset, with what comes before it: a character for each byte. */
+  String statementAt(long offset) throws IOException {
+    for (int bytes = USUAL_STATEMENT_BYTES; ; bytes = Math.min(2 * bytes, statementBytes)) {
+      String text = read(offset, bytes);
+      int gap = gapBefore(text);
+      int length = SqlSplitter.lengthOfFirst(text.substring(gap));
+      if (length >= 0 || text.length() < bytes || bytes == statementBytes) {
+        return length < 0 ? text : text.substring(0, gap + length);
+      }
+    }
+  }
+
+  /** SQLite takes a comment that never ends for the rest of the file, whatever that holds. */
+  void refuseEndlessComment(long lastStatement) throws IOException {
+    SqlSplitter splitter = new SqlSplitter();
+    splitter.feed(read(lastStatement, statementBytes));
+    if (splitter.closer().equals("*/")) {
+      throw Code.BAD_REQUEST.because(
+          "the dump is cut short: a comment at or after line %d is never closed"
+              .formatted(lineOfStatement(lastStatement)));
+    }
+  }
+
+  /** The line on which the first statement after an offset starts. */
+  long lineOfStatement(long offset) throws IOException {
+    return lineAt(offset + gapBefore(read(offset, CHUNK_BYTES)));
+  }
+
+  static int gapBefore(String statement) {
+    Matcher gap = SPACE_AND_COMMENTS.matcher(statement);
+    return gap.lookingAt() ? gap.end() : 0;
+  }
+
+  private String read(long offset, int bytes) throws IOException {
+    return new String(file.read(offset, bytes), ISO_8859_1);
+  }
+
+  private long lineAt(long end) throws IOException {
     long line = 1;
     for (long offset = 0; offset < end; offset += CHUNK_BYTES) {
       for (byte next : file.read(offset, (int) Math.min(CHUNK_BYTES, end - offset))) {

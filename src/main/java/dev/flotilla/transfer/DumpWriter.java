@@ -2,6 +2,8 @@ package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A database as SQL in the form of the sqlite3 shell's {@code .dump}, a piece at a time. */
@@ -34,6 +37,7 @@ final class DumpWriter implements Closeable {
           scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));
       // One more, for the rowid beside the widest table's columns, if this build allows it.
       writer.database.connection().setLimit(Limit.COLUMNS, scratch.limits().columns() + 1);
+      writer.database.refuseForeignSchema("export the database as a file");
       writer.plan();
       return writer;
     } catch (SqliteException e) {
@@ -90,9 +94,17 @@ final class DumpWriter implements Closeable {
     }
   }
 
-  /** SQLite keeps a comment that ended the statement. */
+  /** SQLite keeps a comment that ended the statement, even one that was never closed. */
   private static String terminated(String sql) {
-    return sql + (sql.indexOf("--", sql.lastIndexOf('\n') + 1) < 0 ? ";\n" : "\n;\n");
+    return Stream.of(";", "\n;", "*/;")
+            .map(ending -> sql + ending)
+            .filter(whole -> SqlSplitter.lengthOfFirst(whole) == whole.length())
+            .findFirst()
+            .orElseThrow(() ->
+                Code.BAD_REQUEST.because(
+                    "the database cannot be dumped, as a definition in its schema is not one"
+                        + " statement; export it as a file"))
+        + "\n";
   }
 
   private void add(String sql) {

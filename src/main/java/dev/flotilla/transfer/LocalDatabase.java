@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableSet;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
@@ -143,6 +144,19 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   long number(String sql, String... arguments) {
     return Long.parseLong(column(sql, arguments).getFirst());
+  }
+
+  /** Values may hold any bytes, but clients could not name or show such a table or column. */
+  void refuseForeignSchema(String remedy) {
+    try (Statement objects = prepare("SELECT name, sql FROM sqlite_schema WHERE sql NOTNULL")) {
+      while (objects.step() == Statement.Step.ROW) {
+        if (!Utf8.isWellFormed(objects.getText(1))) {
+          throw Code.BAD_REQUEST.because(
+              "the definition of %s is not UTF-8; %s"
+                  .formatted(new String(objects.getText(0), UTF_8), remedy));
+        }
+      }
+    }
   }
 
   /** Unlike a plain VACUUM, this keeps every rowid. */

@@ -194,6 +194,58 @@ class ConversionTest {
         .containsExactly("String x\r\ny");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\r\n"})
+  void aReturnThatEndsNoLineIsKept(String lineEnd) throws Exception {
+    String dump = "-- it's" + "\nCREATE TABLE p (a);\nINSERT INTO p VALUES ('c\rd');\n";
+    String saved = lineEnd.isEmpty() ? dump.substring(8) : dump;
+    assertThat(read(load(saved.replace("\n", lineEnd)), List.of("SELECT a FROM p")))
+        .containsExactly("String c\rd");
+  }
+
+  @Test
+  void lineEndsAreUndoneAcrossChunks() throws Exception {
+    for (String pad : List.of("", " ")) {
+      String dump = pad + "CREATE TABLE p AS\nSELECT '" + "\n".repeat(300_000) + "' AS a;";
+      assertThat(read(load(dump.replace("\n", "\r\n")), List.of("SELECT length(a) FROM p")))
+          .containsExactly("Integer 300000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/* todo", "/* todo *", "-- todo", "/* a\n -- b", "WHERE x != '\n--'"})
+  void aDefinitionThatEndsInACommentSwallowsNothing(String ending) throws Exception {
+    Path file = dir.resolve("comment.db");
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+      connection.createStatement().execute("CREATE TABLE t (x)");
+      connection.createStatement().execute("CREATE INDEX i ON t (x) " + ending);
+      connection.createStatement().execute("CREATE VIEW v AS SELECT 1 /* one */ + 1");
+    }
+    byte[] copy = load(convert.dump(Files.readAllBytes(file)));
+    assertThat(read(copy, List.of("SELECT name FROM sqlite_schema")))
+        .containsExactly("String t", "String i", "String v");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s CREATE TABLE sqlite_sequence(name,seq); %s",
+        "CREATE TABLE IF NOT EXISTS \"sqlite_sequence\" (name, seq); %2$s %1$s",
+        "%s DROP TABLE IF EXISTS sqlite_sequence; CREATE TABLE sqlite_sequence (a, b); %s",
+        "PRAGMA writable_schema=ON; %s CREATE TABLE \"sqlite_sequence\"(name,seq); %s",
+        "%s CREATE VIRTUAL TABLE f USING fts5 (a); CREATE TABLE 'f_data'(id, block); %s",
+        "DELETE FROM sqlite_sequence; %2$s %1$s",
+        "%s CREATE TABLE sqlite_stat1(tbl,idx,stat); INSERT INTO sqlite_stat1 VALUES (1, 2, 3); %s",
+        "%s CREATE TABLE sqlite_stat4(tbl,idx,neq,nlt,ndlt,sample); %s"
+      })
+  void aCounterSurvivesHoweverSqlitesOwnTablesAreListed(String form) throws Exception {
+    String table =
+        "CREATE TABLE p (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO p VALUES (1);";
+    byte[] file = load(form.formatted(table, "INSERT INTO sqlite_sequence VALUES ('p', 9);"));
+    assertThat(read(file, List.of("INSERT INTO p DEFAULT VALUES RETURNING id")))
+        .containsExactly("Integer 10");
+  }
+
   @Test
   void statementsAreFoundAcrossWindows() throws Exception {
     limits = SMALL;
@@ -220,7 +272,9 @@ class ConversionTest {
     refuses("", "empty");
     refuses("id,name\n1,a\n", "line 1", "syntax error");
     refuses(start.getBytes(UTF_16), "UTF-8", "line 1");
-    refuses((start + "SELECT 'é';").getBytes(ISO_8859_1), "UTF-8", "line 5");
+    refuses("CREATE TABLE t (café);".getBytes(ISO_8859_1), "definition of t is not UTF-8");
+    refuses("CREATE TABLE t (a);\n/* todo\nINSERT INTO t VALUES (1);", "line 2", "never closed");
+    refuses("CREATE TABLE t (a);\nCREATE INDEX i ON u (a);\nSELECT 1;", "line 2", "no such table");
   }
 
   @Test

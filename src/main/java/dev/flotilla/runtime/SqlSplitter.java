@@ -1,4 +1,4 @@
-package dev.flotilla.cli;
+package dev.flotilla.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * Finds where statements end, in text that arrives a line at a time. A semicolon ends one, unless
  * it is in quotes, in a comment or in a trigger's body. Whether they are valid is SQLite's affair.
  */
-final class SqlSplitter {
+public final class SqlSplitter {
   private static final Pattern TRIGGER =
       Pattern.compile("(EXPLAIN (QUERY PLAN )?)?CREATE (TEMP |TEMPORARY )?TRIGGER ");
   private static final int LONGEST_OPENING_TOKENS = 6;
@@ -24,11 +24,11 @@ final class SqlSplitter {
   private String closer = "";
 
   /** Gives the statements that this line completes. */
-  List<String> feed(String line) {
+  public List<String> feed(String line) {
     List<String> complete = new ArrayList<>();
     String text = line + "\n";
     for (int at = 0; at < text.length(); ) {
-      boolean ends = closer.isEmpty() && text.charAt(at) == ';' && !isInTriggerBody();
+      boolean ends = endsAt(text, at);
       int next = ends ? at + 1 : skip(text, at);
       statement.append(text, at, next);
       at = next;
@@ -40,12 +40,29 @@ final class SqlSplitter {
   }
 
   /** Whether a statement, quote or comment has begun and not ended. */
-  boolean isMidStatement() {
+  public boolean isMidStatement() {
     return tokens > 0 || !closer.isEmpty();
   }
 
+  /** What would end the quote or block comment in which the last line ended, or empty. */
+  public String closer() {
+    return closer;
+  }
+
+  /** The length of a text's first statement with its semicolon, or -1 if it has not ended. */
+  public static int lengthOfFirst(String script) {
+    SqlSplitter splitter = new SqlSplitter();
+    String text = script + "\n";
+    for (int at = 0; at < text.length(); at = splitter.skip(text, at)) {
+      if (splitter.endsAt(text, at)) {
+        return at + 1;
+      }
+    }
+    return -1;
+  }
+
   /** Gives the last statement if it has no semicolon, and starts afresh. */
-  List<String> finish() {
+  public List<String> finish() {
     List<String> rest = tokens == 0 ? List.of() : List.of(statement.toString().strip());
     statement.setLength(0);
     opening.setLength(0);
@@ -53,6 +70,10 @@ final class SqlSplitter {
     lastToken = "";
     closer = "";
     return rest;
+  }
+
+  private boolean endsAt(String text, int at) {
+    return closer.isEmpty() && text.charAt(at) == ';' && !isInTriggerBody();
   }
 
   private boolean isInTriggerBody() {
