@@ -42,6 +42,13 @@ groups:
           summary: A database's SQL has crashed a host; flotilla status names it.
           runbook: A database in quarantine
 
+      - alert: CertificateExpiring
+        expr: flotilla_certificate_left_seconds < 20 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 20 days; flotilla status names it."
+          runbook: A certificate that expires
+
       - alert: DiskFilling
         expr: >-
           flotilla_disk_free_bytes / flotilla_disk_size_bytes < 0.1

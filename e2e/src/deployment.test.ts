@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { X509Certificate } from "node:crypto";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
+import { connect } from "node:tls";
 import { run } from "./support/command.js";
 import { Fleet } from "./support/fleet.js";
 import { reservePorts } from "./support/ports.js";
@@ -26,6 +29,20 @@ after(async () => {
   ports.release();
 });
 
+async function fleetFile(folder: string) {
+  const text = await readFile(join(folder, "fleet.json"), "utf8");
+  return JSON.parse(text) as { secrets: { admin_token: string } };
+}
+
+async function shownBy(host: string): Promise<string> {
+  const ca = await readFile(join(fleet.dir, "ca.crt"));
+  const socket = connect({ host, port: ports.first, ca });
+  await once(socket, "secureConnect");
+  const { serialNumber } = socket.getPeerCertificate();
+  socket.destroy();
+  return serialNumber;
+}
+
 describe("a fleet from a topology file", () => {
   it("starts with one command a node, and serves queries over TLS", async () => {
     assert.equal((await fleet.configure("init", { nodes })).status, 0);
@@ -49,11 +66,32 @@ describe("a fleet from a topology file", () => {
     assert.match((await run(fleet.nodeArguments("b"))).stderr, /already running/);
   });
 
-  it("takes renewed certificates one node at a time", async () => {
+  it("gives no node the admin token, and lets none in with what it has instead", async () => {
+    const { secrets } = await fleetFile(fleet.dir);
+    for (const { name } of nodes) {
+      const copy = await fleetFile(join(fleet.dir, "nodes", name));
+      assert.ok(!JSON.stringify(copy).includes(secrets.admin_token));
+      const env = { ...fleet.env, FLOTILLA_ADMIN_TOKEN: copy.secrets.admin_token };
+      assert.match((await run(["status"], { env })).stderr, /admin token/);
+    }
+  });
+
+  it("warns of a certificate that it cannot use", async () => {
+    await writeFile(join(fleet.dir, "nodes/b/b.node.crt"), "");
+    await eventually(async () => {
+      assert.match(await fleet.succeeds("status"), /Warnings:\n {2}- b: keeps its old certificate/);
+    });
+  });
+
+  it("takes renewed certificates while it runs, and after a restart", async () => {
     const certificate = () => readFile(join(fleet.dir, "nodes/a/a.node.crt"), "utf8");
     const before = await certificate();
     assert.equal((await fleet.configure("init", { nodes })).status, 0);
     assert.notEqual(await certificate(), before);
+    await eventually(async () => {
+      assert.equal(await shownBy("127.0.0.1"), new X509Certificate(await certificate()).serialNumber);
+      assert.doesNotMatch(await fleet.succeeds("status"), /Warnings/);
+    });
 
     assert.equal(await fleet.stop("a", "SIGTERM"), 0);
     fleet.start("a");

@@ -35,6 +35,7 @@ export function overview(_: URLSearchParams, signal: AbortSignal) {
       fleet,
       verdict(status),
       notice("bad", "In quarantine", status.quarantined),
+      notice("warn", "Warnings", status.warnings),
       notice("idle", "Under way", status.changes),
       charts(status.load),
       tiles(status),

@@ -30,7 +30,7 @@ final class ClusterFiles {
             .filter(node -> node.has(Role.EDGE) && !node.drains())
             .map(node -> new ClusterFile.Edge(node.site(), fleet.edgeUrl(node)))
             .toList();
-    ClusterFile cluster = new ClusterFile(fleet.secrets().adminToken(), edges, nodes);
+    ClusterFile cluster = new ClusterFile(fleet.adminToken(), edges, nodes);
     PrivateFiles.write(folder.resolve(ClusterFile.NAME), cluster.toJson());
     return cluster;
   }

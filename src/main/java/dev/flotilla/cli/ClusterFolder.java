@@ -1,5 +1,6 @@
 package dev.flotilla.cli;
 
+import dev.flotilla.runtime.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -87,6 +88,7 @@ record ClusterFolder(Path path) {
       // Each would take the machine's cores for its own, and start loops that have none to run on.
       command.add("-Dflotilla.fronts=0");
     }
+    command.addAll(MemoryBudget.jvmOptions());
     command.addAll(cache().jvmOptions());
     String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");
     Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(extra).forEach(command::add);

@@ -25,7 +25,9 @@ record FleetFolder(Path dir) {
     checkArgument(
         Files.notExists(dir.resolve("up.lock")), "%s belongs to a cluster of `flotilla up`", dir);
     Path file = dir.resolve(FleetFile.NAME);
-    return Files.exists(file) ? FleetFile.read(file) : null;
+    FleetFile fleet = Files.exists(file) ? FleetFile.read(file) : null;
+    checkArgument(fleet == null || fleet.onlyFor() == null, "%s is a node's folder", dir);
+    return fleet;
   }
 
   /** The fleet that a topology file describes, as the next revision of {@code earlier}. */
@@ -47,7 +49,7 @@ record FleetFolder(Path dir) {
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (NodeEntry node : fleet.nodes()) {
       Path bundle = PrivateFiles.createFolder(dir.resolve("nodes").resolve(node.name()));
-      fleet.write(bundle.resolve(FleetFile.NAME));
+      fleet.copyFor(node).write(bundle.resolve(FleetFile.NAME));
       authority.issue(node, bundle);
       String dataDir = DATA_DIR + "/" + node.name();
       nodes.add(ClusterFiles.node(node, /* pid= */ 0, dataDir, command(node.name())));

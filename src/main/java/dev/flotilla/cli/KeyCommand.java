@@ -90,12 +90,12 @@ final class KeyCommand {
     FleetFile before = FleetFile.read(file);
     FleetFile.Secrets secrets = before.secrets();
     FleetFile after =
-        before.with("secrets", new FleetFile.Secrets(secrets.adminToken(), secrets.node(), keys));
+        before.with("secrets", new FleetFile.Secrets(before.adminToken(), secrets.node(), keys));
     after.write(file);
     for (NodeEntry node : after.nodes()) {
       Path copy = dir.path().resolve("nodes").resolve(node.name()).resolve(FleetFile.NAME);
       if (Files.exists(copy)) {
-        after.write(copy);
+        after.copyFor(node).write(copy);
       }
     }
   }

@@ -55,6 +55,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String notices(JsonNode status) {
     return notice("Under way:", status.path("changes"))
+        + notice("Warnings:", status.path("warnings"))
         + notice("In quarantine, until `flotilla release ID`:", status.path("quarantined"));
   }
 

@@ -63,7 +63,7 @@ final class UpCommand implements Callable<Integer> {
       names = "--object-memory",
       paramLabel = "SIZE",
       converter = Sizes.class,
-      description = "A node's memory for open databases (default: 768 MiB).")
+      description = "A node's memory for open databases (default: 560 MiB).")
   private @Nullable Long objectMemoryBytes;
 
   @Option(

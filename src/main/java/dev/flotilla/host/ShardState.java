@@ -141,10 +141,11 @@ final class ShardState {
     volumes.commit(volume, commit, batch);
     records.markChanged(object);
     if (!commit.hasMore() && !ObjectRecords.isTemplate(object.sequence)) {
-      object.writes++;
+      int writes = commit.isTenants() ? 1 : 0;
+      object.writes += writes;
       object.rowsWritten += commit.rowsWritten();
       Totals.Running total = totals.change(index, object.account, object.ledgerShard);
-      total.writes++;
+      total.writes += writes;
       total.rowsWritten += commit.rowsWritten();
       grow(total, volume.storageBytes() - storageBefore, volume.historyBytes() - historyBefore);
     }

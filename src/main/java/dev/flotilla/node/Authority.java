@@ -46,6 +46,10 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class Authority {
   private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
   private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
+
+  /** Each lasts up to this much longer, so that a fleet that nobody renews does not stop at once. */
+  private static final Duration SPREAD = Duration.ofDays(180);
+
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
   private final FleetFile fleet;
@@ -63,13 +67,15 @@ public final class Authority {
   public void issue(NodeEntry node, Path folder) throws IOException {
     try {
       if (Files.notExists(certificateFile)) {
-        found();
+        certifySelf(newKeys());
       }
-      X509Certificate own = Certificates.read(certificateFile);
+      Credential authority = current();
+      X509Certificate own = authority.certificate();
+      Duration life = NODE_LIFE.plusSeconds(new SecureRandom().nextLong(SPREAD.toSeconds()));
       KeyPair keys = newKeys();
       KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       X509v3CertificateBuilder certificate =
-          draft(own.getSubjectX500Principal(), Identity.subject(node.name()), keys, NODE_LIFE)
+          draft(own.getSubjectX500Principal(), Identity.subject(node.name()), keys, life)
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(Extension.subjectAlternativeName, false, names(node))
@@ -78,15 +84,27 @@ public final class Authority {
                   false,
                   new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.getPublicKey()));
       Certificates target = new Certificates(folder);
-      write(keys, target.key(node.name()), certificate, readKey(), target.certificate(node.name()));
+      write(keys, target.key(node.name()), certificate, authority.key(), target.certificate(node.name()));
       writePem(target.authority(), own);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a certificate from " + certificateFile + ": " + e, e);
     }
   }
 
-  private void found() throws IOException, GeneralSecurityException, OperatorCreationException {
-    KeyPair keys = newKeys();
+  /** One that would not outlast a node's is signed again. Its key stays, and so do its issues. */
+  private Credential current()
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    Credential own = Credential.read(certificateFile, keyFile);
+    Instant needed = Instant.now().plus(NODE_LIFE).plus(SPREAD);
+    if (own.certificate().getNotAfter().toInstant().isAfter(needed)) {
+      return own;
+    }
+    certifySelf(new KeyPair(own.certificate().getPublicKey(), own.key()));
+    return Credential.read(certificateFile, keyFile);
+  }
+
+  private void certifySelf(KeyPair keys)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
     X500Principal name = new X500Principal("O=Flotilla, CN=Fleet authority");
     X509v3CertificateBuilder certificate =
         draft(name, name, keys, OWN_LIFE)
@@ -133,15 +151,6 @@ public final class Authority {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"));
     return generator.generateKeyPair();
-  }
-
-  private PrivateKey readKey() throws IOException {
-    try (PEMParser pem = new PEMParser(Files.newBufferedReader(keyFile))) {
-      if (!(pem.readObject() instanceof PrivateKeyInfo key)) {
-        throw new IOException(keyFile + " holds no private key");
-      }
-      return new JcaPEMKeyConverter().getPrivateKey(key);
-    }
   }
 
   private static void write(

@@ -1,5 +1,7 @@
 package dev.flotilla.node;
 
+import dev.flotilla.node.CertificateWatch.Loaded;
+import java.util.List;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.transport.Identity;
 import io.netty.handler.ssl.ClientAuth;
@@ -33,59 +35,68 @@ public record Certificates(Path folder) {
     return folder.resolve(node + ".node.key");
   }
 
-  public Identity.Tls betweenNodes(String node) throws IOException {
-    checkOwn(node);
-    File certificate = certificate(node).toFile();
-    File key = key(node).toFile();
-    // Peers are known by node name, which the transport checks, and not by host name.
-    SslContextBuilder dialling =
-        SslContextBuilder.forClient()
-            .keyManager(certificate, key)
-            .endpointIdentificationAlgorithm(null);
-    SslContextBuilder accepting =
-        SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE);
-    return new Identity.Tls(
-        dialling.trustManager(authority().toFile()).protocols(TLS_1_3).build(),
-        accepting.trustManager(authority().toFile()).protocols(TLS_1_3).build());
+  List<Path> ofNode(String node) {
+    return List.of(certificate(node), key(node), authority());
   }
 
   /** An edge presents the operator's certificate if there is one, and otherwise its own. */
-  SslContext forClients(FleetFile fleet, String node) throws IOException {
+  List<Path> ofEdge(FleetFile fleet, String node) {
     FleetFile.Https https = fleet.https();
-    if (https == null) {
-      checkOwn(node);
-      return SslContextBuilder.forServer(certificate(node).toFile(), key(node).toFile()).build();
-    }
-    File chain = folder.resolve(https.certificate()).toFile();
-    return SslContextBuilder.forServer(chain, folder.resolve(https.key()).toFile()).build();
+    return https == null
+        ? ofNode(node)
+        : List.of(folder.resolve(https.certificate()), folder.resolve(https.key()));
   }
 
-  /** Finds at the start, and in plain words, what would otherwise fail every handshake. */
-  private void checkOwn(String node) throws IOException {
+  public Identity.Tls betweenNodes(String node) throws IOException {
+    return new Identity.Tls(dialling(node).context(), accepting(node).context());
+  }
+
+  /** Peers are known by node name, which the transport checks, and not by host name. */
+  Loaded dialling(String node) throws IOException {
+    Credential own = own(node);
+    return trustingFleet(own, own.client().endpointIdentificationAlgorithm(null));
+  }
+
+  Loaded accepting(String node) throws IOException {
+    Credential own = own(node);
+    return trustingFleet(own, own.server().clientAuth(ClientAuth.REQUIRE));
+  }
+
+  Loaded forClients(FleetFile fleet, String node) throws IOException {
+    List<Path> files = ofEdge(fleet, node);
+    Credential shown =
+        fleet.https() == null ? own(node) : Credential.read(files.get(0), files.get(1));
+    return new Loaded(shown.server().build(), List.of(shown.certificate()));
+  }
+
+  private Loaded trustingFleet(Credential own, SslContextBuilder builder) throws IOException {
+    List<X509Certificate> trusted = Credential.readChain(authority());
+    return new Loaded(
+        builder.trustManager(trusted).protocols(TLS_1_3).build(),
+        List.of(own.certificate(), trusted.getFirst()));
+  }
+
+  /** Finds at once, and in plain words, what would otherwise fail every handshake. */
+  private Credential own(String node) throws IOException {
     if (Files.notExists(certificate(node))) {
       throw new IOException(
           "%s needs TLS, but %s does not exist; issue it with `flotilla fleet init`, or set node_tls and edge_tls to false"
               .formatted(node, certificate(node)));
     }
     PrivateFiles.checkOwnerOnly(key(node));
+    Credential own = Credential.read(certificate(node), key(node));
     try {
-      X509Certificate own = read(certificate(node));
-      own.checkValidity();
-      own.verify(read(authority()).getPublicKey());
-      if (!own.getSubjectX500Principal().equals(Identity.subject(node))) {
+      own.certificate().checkValidity();
+      own.certificate().verify(Credential.readChain(authority()).getFirst().getPublicKey());
+      if (!own.certificate().getSubjectX500Principal().equals(Identity.subject(node))) {
         throw new GeneralSecurityException("it is another node's");
       }
+      return own;
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "%s is not a current certificate of %s from this fleet's authority (%s); issue another with `flotilla fleet init`"
               .formatted(certificate(node), node, e.getMessage()),
           e);
-    }
-  }
-
-  static X509Certificate read(Path file) throws IOException, GeneralSecurityException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
     }
   }
 }

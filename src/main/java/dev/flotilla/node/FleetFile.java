@@ -1,5 +1,9 @@
 package dev.flotilla.node;
 
+import dev.flotilla.runtime.MemoryBudget;
+import static java.util.Objects.requireNonNull;
+import dev.flotilla.auth.AdminToken;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,10 +28,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fleet's configuration, of which every node has a copy. {@code docs/deployment.md} describes
+ * A fleet's configuration, of which every node has a copy with the secrets of its own roles. {@code docs/deployment.md} describes
  * each field.
  *
  * @param id tells this fleet's data from another's, so it never changes
+ * @param onlyFor the node whose copy this is, unless it is whole
  * @param revision rises each time that the fleet's folders are written
  * @param limits those that differ from {@link Limits#DEFAULT}, by their names in snake case
  */
@@ -35,12 +40,13 @@ public record FleetFile(
     @JsonProperty(required = true) int format,
     @JsonProperty(required = true) String id,
     @JsonProperty(required = true) Secrets secrets,
+    @Nullable String onlyFor,
     Long revision,
     @Nullable String catalogUrl,
     Integer catalogOperationsPerSecond,
     Integer hostLostAfterSeconds,
     Long shardBytes,
-    Long objectMemoryBytes,
+    @Nullable Long objectMemoryBytes,
     @Nullable String sqliteLibrary,
     @Nullable String domain,
     @Nullable Boolean nodeTls,
@@ -55,19 +61,18 @@ public record FleetFile(
   /**
    * What must not leave the fleet.
    *
+   * @param adminToken an edge's copy has only its digest, and the others' have none
    * @param node what nodes prove to each other
-   * @param tokens the first signs tokens, and each verifies them
+   * @param tokens the first signs tokens, and each verifies them; only edges have them
    */
   public record Secrets(
-      @JsonProperty(required = true) String adminToken,
-      @JsonProperty(required = true) String node,
-      @JsonProperty(required = true) List<String> tokens) {
+      @Nullable String adminToken, @JsonProperty(required = true) String node, List<String> tokens) {
     private static final int MIN_LENGTH = 32;
 
     public Secrets {
-      checkArgument(!tokens.isEmpty(), "tokens needs at least one secret");
+      tokens = requireNonNullElse(tokens, List.of());
       List<String> all = new ArrayList<>(tokens);
-      all.addAll(List.of(adminToken, node));
+      all.addAll(List.of(requireNonNullElse(adminToken, node), node));
       checkArgument(
           all.stream().allMatch(secret -> secret.length() >= MIN_LENGTH),
           "each secret needs at least %s characters",
@@ -97,17 +102,20 @@ public record FleetFile(
         requireNonNullElse(hostLostAfterSeconds, (int) Policy.DEFAULT.lostAfter().toSeconds());
     revision = requireNonNullElse(revision, 0L);
     shardBytes = requireNonNullElse(shardBytes, Policy.DEFAULT.shardBytes());
-    objectMemoryBytes = requireNonNullElse(objectMemoryBytes, 768L << 20);
     limits = new TreeMap<>(requireNonNullElse(limits, Map.of()));
     checkArgument(catalogOperationsPerSecond > 0, "catalog_operations_per_second must be above 0");
     checkArgument(hostLostAfterSeconds > 0, "host_lost_after_seconds must be above 0");
     checkArgument(shardBytes >= 1 << 20, "shard_bytes must be at least 1 MiB");
-    checkArgument(objectMemoryBytes > 0, "object_memory_bytes must be above 0");
+    checkArgument(objectMemoryBytes == null || objectMemoryBytes > 0, "object_memory_bytes must be above 0");
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);
     }
     ConfigJson.override(Limits.DEFAULT, limits);
-    checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null);
+    checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null && onlyFor == null);
+    if (onlyFor == null || node(nodes, onlyFor).has(Role.EDGE)) {
+      checkArgument(secrets.adminToken() != null, "secrets.admin_token is missing");
+      checkArgument(!secrets.tokens().isEmpty(), "secrets.tokens needs at least one secret");
+    }
   }
 
   /** A new fleet, with fresh secrets and every default. */
@@ -144,6 +152,34 @@ public record FleetFile(
     PrivateFiles.write(file, ConfigJson.write(this));
   }
 
+  /** The copy that a node is given: without the secrets of roles that it does not have. */
+  public FleetFile copyFor(NodeEntry node) {
+    ObjectNode changes = JsonNodeFactory.instance.objectNode();
+    changes.put("only_for", node.name());
+    changes.put("catalog_url", node.has(Role.CONTROL) ? catalogUrl : null);
+    changes.putPOJO(
+        "secrets",
+        node.has(Role.EDGE)
+            ? new Secrets(AdminToken.digest(adminToken()), secrets.node(), secrets.tokens())
+            : new Secrets(null, secrets.node(), List.of()));
+    return ConfigJson.merge(FleetFile.class, this, changes);
+  }
+
+  /** A control node would take another's copy to mean the embedded catalog. */
+  void checkServes(NodeEntry node) {
+    checkArgument(
+        onlyFor == null || onlyFor.equals(node.name()),
+        "this is the fleet file of %s, and %s needs its own",
+        onlyFor,
+        node.name());
+  }
+
+  /** Only the operator's whole file has it. */
+  public String adminToken() {
+    checkArgument(onlyFor == null, "this is the fleet file of %s, not the operator's", onlyFor);
+    return requireNonNull(secrets.adminToken());
+  }
+
   public FleetFile withNodes(List<NodeEntry> newNodes) {
     return with("nodes", newNodes);
   }
@@ -171,6 +207,10 @@ public record FleetFile(
   }
 
   public NodeEntry node(String name) {
+    return node(nodes, name);
+  }
+
+  private static NodeEntry node(List<NodeEntry> nodes, String name) {
     return nodes.stream()
         .filter(node -> node.name().equals(name))
         .findFirst()
@@ -185,6 +225,11 @@ public record FleetFile(
     return Policy.DEFAULT
         .withLostAfter(Duration.ofSeconds(hostLostAfterSeconds))
         .withShardBytes(shardBytes);
+  }
+
+  /** A fifth of it caches pages, which the budget counts as direct memory. */
+  public long effectiveObjectMemoryBytes() {
+    return requireNonNullElse(objectMemoryBytes, MemoryBudget.CONNECTIONS.bytes() / 4 * 5);
   }
 
   public Limits effectiveLimits() {

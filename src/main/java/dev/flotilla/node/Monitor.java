@@ -22,11 +22,13 @@ final class Monitor {
   private final NodeContext context;
   private final Supplier<NodeStatus> roles;
   private final LoadSampler sampler;
+  private final CertificateWatch certificates;
   private volatile Load load;
   private volatile NodeStatus status = NodeStatus.getDefaultInstance();
 
   /** {@code roles} is called on the loop. */
-  Monitor(NodeContext context, Supplier<NodeStatus> roles, Path dataDir) {
+  Monitor(NodeContext context, Supplier<NodeStatus> roles, Path dataDir, CertificateWatch certificates) {
+    this.certificates = certificates;
     this.context = context;
     this.roles = roles;
     this.sampler = new LoadSampler(context.metrics(), dataDir.toFile());
@@ -50,7 +52,7 @@ final class Monitor {
   }
 
   void describe(NodeStatus.Builder status) {
-    status.setLoad(load);
+    status.setLoad(load).addAllWarnings(certificates.warnings());
   }
 
   /** The node's status as it is now. It comes only if the loop is running. */
@@ -76,6 +78,7 @@ final class Monitor {
   }
 
   private void sample() {
+    certificates.refresh();
     load = sampler.sample();
     ask().thenAccept(latest -> status = latest);
   }

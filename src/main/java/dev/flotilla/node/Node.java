@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import java.time.InstantSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -69,6 +70,7 @@ public final class Node {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NettyLoop loop = new NettyLoop(Halt::because);
+  private final CertificateWatch tlsContexts = new CertificateWatch(metrics, InstantSource.system());
   private final RocksStore store;
   private final NettyNetwork network;
   private final NodeContext context;
@@ -96,6 +98,7 @@ public final class Node {
     this.dataDir = dataDir;
     this.fleet = FleetFile.read(fleetPath);
     this.self = fleet.node(name);
+    fleet.checkServes(self);
     LOG.info("Starting {} with the roles {} in {}", fleet.identity(name), self.roles(), dataDir);
     Topology topology = fleet.topology();
     Limits limits = fleet.effectiveLimits();
@@ -110,7 +113,7 @@ public final class Node {
     System.setProperty("org.sqlite.tmpdir", tempDir.toString());
 
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
-    Identity.Tls tls = fleet.nodesUseTls() ? certificates().betweenNodes(name) : null;
+    Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
     Identity identity = new Identity(name, fleet.secrets().node(), tls);
     this.network = new NettyNetwork(loop, identity, maxMessageBytes, metrics);
     this.context =
@@ -138,8 +141,9 @@ public final class Node {
     if (roles.edge().isPresent()) {
       serveClients(roles.edge().get());
     }
+    MemoryCeilings.publish(fleet, metrics);
     probeLag(metrics.timer("flotilla.loop.lag"));
-    Monitor monitor = new Monitor(context, roles::status, tempDir);
+    Monitor monitor = new Monitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
     loop.execute(() -> roles.describeWith(monitor::describe));
     InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
@@ -163,7 +167,7 @@ public final class Node {
   private void serveClients(Edge edge) throws IOException {
     Descriptors.reserve();
     Fronts started = onLoop(() -> new Fronts(loop, edge, transfers(edge)));
-    SslContext tls = fleet.servesHttps(self) ? certificates().forClients(fleet, self.name()) : null;
+    SslContext tls = fleet.servesHttps(self) ? tlsContexts.forClients(certificates(), fleet, self.name()) : null;
     Channel listener =
         listen(requireNonNull(self.httpPort()), address -> started.listen(address, tls));
     farewells.add(() -> started.finish(listener));
@@ -183,13 +187,13 @@ public final class Node {
     return new Roles.Services(
         () -> new Sessions(loadSqlite(), context.limits(), loop::nanoTime, tempDir),
         new SqlWorkers(loop, SQL_THREADS, Sqlite.STACK_BYTES).measuredBy(metrics),
-        fleet.objectMemoryBytes(),
+        fleet.effectiveObjectMemoryBytes(),
         Tuning.DEFAULT,
         () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded), fleet.id()),
         fleet.catalogOperationsPerSecond(),
         fleet.policy(),
         new EdgeSettings(
-            fleet.secrets().adminToken(),
+            requireNonNullElse(fleet.secrets().adminToken(), ""),
             fleet.secrets().tokens(),
             publicUrl(),
             requireNonNullElse(fleet.domain(), "")));

@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import dev.flotilla.runtime.MemoryBudget;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_NOMEM;
 
@@ -32,6 +33,7 @@ public final class Sessions implements Session.Factory {
   /** Large sorts and temporary tables go to {@code tempDir}, which is made when first needed. */
   public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
     long memoryBytes = limits.queryMemoryBytes();
+    long allMemoryBytes = Math.clamp(MemoryBudget.STATEMENTS.bytes(), memoryBytes, 2 * memoryBytes);
     long stagedBytes = limits.transactionBytes();
     long temporaryBytes = 2 * memoryBytes;
     shared =
@@ -41,7 +43,7 @@ public final class Sessions implements Session.Factory {
             nanoClock,
             tempDir,
             new Allowance.Pool(
-                "a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, 2 * memoryBytes),
+                "a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, allMemoryBytes),
             new Allowance.Pool(
                 "the bytes that a transaction changes",
                 SQLITE_FULL,

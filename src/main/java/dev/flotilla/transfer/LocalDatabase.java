@@ -54,11 +54,11 @@ final class LocalDatabase implements Supervisor, Closeable {
   private final Scratch scratch;
   private final DiskFile file;
   private final Duration patience;
+  private final TransferMemory memory;
   private final Connection connection;
   private @Nullable DiskFile copy;
   private @Nullable Observer stranger;
   private volatile long deadlineNanos;
-  private long memoryBytes;
 
   /** The time that it may take grows with {@code inputBytes}. */
   LocalDatabase(Scratch scratch, DiskFile file, long inputBytes) {
@@ -66,6 +66,7 @@ final class LocalDatabase implements Supervisor, Closeable {
     this.scratch = scratch;
     this.file = file;
     this.patience = TIME_PER_MIB.multipliedBy(inputBytes >> 20).plusMillis(limits.requestMillis());
+    this.memory = new TransferMemory(limits.queryMemoryBytes() / 2);
     restartClock();
     this.connection = scratch.library().open(this);
     connection.setLimit(Limit.STATEMENT_BYTES, statementBytes(limits));
@@ -207,19 +208,17 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   @Override
   public void checkAllocation(long bytes) {
-    long limitBytes = scratch.limits().queryMemoryBytes() / 2;
-    if (memoryBytes + bytes > limitBytes) {
-      throw Code.TOO_LARGE.because("over the limit of " + limitBytes + " bytes of memory");
-    }
+    memory.require(bytes);
   }
 
   @Override
   public void allocated(long bytes) {
-    memoryBytes += bytes;
+    memory.add(bytes);
   }
 
   @Override
   public void close() {
     connection.close();
+    memory.release();
   }
 }

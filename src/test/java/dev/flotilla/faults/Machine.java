@@ -1,5 +1,6 @@
 package dev.flotilla.faults;
 
+import dev.flotilla.runtime.MemoryBudget;
 import static java.lang.ProcessBuilder.Redirect.appendTo;
 
 import dev.flotilla.cli.Main;
@@ -62,6 +63,7 @@ final class Machine {
             .directory(home.toFile())
             .redirectErrorStream(true)
             .redirectOutput(appendTo(run.resolve(entry.name() + ".out").toFile()));
+    launcher.command().addAll(2, MemoryBudget.jvmOptions());
     launcher.environment().put("LD_PRELOAD", run.resolve("faults.so").toString());
     launcher.environment().put("FAULT_SWITCHES", switches.file().toString());
     launcher.environment().put("FAULT_DISK", disk.folder() + "/");

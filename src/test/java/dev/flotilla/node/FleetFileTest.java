@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -59,6 +60,27 @@ class FleetFileTest {
     assertThat(open.edgeUrl(open.node("a"))).hasScheme("https");
     assertThat(open.with("node_tls", false).nodesUseTls()).isFalse();
     assertThat(open.with("edge_tls", false).edgeUrl(open.node("a"))).hasScheme("http");
+  }
+
+  @Test
+  void eachNodesCopyHasOnlyTheSecretsOfItsRoles() throws IOException {
+    String url = "jdbc:postgresql://pg/flotilla?password=hidden";
+    FleetFile whole =
+        read(FLEET).with("secrets", FleetFile.Secrets.generate()).with("catalog_url", url);
+    String key = whole.secrets().tokens().getFirst();
+
+    assertThat(written(whole, "a")).contains(key).doesNotContain(url, whole.adminToken());
+    assertThat(written(whole, "b")).contains(url).doesNotContain(key, "admin_token");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> whole.copyFor(whole.node("a")).checkServes(whole.node("b")))
+        .withMessageContaining("b needs its own");
+  }
+
+  private String written(FleetFile whole, String node) throws IOException {
+    Path file = folder.resolve(node + ".json");
+    whole.copyFor(whole.node(node)).write(file);
+    FleetFile.read(file).checkServes(whole.node(node));
+    return Files.readString(file);
   }
 
   @Test
