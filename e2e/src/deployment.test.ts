@@ -89,7 +89,10 @@ describe("a fleet from a topology file", () => {
     assert.equal((await fleet.configure("init", { nodes })).status, 0);
     assert.notEqual(await certificate(), before);
     await eventually(async () => {
-      assert.equal(await shownBy("127.0.0.1"), new X509Certificate(await certificate()).serialNumber);
+      assert.equal(
+        await shownBy("127.0.0.1"),
+        new X509Certificate(await certificate()).serialNumber,
+      );
       assert.doesNotMatch(await fleet.succeeds("status"), /Warnings/);
     });
 

@@ -1582,6 +1582,7 @@ components:
         - stuck
         - changes
         - quarantined
+        - warnings
         - load
         - sites
         - nodes
@@ -1601,6 +1602,10 @@ components:
           type: array
           items: { type: string }
           description: A sentence for each database whose SQL crashed a host. It begins with the id.
+        warnings:
+          type: array
+          items: { type: string }
+          description: A sentence for each thing that will stop working unless an operator acts.
         load: { $ref: "#/components/schemas/Load" }
         sites:
           type: array

@@ -1,9 +1,9 @@
 package dev.flotilla.auth;
 
-import com.google.common.hash.Hashing;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import java.security.MessageDigest;
 
 /** The operator's secret, of which an edge needs only the digest. */

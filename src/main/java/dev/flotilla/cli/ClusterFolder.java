@@ -1,6 +1,5 @@
 package dev.flotilla.cli;
 
-import dev.flotilla.runtime.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -9,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
 import dev.flotilla.node.FleetFile;
+import dev.flotilla.runtime.MemoryBudget;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URL;

@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -35,8 +34,6 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -47,7 +44,9 @@ public final class Authority {
   private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
   private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
 
-  /** Each lasts up to this much longer, so that a fleet that nobody renews does not stop at once. */
+  /**
+   * Each lasts up to this much longer, so that a fleet that nobody renews does not stop at once.
+   */
   private static final Duration SPREAD = Duration.ofDays(180);
 
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
@@ -84,7 +83,12 @@ public final class Authority {
                   false,
                   new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.getPublicKey()));
       Certificates target = new Certificates(folder);
-      write(keys, target.key(node.name()), certificate, authority.key(), target.certificate(node.name()));
+      write(
+          keys,
+          target.key(node.name()),
+          certificate,
+          authority.key(),
+          target.certificate(node.name()));
       writePem(target.authority(), own);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a certificate from " + certificateFile + ": " + e, e);

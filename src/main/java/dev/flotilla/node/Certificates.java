@@ -1,20 +1,16 @@
 package dev.flotilla.node;
 
 import dev.flotilla.node.CertificateWatch.Loaded;
-import java.util.List;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.transport.Identity;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 
 /**
  * The files for TLS that stand beside a fleet file: {@code ca.crt}, the fleet's authority, and for

@@ -74,7 +74,8 @@ record Credential(PrivateKey key, List<X509Certificate> chain) {
   }
 
   private static PrivateKey readKey(Path file) throws IOException {
-    try (PEMParser pem = new PEMParser(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+    try (PEMParser pem =
+        new PEMParser(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
       for (Object next; (next = pem.readObject()) != null; ) {
         if (next instanceof PrivateKeyInfo key) {
           return new JcaPEMKeyConverter().getPrivateKey(key);

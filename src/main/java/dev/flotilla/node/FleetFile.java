@@ -1,19 +1,19 @@
 package dev.flotilla.node;
 
-import dev.flotilla.runtime.MemoryBudget;
-import static java.util.Objects.requireNonNull;
-import dev.flotilla.auth.AdminToken;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.auth.AdminToken;
 import dev.flotilla.control.JdbcCatalogStore;
 import dev.flotilla.control.Policy;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.runtime.MemoryBudget;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -28,8 +28,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fleet's configuration, of which every node has a copy with the secrets of its own roles. {@code docs/deployment.md} describes
- * each field.
+ * A fleet's configuration, of which every node has a copy with the secrets of its own roles. {@code
+ * docs/deployment.md} describes each field.
  *
  * @param id tells this fleet's data from another's, so it never changes
  * @param onlyFor the node whose copy this is, unless it is whole
@@ -66,7 +66,9 @@ public record FleetFile(
    * @param tokens the first signs tokens, and each verifies them; only edges have them
    */
   public record Secrets(
-      @Nullable String adminToken, @JsonProperty(required = true) String node, List<String> tokens) {
+      @Nullable String adminToken,
+      @JsonProperty(required = true) String node,
+      List<String> tokens) {
     private static final int MIN_LENGTH = 32;
 
     public Secrets {
@@ -106,7 +108,8 @@ public record FleetFile(
     checkArgument(catalogOperationsPerSecond > 0, "catalog_operations_per_second must be above 0");
     checkArgument(hostLostAfterSeconds > 0, "host_lost_after_seconds must be above 0");
     checkArgument(shardBytes >= 1 << 20, "shard_bytes must be at least 1 MiB");
-    checkArgument(objectMemoryBytes == null || objectMemoryBytes > 0, "object_memory_bytes must be above 0");
+    checkArgument(
+        objectMemoryBytes == null || objectMemoryBytes > 0, "object_memory_bytes must be above 0");
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);
     }

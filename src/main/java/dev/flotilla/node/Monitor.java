@@ -27,7 +27,11 @@ final class Monitor {
   private volatile NodeStatus status = NodeStatus.getDefaultInstance();
 
   /** {@code roles} is called on the loop. */
-  Monitor(NodeContext context, Supplier<NodeStatus> roles, Path dataDir, CertificateWatch certificates) {
+  Monitor(
+      NodeContext context,
+      Supplier<NodeStatus> roles,
+      Path dataDir,
+      CertificateWatch certificates) {
     this.certificates = certificates;
     this.context = context;
     this.roles = roles;

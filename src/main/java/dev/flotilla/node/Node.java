@@ -1,6 +1,5 @@
 package dev.flotilla.node;
 
-import java.time.InstantSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,6 +37,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +70,8 @@ public final class Node {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NettyLoop loop = new NettyLoop(Halt::because);
-  private final CertificateWatch tlsContexts = new CertificateWatch(metrics, InstantSource.system());
+  private final CertificateWatch tlsContexts =
+      new CertificateWatch(metrics, InstantSource.system());
   private final RocksStore store;
   private final NettyNetwork network;
   private final NodeContext context;
@@ -167,7 +168,8 @@ public final class Node {
   private void serveClients(Edge edge) throws IOException {
     Descriptors.reserve();
     Fronts started = onLoop(() -> new Fronts(loop, edge, transfers(edge)));
-    SslContext tls = fleet.servesHttps(self) ? tlsContexts.forClients(certificates(), fleet, self.name()) : null;
+    SslContext tls =
+        fleet.servesHttps(self) ? tlsContexts.forClients(certificates(), fleet, self.name()) : null;
     Channel listener =
         listen(requireNonNull(self.httpPort()), address -> started.listen(address, tls));
     farewells.add(() -> started.finish(listener));

@@ -1,10 +1,10 @@
 package dev.flotilla.session;
 
-import dev.flotilla.runtime.MemoryBudget;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_NOMEM;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.runtime.MemoryBudget;
 import dev.flotilla.sqlite.Sqlite;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;

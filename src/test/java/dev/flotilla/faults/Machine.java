@@ -1,12 +1,12 @@
 package dev.flotilla.faults;
 
-import dev.flotilla.runtime.MemoryBudget;
 import static java.lang.ProcessBuilder.Redirect.appendTo;
 
 import dev.flotilla.cli.Main;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
+import dev.flotilla.runtime.MemoryBudget;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

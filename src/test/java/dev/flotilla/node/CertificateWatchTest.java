@@ -73,7 +73,8 @@ class CertificateWatchTest {
   }
 
   private static Instant endOf(Path folder) throws IOException {
-    X509Certificate own = Credential.readChain(new Certificates(folder).certificate("a")).getFirst();
+    X509Certificate own =
+        Credential.readChain(new Certificates(folder).certificate("a")).getFirst();
     return own.getNotAfter().toInstant();
   }
 }

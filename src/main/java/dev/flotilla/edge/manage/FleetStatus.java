@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param stuck one sentence for each thing that is stuck, with the reason, gravest first
  * @param changes one sentence for each change of nodes or shards that is under way
  * @param quarantined one sentence for each database whose SQL crashed a host
+ * @param warnings one sentence for each thing that will stop working unless an operator acts
  */
 public record FleetStatus(
     boolean ready,
@@ -20,6 +21,7 @@ public record FleetStatus(
     List<String> stuck,
     List<String> changes,
     List<String> quarantined,
+    List<String> warnings,
     LoadSummary load,
     List<SiteState> sites,
     List<NodeState> nodes,

@@ -69,6 +69,7 @@ final class Reports {
         stuck(obstacles),
         sequencer.map(reports::get).<List<String>>map(NodeStatus::getChangesList).orElse(List.of()),
         quarantined(),
+        warnings(),
         LoadSummary.of(reports.values()),
         sites(),
         nodes,
@@ -138,6 +139,13 @@ final class Reports {
   private List<ShardState> shards(List<Placement> placements) {
     return placements.stream()
         .map(shard -> shardState(shard, replicas.getOrDefault(shard.getShard(), Map.of())))
+        .toList();
+  }
+
+  private List<String> warnings() {
+    return inOrder()
+        .flatMap(report ->
+            report.getValue().getWarningsList().stream().map(it -> report.getKey() + ": " + it))
         .toList();
   }
 
