@@ -36,7 +36,35 @@ public final class Tokens {
   /** 32 bytes in base64, with no padding and no stray bits in the last character. */
   private static final Pattern SIGNATURE = Pattern.compile("[\\w-]{42}[AEIMQUYcgkosw048]");
 
-  private record Verified(Claims claims, long expiresAtSeconds, Key key) {}
+  /** A token that this fleet minted. */
+  public final class Verified {
+    private final Claims claims;
+    private final long expiresAtSeconds;
+    private final Key key;
+
+    private Verified(Claims claims, long expiresAtSeconds, Key key) {
+      this.claims = claims;
+      this.expiresAtSeconds = expiresAtSeconds;
+      this.key = key;
+    }
+
+    public Claims claims() {
+      return claims;
+    }
+
+    /** Throws {@code UNAUTHORIZED} if it has expired. Call it for each use. */
+    public Verified checkCurrent() {
+      long nowSeconds = wallMillis.getAsLong() / 1000;
+      if (nowSeconds >= expiresAtSeconds) {
+        throw Code.UNAUTHORIZED.because(
+            "the token expired at " + Instant.ofEpochSecond(expiresAtSeconds));
+      }
+      if (key.usedAtSeconds != nowSeconds) { // Spares the other threads' caches.
+        key.usedAtSeconds = nowSeconds;
+      }
+      return this;
+    }
+  }
 
   private static final class Key {
     final Algorithm algorithm;
@@ -96,16 +124,12 @@ public final class Tokens {
 
   /** Throws {@code UNAUTHORIZED} unless this fleet minted the token and it has not expired. */
   public Claims verify(String token) {
-    Verified known = requireNonNull(verified.get(token, this::checkSignature));
-    long nowSeconds = wallMillis.getAsLong() / 1000;
-    if (nowSeconds >= known.expiresAtSeconds()) {
-      throw Code.UNAUTHORIZED.because(
-          "the token expired at " + Instant.ofEpochSecond(known.expiresAtSeconds()));
-    }
-    if (known.key().usedAtSeconds != nowSeconds) { // Spares the other threads' caches.
-      known.key().usedAtSeconds = nowSeconds;
-    }
-    return known.claims();
+    return open(token).claims();
+  }
+
+  /** The same, for a caller that keeps the result. */
+  public Verified open(String token) {
+    return requireNonNull(verified.get(token, this::checkSignature)).checkCurrent();
   }
 
   /** Shows an operator whether a key is still in use, before it is retired. */

@@ -8,6 +8,7 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Quotas;
 
@@ -16,7 +17,6 @@ public final class Edge {
   private final NodeContext context;
   private final EdgeSettings settings;
   private final ShardClient shards;
-  private final DistantCalls distantCalls;
   private final Queries queries;
   private final Management management;
 
@@ -25,6 +25,7 @@ public final class Edge {
       EdgeSettings settings,
       RoutingClient routing,
       ShardClient shards,
+      QueryPort port,
       Quotas quotas) {
     Tokens tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
     tokens.measure(context.metrics());
@@ -34,8 +35,7 @@ public final class Edge {
     this.context = context;
     this.settings = settings;
     this.shards = shards;
-    this.distantCalls = new DistantCalls(context);
-    this.queries = new Queries(context, tokens, locator, accounts, shards.through(distantCalls));
+    this.queries = new Queries(tokens, locator, accounts, new Deliveries(context, shards, port));
     this.management =
         new Management(
             context,
@@ -57,10 +57,6 @@ public final class Edge {
 
   public ShardClient shards() {
     return shards;
-  }
-
-  DistantCalls distantCalls() {
-    return distantCalls;
   }
 
   public Queries queries() {

@@ -9,40 +9,35 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Ration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
- * An edge as one of the loops that serve its clients sees it. Use it on that loop only. Tokens are
- * checked and overload is refused here, so the node's loop spends nothing on either.
+ * An edge as one of the loops that serve its clients sees it. Use it on that loop only. It may be
+ * the node's own.
  */
 public final class Front {
+  final Queries queries;
+  final Ration ration;
+  final QueryMeter meter;
   private final NodeContext context;
   private final Bridge bridge;
   private final Budget budget;
-  private final Queries queries;
-  private final Shedder shedder;
-  private final Ration ration;
-  private final QueryMeter meter;
+  private final boolean onNodeLoop;
 
   /** One for each of {@code contexts}, whose loops serve clients. They share all limits. */
   public static List<Front> open(Edge edge, List<NodeContext> contexts) {
     Loop own = edge.context().loop();
-    Shedder shedder =
-        new Shedder(own, contexts.getFirst().loop().equals(own), edge.distantCalls()::count);
     Ration ration = new Ration(own::nanoTime, Runtime.getRuntime().availableProcessors());
     Budget.Pool pool = new Budget.Pool(edge.context());
-    return contexts.stream()
-        .map(context -> new Front(context, edge, shedder, pool, ration))
-        .toList();
+    return contexts.stream().map(context -> new Front(context, edge, pool, ration)).toList();
   }
 
-  private Front(NodeContext context, Edge edge, Shedder shedder, Budget.Pool pool, Ration ration) {
+  private Front(NodeContext context, Edge edge, Budget.Pool pool, Ration ration) {
     this.ration = ration;
     this.context = context;
     this.bridge = new Bridge(context.loop(), edge.context().loop());
     this.budget = new Budget(context, pool);
     this.queries = edge.queries();
-    this.shedder = shedder;
+    this.onNodeLoop = context.loop().equals(edge.context().loop());
     this.meter = new QueryMeter(context);
   }
 
@@ -60,7 +55,7 @@ public final class Front {
   }
 
   /** See {@link Queries#authorize}. */
-  public Queries.Access authorize(String token, Address address) {
+  public Access authorize(String token, Address address) {
     return queries.authorize(token, address);
   }
 
@@ -69,14 +64,15 @@ public final class Front {
     return new Intake(ration, account);
   }
 
-  /** As {@link Queries#run}, unless the node has no time for it. */
+  /** A {@link FrontQuery}, as a future. */
   public CompletableFuture<Queries.Result> run(
-      Queries.Access access, String baton, Buffer requests, Queries.Caller caller) {
-    ration.onQuery(access.grant().getAccount(), context.loop().nanoTime());
-    Supplier<CompletableFuture<Queries.Result>> query =
-        () -> bridge.call(() -> queries.run(access, baton, requests, caller));
-    // A stream that is open may hold a lock, so it is let through to finish.
-    return meter.watch(
-        baton.isEmpty() ? shedder.run(access.grant().getAccount(), query) : query.get());
+      Access access, String baton, Buffer requests, Queries.Caller caller) {
+    FutureClient client = new FutureClient(context.loop(), caller);
+    new FrontQuery(this, client).start(access, baton, requests, caller.idempotencyKey());
+    return client.result;
+  }
+
+  boolean isOnNodeLoop() {
+    return onNodeLoop;
   }
 }

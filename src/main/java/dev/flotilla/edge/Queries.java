@@ -2,42 +2,24 @@ package dev.flotilla.edge;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
-import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.hrana.ValidText;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.WireReader;
-import dev.flotilla.shard.ShardClient;
-import dev.flotilla.storage.Records;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Grant;
-import dev.flotilla.wire.shard.Query;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Takes pipelines to their databases. Nothing here calls the central region. */
 public final class Queries {
-
-  /**
-   * Leave to query one database.
-   *
-   * @param route carried by a database token; with a group token the name is looked up
-   * @param groupGeneration of a group token
-   */
-  public record Access(
-      DatabaseName name, Grant grant, @Nullable Route route, int groupGeneration) {}
 
   /**
    * The client of one request.
@@ -50,21 +32,16 @@ public final class Queries {
   /** An object's encoded answer, and the id of the database that gave it. */
   public record Result(String databaseId, Buffer answer) {}
 
+  final Deliveries deliveries;
   private final Tokens tokens;
   private final Locator locator;
   private final AccountCache accounts;
-  private final Deliveries deliveries;
 
-  Queries(
-      NodeContext context,
-      Tokens tokens,
-      Locator locator,
-      AccountCache accounts,
-      ShardClient shards) {
+  Queries(Tokens tokens, Locator locator, AccountCache accounts, Deliveries deliveries) {
     this.tokens = tokens;
     this.locator = locator;
     this.accounts = accounts;
-    this.deliveries = new Deliveries(context, shards);
+    this.deliveries = deliveries;
   }
 
   /**
@@ -72,7 +49,8 @@ public final class Queries {
    * call it.
    */
   public Access authorize(String token, Address address) {
-    Claims claims = tokens.verify(token);
+    Tokens.Verified verified = tokens.open(token);
+    Claims claims = verified.claims();
     if (!address.slug().isEmpty() && !address.slug().equals(claims.slug())) {
       throw Code.FORBIDDEN.because("the token belongs to another organization");
     }
@@ -89,7 +67,8 @@ public final class Queries {
                 .setTokenGeneration(database.generation())
                 .build(),
             database.route(),
-            0);
+            0,
+            verified);
       }
       case Claims.ForGroup group -> {
         if (address.name().isEmpty()) {
@@ -102,7 +81,8 @@ public final class Queries {
             new DatabaseName(claims.account(), address.name()),
             grant.build(),
             null,
-            group.generation());
+            group.generation(),
+            verified);
       }
       case Claims.Api _ ->
           throw Code.FORBIDDEN.because(
@@ -116,15 +96,21 @@ public final class Queries {
    */
   public CompletableFuture<Result> run(
       Access access, String baton, Buffer requests, Caller caller) {
-    Query.Builder query =
-        Query.newBuilder()
-            .setGrant(access.grant())
-            .setBaton(baton)
-            .addAllRequests(
-                Records.parse(PipelineRequest.parser(), requests.toByteString()).getRequestsList())
-            .setIdempotencyKey(fingerprint(caller.idempotencyKey(), requests));
-    long deadlineNanos = deliveries.deadlineNanos();
-    return onObject(access, route -> send(query.setRoute(route), deadlineNanos, caller.waits()));
+    Loop loop = deliveries.context.loop();
+    FutureClient client = new FutureClient(loop, caller);
+    RoutedQuery query = new RoutedQuery(this, client);
+    query.prepare(access, baton, requests, caller.idempotencyKey());
+    query.submit(loop.nanoTime());
+    return client.result;
+  }
+
+  /** Whether it is known, with no waiting, that the token has not been revoked with its group's. */
+  boolean needsNoCheck(Access access) {
+    if (access.route() != null) {
+      return true;
+    }
+    Group group = accounts.freshGroup(access.grant().getAccount(), access.grant().getGroup());
+    return group != null && !isRotated(access, group);
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
@@ -146,8 +132,7 @@ public final class Queries {
     return accounts
         .group(grant.getAccount(), grant.getGroup())
         .thenAccept(group -> {
-          if (group.getId().equals(grant.getGroupId())
-              && group.getTokenGeneration() > access.groupGeneration()) {
+          if (isRotated(access, group)) {
             throw Code.UNAUTHORIZED.because("the group's tokens have been rotated; mint a new one");
           }
         });
@@ -162,29 +147,8 @@ public final class Queries {
         : Code.NOT_FOUND.because("this token's database, " + name.name() + ", has been deleted");
   }
 
-  /** A key that comes with other statements names another request. */
-  private static String fingerprint(String key, Buffer requests) {
-    if (key.isEmpty()) {
-      return "";
-    }
-    Hasher hasher = Hashing.sha256().newHasher().putInt(key.length()).putUnencodedChars(key);
-    for (WireReader request = new WireReader().open(requests); request.next(); ) {
-      hasher.putBytes(request.array(), request.from(), request.until() - request.from());
-    }
-    return hasher.hash().toString();
-  }
-
-  private CompletableFuture<Result> send(
-      Query.Builder query, long deadlineNanos, BooleanSupplier clientWaits) {
-    String databaseId = query.getRoute().getId();
-    return deliveries
-        .send(query, deadlineNanos, clientWaits)
-        .thenApply(answer -> new Result(databaseId, encode(answer)));
-  }
-
-  private static Buffer encode(Answer answer) {
-    Answer.Builder valid = answer.toBuilder().clearResults();
-    answer.getResultsList().forEach(result -> valid.addResults(ValidText.in(result)));
-    return Buffer.of(valid.build());
+  private static boolean isRotated(Access access, Group group) {
+    return group.getTokenGeneration() > access.groupGeneration()
+        && group.getId().equals(access.grant().getGroupId());
   }
 }

@@ -7,7 +7,6 @@ import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Counts an edge's queries and times them, whether they came over HTTP or a WebSocket. */
@@ -28,19 +27,14 @@ final class QueryMeter {
     this.failed = context.metrics().counter("flotilla.edge.query.errors", "kind", "failed");
   }
 
-  <T> CompletableFuture<T> watch(CompletableFuture<T> query) {
-    long startNanos = loop.nanoTime();
-    return query.whenComplete((_, thrown) -> {
-      waits.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-      if (thrown != null) {
-        count(thrown.getCause() == null ? thrown : thrown.getCause());
-      }
-    });
+  void onAnswer(long startNanos) {
+    waits.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
   }
 
   /** A caller's own mistakes say nothing about the fleet. */
-  private void count(Throwable thrown) {
-    int status = thrown instanceof Failure failure ? failure.code().httpStatus() : 500;
+  void onFailure(long startNanos, Failure failure) {
+    onAnswer(startNanos);
+    int status = failure.code().httpStatus();
     if (status == 429) {
       refused.increment();
     } else if (status >= 500) {

@@ -155,7 +155,6 @@ public final class Host {
     network.serve(
         ShardCalls.LIST_OBJECTS,
         (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
-    network.serve(ShardCalls.QUERY, (_, query) -> query(query));
     network.serve(
         ShardCalls.SETTLE,
         (_, settle) -> leader(settle.getRoute().getShard()).repeats.settle(settle));
@@ -185,7 +184,7 @@ public final class Host {
         MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.departures.depart(bar));
   }
 
-  private CompletableFuture<Answer> query(Query query) {
+  public CompletableFuture<Answer> query(Query query) {
     Route route = query.getRoute();
     Leadership leader = leader(route.getShard());
     if (leader.moves.holds(query)) {

@@ -53,12 +53,12 @@ final class Fronts {
   }
 
   /**
-   * Answering or refusing a request takes a front about as long as the query takes the node's loop,
-   * so one could not keep up with twice the peak. On a single core, threads would only add waits.
+   * A query takes a front about twice as long as it takes the node's loop. On one or two cores,
+   * handing it over costs more than the second thread gains.
    */
   private static int usualCount() {
     int cores = Runtime.getRuntime().availableProcessors();
-    return cores == 1 ? 0 : Math.clamp(cores / 2, 2, 3);
+    return cores <= 2 ? 0 : Math.clamp(cores / 2, 2, 4);
   }
 
   ChannelFuture listen(InetSocketAddress address, @Nullable SslContext tls) {

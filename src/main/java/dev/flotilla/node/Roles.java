@@ -17,6 +17,7 @@ import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.session.Session;
+import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.QuotaWatcher;
 import dev.flotilla.usage.Relay;
@@ -118,6 +119,7 @@ public final class Roles {
     ShardDirectory directory = new ShardDirectory(context, routing);
     ShardClient shards = new ShardClient(context, directory);
     QuotaWatcher quotas = new QuotaWatcher(context, shards);
+    QueryPort port = new QueryPort(context);
     directory.start();
     quotas.start();
     if (context.self().has(Role.ROUTING)) {
@@ -137,13 +139,14 @@ public final class Roles {
               reporter,
               quotas);
       host.start();
+      port.serve(new TypedHost(host));
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
       describers.add(directory::describeMissingReplicas);
       describers.add(reporter::describe);
     }
     if (context.self().has(Role.EDGE)) {
-      edge = new Edge(context, services.edge(), routing, shards, quotas);
+      edge = new Edge(context, services.edge(), routing, shards, port, quotas);
     }
   }
 }

@@ -2,19 +2,20 @@ package dev.flotilla.runtime;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Lets one loop, the near one, call code that belongs to another. Use it on the near loop only.
+ * Lets one loop, the near one, call code that belongs to another. Use it on the near loop only, but
+ * for {@link #sendBack}.
  *
  * <p>Calls keep their order. They and their results cross in batches, because waking a thread costs
  * more than most calls do.
  */
 public final class Bridge {
-  /** A long turn sends its first calls ahead, and no batch keeps a loop from its sockets. */
+  /** A long turn sends its first calls ahead. */
   private static final int MAX_BATCH = 32;
 
   private final Lane out;
@@ -28,6 +29,11 @@ public final class Bridge {
   /** Runs {@code task} on the far loop. */
   public void send(Runnable task) {
     out.add(task);
+  }
+
+  /** Runs {@code task} on the near loop. Call it on the far one. */
+  public void sendBack(Runnable task) {
+    back.add(task);
   }
 
   /**
@@ -54,11 +60,21 @@ public final class Bridge {
     }
   }
 
-  /** One direction. It belongs to the loop that it leads from. */
+  /** One direction. Its three queues are used again, so it allocates only to grow. */
   private static final class Lane {
     private final Loop from;
     private final Loop to;
-    private List<Runnable> batch = new ArrayList<>();
+    private final Runnable flush = this::flush;
+    private final Runnable drain = this::drain;
+
+    /** Belongs to the loop that the lane leads from. */
+    private final Queue<Runnable> batch = new ArrayDeque<>();
+
+    /** Guarded by this. */
+    private Queue<Runnable> crossing = new ArrayDeque<>();
+
+    /** Belongs to the loop that it leads to. */
+    private Queue<Runnable> arrived = new ArrayDeque<>();
 
     Lane(Loop from, Loop to) {
       this.from = from;
@@ -68,17 +84,35 @@ public final class Bridge {
     void add(Runnable task) {
       batch.add(task);
       if (batch.size() == 1) {
-        from.execute(this::flush);
+        from.execute(flush);
       } else if (batch.size() == MAX_BATCH) {
         flush();
       }
     }
 
     private void flush() {
-      if (!batch.isEmpty()) {
-        List<Runnable> tasks = batch;
-        batch = new ArrayList<>();
-        to.execute(() -> tasks.forEach(Runnable::run));
+      if (!batch.isEmpty() && handOver()) {
+        to.execute(drain);
+      }
+    }
+
+    /** True if the other loop does not know yet that tasks are waiting. */
+    private synchronized boolean handOver() {
+      boolean wasEmpty = crossing.isEmpty();
+      while (!batch.isEmpty()) {
+        crossing.add(batch.remove());
+      }
+      return wasEmpty;
+    }
+
+    private void drain() {
+      synchronized (this) {
+        Queue<Runnable> empty = arrived;
+        arrived = crossing;
+        crossing = empty;
+      }
+      while (!arrived.isEmpty()) {
+        arrived.remove().run();
       }
     }
   }

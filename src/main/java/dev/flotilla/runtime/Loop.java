@@ -25,6 +25,11 @@ public interface Loop extends Executor {
 
   Timer schedule(Duration delay, Runnable task);
 
+  /** Runs {@code task} now, from where an exception would otherwise be logged or swallowed. */
+  default void runOrHalt(Runnable task) {
+    task.run();
+  }
+
   /** Runs {@code task} after {@code firstDelay}, and again {@code period} after each run. */
   default void repeat(Duration firstDelay, Duration period, Runnable task) {
     schedule(

@@ -164,7 +164,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     eventLoop.executeAfterEventLoopIteration(() -> runOrHalt(task));
   }
 
-  /** Runs {@code task} now. Channel handlers use it, because Netty would only log an exception. */
+  @Override
   public void runOrHalt(Runnable task) {
     try {
       task.run();

@@ -27,6 +27,9 @@ public final class Ration {
   /** How long an account counts as a neighbour after its last query. */
   private static final long PRESENT_NANOS = SECONDS.toNanos(5);
 
+  /** Queries are noted only this often, so that most of them write to nothing shared. */
+  private static final long GRAIN_NANOS = PRESENT_NANOS / 100;
+
   private final LongSupplier nanoClock;
   private final long bytesPerSecond;
 
@@ -46,6 +49,9 @@ public final class Ration {
   }
 
   public void onQuery(long account, long nowNanos) {
+    if (nowNanos - (account == lastAccount ? lastNanos : otherNanos) < GRAIN_NANOS) {
+      return;
+    }
     if (account != lastAccount) {
       otherNanos = lastNanos;
       lastAccount = account;

@@ -15,6 +15,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
@@ -63,6 +64,7 @@ public final class EdgeRig {
             new EdgeSettings(ADMIN_TOKEN, SECRETS, "", domain),
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
+            new QueryPort(context),
             _ -> false);
     routes = new Api(edge);
     api = routes.at(Front.open(edge, List.of(context)).getFirst());

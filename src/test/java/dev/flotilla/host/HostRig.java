@@ -258,7 +258,8 @@ final class HostRig {
     Sessions sessions =
         new Sessions(Sqlite.load(), Limits.DEFAULT, context.loop()::nanoTime, temporary);
     ShardClient shards = new ShardClient(context, new Everywhere());
-    new Host(
+    Host host =
+        new Host(
             context,
             sessions,
             _ -> context.background(),
@@ -267,8 +268,9 @@ final class HostRig {
             new RoutingClient(context),
             shards,
             _ -> {},
-            _ -> false)
-        .start();
+            _ -> false);
+    host.start();
+    context.network().serve(ShardCalls.QUERY, (_, query) -> host.query(query));
   }
 
   private static Topology.Node node(String name, Role... roles) {

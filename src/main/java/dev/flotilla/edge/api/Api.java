@@ -3,13 +3,21 @@ package dev.flotilla.edge.api;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.transport.Network.Handler;
+import org.jspecify.annotations.Nullable;
 
 /** Every URL that an edge serves. */
 public final class Api {
+  /** The pairs of a URL and a token that an edge remembers. Each takes about 800 bytes. */
+  private static final int KNOWN_ENDPOINTS = 1 << 17;
+
+  private final BytesCache<QueryEndpoint> known = new BytesCache<>(KNOWN_ENDPOINTS);
   private final Urls urls;
   private final Routes routes;
 
@@ -32,12 +40,17 @@ public final class Api {
 
   /** The service for the connections of one front. */
   public Service at(Front front) {
-    HranaEndpoints hrana = new HranaEndpoints(front, urls);
+    HranaEndpoints hrana = new HranaEndpoints(front, urls, known);
     return new Service() {
       @Override
       public Handler accept(Request request) {
         Headers.refuseEncryption(request);
         return hrana.accept(request).orElseGet(() -> routes.accept(request, front));
+      }
+
+      @Override
+      public @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
+        return hrana.shortcut(head, responder);
       }
 
       @Override

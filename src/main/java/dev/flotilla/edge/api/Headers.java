@@ -10,7 +10,7 @@ import java.util.List;
  * headers of their own, so here the refused ones are listed, and not the allowed.
  */
 final class Headers {
-  private static final String ENCRYPTION_KEY = "x-turso-encryption-key";
+  static final String ENCRYPTION_KEY = "x-turso-encryption-key";
 
   private static final List<String> NEVER =
       List.of(

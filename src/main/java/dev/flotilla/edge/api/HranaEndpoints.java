@@ -1,36 +1,35 @@
 package dev.flotilla.edge.api;
 
-import com.google.protobuf.ByteString;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
-import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.socket.SocketEndpoint;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.JsonEncoding;
-import dev.flotilla.hrana.Output;
 import dev.flotilla.hrana.ProtobufEncoding;
 import dev.flotilla.runtime.Buffer;
-import io.netty.util.AsciiString;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
+import dev.flotilla.runtime.BytesCache;
+import dev.flotilla.runtime.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hrana's URLs. A database's own opens a WebSocket. Below it, each version over HTTP has a probe, a
  * pipeline and a cursor.
  */
 final class HranaEndpoints {
-  static final AsciiString DATABASE_ID = AsciiString.cached("Flotilla-Database-Id");
+  private static final byte[] PIPELINE = "/pipeline".getBytes(US_ASCII);
+  private static final byte[] CURSOR = "/cursor".getBytes(US_ASCII);
 
   private static final Encoding JSON = new JsonEncoding();
   private static final Map<String, Encoding> VERSIONS =
@@ -38,16 +37,49 @@ final class HranaEndpoints {
 
   private final Front front;
   private final Urls urls;
-  private final Budget budget;
   private final SocketEndpoint sockets;
+  private final QueryBodies bodies;
+  private final QueryShortcut shortcut;
   private final int maxBodyBytes;
 
-  HranaEndpoints(Front front, Urls urls) {
+  /** By {@link Head#identify}. */
+  private final BytesCache<QueryEndpoint> known;
+
+  private final Buffer key = new Buffer();
+
+  HranaEndpoints(Front front, Urls urls, BytesCache<QueryEndpoint> known) {
     this.front = front;
     this.urls = urls;
-    this.budget = front.budget();
+    this.known = known;
     this.sockets = new SocketEndpoint(front);
+    this.bodies = new QueryBodies(front);
+    this.shortcut = new QueryShortcut(front, bodies);
     this.maxBodyBytes = front.context().limits().requestBytes();
+  }
+
+  /** See {@link Service#shortcut}. */
+  @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
+    if (!(head.targetEndsWith(PIPELINE) || head.targetEndsWith(CURSOR))
+        || head.contentLength() > maxBodyBytes
+        || head.hasField(Headers.ENCRYPTION_KEY)) {
+      return null;
+    }
+    QueryEndpoint endpoint = known.get(head.identify(key.clear(), urls.usesHosts()));
+    return endpoint == null ? learn(responder.request()) : shortcut.to(endpoint);
+  }
+
+  private @Nullable Shortcut learn(Request request) {
+    Optional<Address> address = addressOfQuery(request);
+    if (address.isEmpty() || !request.method().equals("POST")) {
+      return null;
+    }
+    try {
+      QueryEndpoint endpoint = authorize(request, address.get());
+      known.put(key, endpoint);
+      return shortcut.to(endpoint);
+    } catch (Failure refusal) {
+      return null;
+    }
   }
 
   /** Empty if the request is for no endpoint of Hrana's. */
@@ -57,15 +89,10 @@ final class HranaEndpoints {
       return urls.parse(request, path)
           .map(address -> Service.Handler.of(sockets.accept(request, address)));
     }
-    boolean isProbe = !path.isEmpty() && VERSIONS.containsKey(path.getLast());
-    int version = path.size() - (isProbe ? 1 : 2);
-    Encoding encoding = version < 0 ? null : VERSIONS.get(path.get(version));
-    if (encoding == null) {
-      return Optional.empty();
+    if (!path.isEmpty() && VERSIONS.containsKey(path.getLast())) {
+      return urls.parse(request, path.subList(0, path.size() - 1)).map(_ -> probe(request));
     }
-    return urls.parse(request, path.subList(0, version))
-        .flatMap(address ->
-            isProbe ? Optional.of(probe(request)) : endpoint(request, address, encoding));
+    return addressOfQuery(request).map(address -> query(request, address));
   }
 
   /** Clients send it with no token. */
@@ -75,84 +102,35 @@ final class HranaEndpoints {
         : Routes.wrongMethod(request, "GET");
   }
 
-  private Optional<Service.Handler> endpoint(Request request, Address address, Encoding encoding) {
-    boolean isCursor = request.path().getLast().equals("cursor");
-    if (!isCursor && !request.path().getLast().equals("pipeline")) {
-      return Optional.empty();
-    }
+  /** Empty unless the path is that of a pipeline or a cursor. */
+  private Optional<Address> addressOfQuery(Request request) {
+    List<String> path = request.path();
+    int version = path.size() - 2;
+    return version >= 0
+            && VERSIONS.containsKey(path.get(version))
+            && List.of("pipeline", "cursor").contains(path.getLast())
+        ? urls.parse(request, path.subList(0, version))
+        : Optional.empty();
+  }
+
+  private QueryEndpoint authorize(Request request, Address address) {
+    List<String> path = request.path();
+    return new QueryEndpoint(
+        front.authorize(request.bearerToken(), address),
+        requireNonNull(VERSIONS.get(path.get(path.size() - 2))),
+        path.getLast().equals("cursor"));
+  }
+
+  private Service.Handler query(Request request, Address address) {
     if (!request.method().equals("POST")) {
-      return Optional.of(Routes.wrongMethod(request, "POST"));
+      return Routes.wrongMethod(request, "POST");
     }
-    Queries.Access access = front.authorize(request.bearerToken(), address);
+    QueryEndpoint endpoint = authorize(request, address);
     Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
-    return Optional.of(
-        Service.Handler.whole(
-            budget,
-            maxBodyBytes,
-            front.intake(access.grant().getAccount()),
-            body ->
-                isCursor
-                    ? cursor(access, caller, encoding, body)
-                    : pipeline(access, caller, encoding, body)));
-  }
-
-  private CompletableFuture<Response> pipeline(
-      Queries.Access access, Queries.Caller caller, Encoding encoding, ByteString body) {
-    Buffer requests = new Buffer();
-    return budget
-        .decode(body.size(), () -> encoding.readPipeline(Buffer.wrap(body.toByteArray()), requests))
-        .thenCompose(baton ->
-            respond(
-                run(access, baton, requests, caller),
-                encoding,
-                (answer, out) -> encoding.writePipeline(requests, answer, out)));
-  }
-
-  private CompletableFuture<Response> cursor(
-      Queries.Access access, Queries.Caller caller, Encoding encoding, ByteString body) {
-    Buffer requests = new Buffer();
-    return budget
-        .decode(body.size(), () -> encoding.readCursor(Buffer.wrap(body.toByteArray()), requests))
-        .thenCompose(baton ->
-            respond(run(access, baton, requests, caller), encoding, encoding::writeCursor));
-  }
-
-  private CompletableFuture<Queries.Result> run(
-      Queries.Access access, String baton, Buffer requests, Queries.Caller caller) {
-    return budget.holding(requests.size(), () -> front.run(access, baton, requests, caller));
-  }
-
-  private CompletableFuture<Response> respond(
-      CompletableFuture<Queries.Result> query,
-      Encoding encoding,
-      BiConsumer<Buffer, Output> write) {
-    return query.thenCompose(result ->
-        budget.encode(
-            result.answer().size(),
-            () -> encode(result.answer(), encoding, write).with(DATABASE_ID, result.databaseId())));
-  }
-
-  private static Response encode(
-      Buffer answer, Encoding encoding, BiConsumer<Buffer, Output> write) {
-    Buffer body = new Buffer();
-    if (answer.size() > Budget.SMALL_BYTES) {
-      return Response.large(
-          encoding.contentType(),
-          out -> {
-            write.accept(answer, new Output(body, piece -> drain(piece, out)));
-            drain(body, out);
-          });
-    }
-    write.accept(answer, new Output(body));
-    return Response.ok(encoding.contentType(), Arrays.copyOf(body.array(), body.size()));
-  }
-
-  private static void drain(Buffer piece, OutputStream out) {
-    try {
-      out.write(piece.array(), 0, piece.size());
-      piece.clear();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Service.Handler.whole(
+        front.budget(),
+        maxBodyBytes,
+        front.intake(endpoint.access().grant().getAccount()),
+        body -> bodies.run(endpoint, caller, body));
   }
 }

@@ -4,14 +4,17 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.transfer.Transfers;
@@ -74,12 +77,17 @@ public final class TransferApi implements Service {
   }
 
   @Override
+  public @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
+    return rest.shortcut(head, responder);
+  }
+
+  @Override
   public Budget budget() {
     return rest.budget();
   }
 
   private Optional<Handler> route(
-      Request request, Endpoint endpoint, Function<Queries.Access, Handler> serve) {
+      Request request, Endpoint endpoint, Function<Access, Handler> serve) {
     List<String> suffix = endpoint.pattern();
     List<String> path = request.path();
     int base = path.size() - suffix.size();
@@ -91,21 +99,20 @@ public final class TransferApi implements Service {
           if (!request.method().equals(endpoint.method())) {
             return Routes.wrongMethod(request, endpoint.method());
           }
-          Queries.Access access = queries.authorize(request.bearerToken(), address);
+          Access access = queries.authorize(request.bearerToken(), address);
           endpoint.check(request);
           return Bridged.handler(bridge, serve.apply(access));
         });
   }
 
-  private CompletableFuture<Snapshot> snapshot(Queries.Access access) {
+  private CompletableFuture<Snapshot> snapshot(Access access) {
     return queries.onObject(access, route -> transfers.snapshot(route, access.grant()));
   }
 
   /** Keeps to the database of the snapshot, even if its name passes to another. */
-  private Whereabouts whereabouts(Queries.Access access, Snapshot snapshot) {
-    Queries.Access pinned =
-        new Queries.Access(
-            access.name(), access.grant(), snapshot.getRoute(), access.groupGeneration());
+  private Whereabouts whereabouts(Access access, Snapshot snapshot) {
+    Access pinned =
+        new Access(access.name(), access.grant(), snapshot.getRoute(), access.groupGeneration());
     return new Whereabouts() {
       @Override
       public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
@@ -114,11 +121,11 @@ public final class TransferApi implements Service {
     };
   }
 
-  private Handler upload(Queries.Access access) {
+  private Handler upload(Access access) {
     return new Handler(maxUploadBytes, new UploadSink(access));
   }
 
-  private Handler exportFile(Queries.Access access) {
+  private Handler exportFile(Access access) {
     return export(
         access,
         snapshot -> {
@@ -134,7 +141,7 @@ public final class TransferApi implements Service {
         });
   }
 
-  private Handler exportDump(Queries.Access access) {
+  private Handler exportDump(Access access) {
     return export(
         access,
         snapshot ->
@@ -143,8 +150,7 @@ public final class TransferApi implements Service {
                 .thenApply(dump -> stream("text/plain; charset=utf-8", dump)));
   }
 
-  private Handler export(
-      Queries.Access access, Function<Snapshot, CompletableFuture<Response>> respond) {
+  private Handler export(Access access, Function<Snapshot, CompletableFuture<Response>> respond) {
     return new Handler(
         Budget.SMALL_BYTES,
         () ->
@@ -153,8 +159,7 @@ public final class TransferApi implements Service {
                     respond
                         .apply(snapshot)
                         .thenApply(response ->
-                            response.with(
-                                HranaEndpoints.DATABASE_ID, snapshot.getRoute().getId()))));
+                            response.with(QueryBodies.DATABASE_ID, snapshot.getRoute().getId()))));
   }
 
   private static Response stream(String contentType, Pieces download) {
@@ -163,10 +168,10 @@ public final class TransferApi implements Service {
 
   /** The upload starts with the body's first piece, so a client that sends none holds nothing. */
   private final class UploadSink implements Sink {
-    private final Queries.Access access;
+    private final Access access;
     private @Nullable CompletableFuture<Upload> started;
 
-    UploadSink(Queries.Access access) {
+    UploadSink(Access access) {
       this.access = access;
     }
 
@@ -189,7 +194,7 @@ public final class TransferApi implements Service {
     public CompletableFuture<Response> end() {
       return upload()
           .thenCompose(Upload::finish)
-          .thenApply(id -> Response.empty(200).with(HranaEndpoints.DATABASE_ID, id));
+          .thenApply(id -> Response.empty(200).with(QueryBodies.DATABASE_ID, id));
     }
 
     @Override

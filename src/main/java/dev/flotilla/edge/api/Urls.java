@@ -35,6 +35,11 @@ final class Urls {
     return scheme + name + SEPARATOR + slug + domainSuffix + port;
   }
 
+  /** Whether a request's host can name its database. */
+  boolean usesHosts() {
+    return !settings.domain().isEmpty();
+  }
+
   static String withoutScheme(String url) {
     return url.substring(url.indexOf("://") + "://".length());
   }

@@ -109,7 +109,7 @@ public final class Head {
   }
 
   /** 0 if it is not given. */
-  long contentLength() {
+  public long contentLength() {
     return Math.max(0, contentLength);
   }
 
@@ -131,6 +131,20 @@ public final class Head {
 
   boolean hasOrigin() {
     return hasOrigin;
+  }
+
+  public boolean targetEndsWith(byte[] suffix) {
+    int from = targetEnd - suffix.length;
+    return from > methodEnd && Arrays.equals(bytes, from, targetEnd, suffix, 0, suffix.length);
+  }
+
+  public boolean hasField(String lowerCaseName) {
+    for (int field = 0; field < tableSize; field += OFFSETS) {
+      if (isNamed(field, lowerCaseName)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Empty if there is none. */

@@ -134,6 +134,16 @@ public final class AccountCache {
     return refreshed(account, known, !known.knowsGroup(name)).thenApply(_ -> known.group(name));
   }
 
+  /** What {@link #group} would give at once and without asking anyone, or else null. */
+  public @Nullable Group freshGroup(long account, String name) {
+    Known known = accounts.getIfPresent(account);
+    if (known == null || !known.knowsGroup(name)) {
+      return null;
+    }
+    Duration oldest = known.refresh.isDone() ? FRESH : USABLE;
+    return loop.nanoTime() - known.askedAtNanos < oldest.toNanos() ? known.group(name) : null;
+  }
+
   /** A list by which to judge the token {@code serial}. Fails if there is none new enough. */
   public CompletableFuture<ApiTokens> apiTokens(long account, long serial) {
     Known known = of(account);

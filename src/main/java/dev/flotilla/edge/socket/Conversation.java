@@ -1,8 +1,10 @@
 package dev.flotilla.edge.socket;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What one WebSocket has open: its token, streams, cursors and stored SQL. It knows no frames. */
 final class Conversation {
@@ -51,8 +54,7 @@ final class Conversation {
   /** The streams that got requests since the last {@link #dispatch}. */
   private final Set<SocketStream> touched = new LinkedHashSet<>();
 
-  private String token = "";
-  private long account;
+  private @Nullable Access access;
 
   Conversation(Limits limits, Front front, Budget budget, Address address, Queries.Caller caller) {
     this.caller = caller;
@@ -64,7 +66,7 @@ final class Conversation {
   }
 
   boolean isGreeted() {
-    return !token.isEmpty();
+    return access != null;
   }
 
   /**
@@ -86,7 +88,7 @@ final class Conversation {
 
   /** For one message after the hello. */
   Intake intake() {
-    return front.intake(account);
+    return front.intake(requireNonNull(access).grant().getAccount());
   }
 
   /** What stays held until the client closes it. */
@@ -112,11 +114,10 @@ final class Conversation {
 
   private ServerMessage greet(String offered) {
     try {
-      account = front.authorize(offered, address).grant().getAccount();
+      access = front.authorize(offered, address);
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
-    token = offered;
     return new ServerMessage.HelloOk();
   }
 
@@ -170,7 +171,7 @@ final class Conversation {
         streams.put(
             stream,
             new SocketStream(
-                front, () -> front.authorize(token, address), caller, maxPipelineBytes));
+                front, () -> requireNonNull(access).checkCurrent(), caller, maxPipelineBytes));
       }
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {

@@ -2,6 +2,7 @@ package dev.flotilla.edge.socket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.hrana.EncodedResult;
@@ -36,7 +37,7 @@ final class SocketStream {
   private record Pending(StreamRequest request, CompletableFuture<EncodedResult> result) {}
 
   private final Front front;
-  private final Supplier<Queries.Access> authorize;
+  private final Supplier<Access> authorize;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
   private final Queue<Pending> waiting = new ArrayDeque<>();
@@ -46,10 +47,7 @@ final class SocketStream {
   private @Nullable Failure lost;
 
   SocketStream(
-      Front front,
-      Supplier<Queries.Access> authorize,
-      Queries.Caller caller,
-      int maxPipelineBytes) {
+      Front front, Supplier<Access> authorize, Queries.Caller caller, int maxPipelineBytes) {
     this.caller = caller;
     this.front = front;
     this.authorize = authorize;

@@ -3,6 +3,7 @@ package dev.flotilla.sim.fleet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
@@ -116,8 +117,8 @@ final class Demand {
   private void write() {
     Home home = any(written);
     Database database = home.database();
-    Queries.Access access =
-        new Queries.Access(
+    Access access =
+        new Access(
             new DatabaseName(database.getAccount(), database.getName()),
             Grant.newBuilder().setAccount(database.getAccount()).build(),
             database.getRoute(),

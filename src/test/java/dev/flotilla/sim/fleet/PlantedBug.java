@@ -49,7 +49,7 @@ enum PlantedBug {
       "cause"),
   STALE_SNAPSHOT_WRITES(
       "object/Connection", "snapshot.getVersion() != pages.head().getVersion()", "false"),
-  EDGE_RESENDS_BLINDLY("edge/Deliveries", "settle(failure);", "attempt();"),
+  EDGE_RESENDS_BLINDLY("edge/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/Sequencer",
       "entry.getShard() == 0",

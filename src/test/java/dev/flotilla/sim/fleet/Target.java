@@ -1,6 +1,6 @@
 package dev.flotilla.sim.fleet;
 
-import dev.flotilla.edge.Queries.Access;
+import dev.flotilla.edge.Access;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.wire.shard.Grant;
 

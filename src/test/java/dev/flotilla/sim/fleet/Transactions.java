@@ -7,6 +7,7 @@ import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
 import static dev.flotilla.sim.fleet.Check.WORKS_WITHOUT_CENTRE;
 
+import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.runtime.Failure.Code;
@@ -14,7 +15,9 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +27,7 @@ final class Transactions {
   private static final Duration SLOW_READ = Duration.ofMillis(500);
 
   private final Fleet fleet;
+  private final Map<List<Object>, Access> accesses = new HashMap<>();
   private final Client client;
   private final RandomGenerator random;
   private int thinking;
@@ -187,7 +191,7 @@ final class Transactions {
             it ->
                 it.queries()
                     .run(
-                        target.access(),
+                        accessOf(edge, target),
                         baton,
                         Typed.encode(requests),
                         new Queries.Caller(target.key(), () -> true)))
@@ -195,6 +199,11 @@ final class Transactions {
             reply.ok()
                 ? onAnswer(target, chain, reply)
                 : onFailure(target, chain, reply, !baton.isEmpty()));
+  }
+
+  /** It is kept, as an edge keeps it, so that later queries go by the route that it remembers. */
+  private Access accessOf(Machine edge, Target target) {
+    return accesses.computeIfAbsent(List.of(edge, target.withKey("")), _ -> target.access());
   }
 
   private Ran onAnswer(Target target, List<Stmt> chain, Reply<Queries.Result> reply) {

@@ -1,0 +1,34 @@
+package dev.flotilla.edge;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes a future of one pipeline. It completes in a task, so what follows may start another. */
+final class FutureClient implements QueryClient {
+  final CompletableFuture<Queries.Result> result = new CompletableFuture<>();
+  private final Loop loop;
+  private final Queries.Caller caller;
+
+  FutureClient(Loop loop, Queries.Caller caller) {
+    this.loop = loop;
+    this.caller = caller;
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return caller.waits().getAsBoolean();
+  }
+
+  @Override
+  public void onAnswer(String databaseId, Buffer answer) {
+    Queries.Result taken = new Queries.Result(databaseId, answer.take());
+    loop.execute(() -> result.complete(taken));
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    loop.execute(() -> result.completeExceptionally(failure));
+  }
+}

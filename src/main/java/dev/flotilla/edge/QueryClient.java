@@ -1,0 +1,18 @@
+package dev.flotilla.edge;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+
+/**
+ * Hears once how a pipeline has ended. That may be from within the host, so it must neither throw
+ * nor start another before it returns.
+ */
+public interface QueryClient {
+  /** False once the client has hung up, so that its work may be dropped. Any thread may ask. */
+  boolean isAwaited();
+
+  /** Whoever needs the answer's bytes after this returns calls {@link Buffer#take}. */
+  void onAnswer(String databaseId, Buffer answer);
+
+  void onFailure(Failure failure);
+}

@@ -1,0 +1,164 @@
+package dev.flotilla.edge;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.QueryScheduler;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.catalog.Route;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one pipeline after another to its database. Each goes straight to where its {@link
+ * Access} was last answered, by plain calls. Only if that is not known, or the database is not
+ * there, is it searched for. But for {@link #prepare}, use it on the node's loop only.
+ */
+final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
+  private final Queries queries;
+  private final Loop loop;
+  private final QueryClient client;
+  private final Delivery delivery;
+  private @Nullable Access access;
+
+  /** During a search, the outcome of the route that is being tried. */
+  private @Nullable CompletableFuture<Buffer> trial;
+
+  /** Why the last route failed, so that a search that starts with it need not try it again. */
+  private @Nullable Failure refusal;
+
+  RoutedQuery(Queries queries, QueryClient client) {
+    this.queries = queries;
+    this.loop = queries.deliveries.context.loop();
+    this.client = client;
+    this.delivery = new Delivery(queries.deliveries, this);
+  }
+
+  /** If a pipeline with the same key and requests has written, its answer is given again. */
+  void prepare(Access next, String baton, Buffer requests, String idempotencyKey) {
+    access = next;
+    delivery.grant = next.grant();
+    delivery.baton = baton;
+    delivery.requests = requests;
+    delivery.idempotencyKey = fingerprint(idempotencyKey, requests);
+  }
+
+  void submit(long nowNanos) {
+    delivery.begin(nowNanos);
+    queries.deliveries.port.scheduler().submit(this, nowNanos);
+  }
+
+  /** False if a host may still look at it, or at its requests. */
+  boolean isReusable() {
+    return delivery.isReusable();
+  }
+
+  @Override
+  public long account() {
+    return delivery.grant.getAccount();
+  }
+
+  @Override
+  public boolean continuesStream() {
+    return !delivery.baton.isEmpty();
+  }
+
+  @Override
+  public void refuse(Failure overloaded) {
+    client.onFailure(overloaded);
+  }
+
+  @Override
+  public void run() {
+    Route route = access().lastRoute;
+    if (route != null && queries.needsNoCheck(access())) {
+      delivery.send(route, loop.nanoTime());
+    } else {
+      search();
+    }
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return client.isAwaited();
+  }
+
+  @Override
+  public void onDelivered(Buffer answer) {
+    if (trial == null) {
+      client.onAnswer(delivery.route.getId(), answer);
+    } else {
+      endTrial().complete(answer.take());
+    }
+  }
+
+  @Override
+  public void onUndelivered(Failure failure) {
+    if (trial != null) {
+      endTrial().completeExceptionally(failure);
+    } else if (failure.code() == Code.NOT_FOUND || Forwarding.mayBeElsewhere(failure)) {
+      access().lastRoute = null;
+      refusal = failure;
+      search();
+    } else {
+      client.onFailure(failure);
+    }
+  }
+
+  private void search() {
+    Futures.on(
+        loop,
+        queries.onObject(access(), this::tryRoute),
+        answer -> {
+          access().lastRoute = delivery.route;
+          client.onAnswer(delivery.route.getId(), answer);
+        },
+        failure -> {
+          refusal = null;
+          client.onFailure(failure);
+        });
+  }
+
+  private CompletableFuture<Buffer> tryRoute(Route route) {
+    Failure known = refusal;
+    refusal = null;
+    if (known != null && route.equals(delivery.route)) {
+      return failedFuture(known);
+    }
+    CompletableFuture<Buffer> outcome = new CompletableFuture<>();
+    trial = outcome;
+    // The search's futures would swallow a broken invariant.
+    loop.runOrHalt(() -> delivery.send(route, loop.nanoTime()));
+    return outcome;
+  }
+
+  private CompletableFuture<Buffer> endTrial() {
+    CompletableFuture<Buffer> outcome = requireNonNull(trial);
+    trial = null;
+    return outcome;
+  }
+
+  private Access access() {
+    return requireNonNull(access);
+  }
+
+  /** A key that comes with other statements names another request. Hosts store the result. */
+  private static String fingerprint(String key, Buffer requests) {
+    if (key.isEmpty()) {
+      return "";
+    }
+    Hasher hasher = Hashing.sha256().newHasher().putInt(key.length()).putUnencodedChars(key);
+    for (WireReader request = new WireReader().open(requests); request.next(); ) {
+      hasher.putBytes(request.array(), request.from(), request.until() - request.from());
+    }
+    return hasher.hash().toString();
+  }
+}

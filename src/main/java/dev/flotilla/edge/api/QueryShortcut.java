@@ -1,0 +1,128 @@
+package dev.flotilla.edge.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.edge.Front;
+import dev.flotilla.edge.FrontQuery;
+import dev.flotilla.edge.QueryClient;
+import dev.flotilla.edge.http.Head;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.hrana.Output;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Pool;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one front's small queries from objects and buffers that it uses again. */
+final class QueryShortcut implements Shortcut {
+  private static final byte[] CONTENT_TYPE = "content-type: ".getBytes(US_ASCII);
+  private static final byte[] DATABASE_ID =
+      ("\r\n" + QueryBodies.DATABASE_ID + ": ").getBytes(US_ASCII);
+
+  /** A smaller request is part of what its connection costs, and so not charged to the budget. */
+  private static final int FREE_BYTES = 2 << 10;
+
+  private final Front front;
+  private final QueryBodies bodies;
+  private final Pool<Query> pool = new Pool<>(Query::new);
+  private final Buffer fields = new Buffer();
+  private final Buffer spelled = new Buffer();
+  private final Output output = new Output(spelled);
+  private @Nullable QueryEndpoint next;
+
+  QueryShortcut(Front front, QueryBodies bodies) {
+    this.front = front;
+    this.bodies = bodies;
+  }
+
+  /** For the request whose head has just been read. */
+  Shortcut to(QueryEndpoint endpoint) {
+    next = endpoint;
+    return this;
+  }
+
+  @Override
+  public void serve(Head head, Buffer body, Responder responder) {
+    QueryEndpoint endpoint = requireNonNull(next);
+    endpoint.access().checkCurrent();
+    pool.take().start(endpoint, head, body, responder);
+  }
+
+  private final class Query implements QueryClient {
+    private final FrontQuery query = new FrontQuery(front, this);
+    private final Buffer requests = new Buffer();
+    private @Nullable QueryEndpoint endpoint;
+    private @Nullable Responder responder;
+    private int heldBytes;
+
+    void start(QueryEndpoint to, Head head, Buffer body, Responder from) {
+      String baton = to.read(body, requests.clear());
+      heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
+      if (heldBytes > 0) {
+        front.budget().checkRoom(body.size(), heldBytes);
+        front.budget().hold(heldBytes);
+      }
+      endpoint = to;
+      responder = from;
+      query.start(to.access(), baton, requests, head.idempotencyKey());
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return requireNonNull(responder).isAwaited();
+    }
+
+    @Override
+    public void onAnswer(String databaseId, Buffer answer) {
+      QueryEndpoint to = requireNonNull(endpoint);
+      Responder way = requireNonNull(responder);
+      if (QueryBodies.isLarge(answer)) {
+        bodies
+            .respond(to, requests.take(), databaseId, answer.take())
+            .exceptionally(thrown -> Response.of(Failure.of(thrown)))
+            .thenAccept(way::send);
+      } else {
+        sendSmall(to, databaseId, answer, way);
+      }
+      end();
+    }
+
+    private void sendSmall(QueryEndpoint to, String databaseId, Buffer answer, Responder way) {
+      try {
+        spelled.clear();
+        to.write(requests, answer, output);
+      } catch (RuntimeException e) {
+        way.send(Response.of(Failure.of(e)));
+        return;
+      }
+      putAscii(fields.clear().put(CONTENT_TYPE), to.encoding().contentType());
+      putAscii(fields.put(DATABASE_ID), databaseId);
+      way.send(fields.put('\r').put('\n'), spelled);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      requireNonNull(responder).send(Response.of(failure));
+      end();
+    }
+
+    private void end() {
+      if (heldBytes > 0) {
+        front.budget().release(heldBytes);
+      }
+      responder = null;
+      if (query.isReusable() && requests.array().length <= Pool.KEPT_BYTES) {
+        pool.give(this);
+      }
+    }
+  }
+
+  private static void putAscii(Buffer out, String text) {
+    int at = out.extend(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      out.array()[at + i] = (byte) text.charAt(i);
+    }
+  }
+}

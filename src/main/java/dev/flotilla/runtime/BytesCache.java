@@ -1,0 +1,68 @@
+package dev.flotilla.runtime;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded cache whose keys are bytes. A look-up neither allocates, locks nor writes. A key has
+ * only a few places, so keys that were made to collide can evict each other and do no more.
+ * Thread-safe: a race can lose an entry, but never give another key's.
+ */
+public final class BytesCache<V> {
+  private static final int WAYS = 8;
+  private static final int MAX_KEY_BYTES = 1 << 10;
+
+  private record Entry<V>(byte[] key, V value) {}
+
+  /** They spare a look-up the entries that cannot match. */
+  private final int[] hashes;
+
+  private final AtomicReferenceArray<@Nullable Entry<V>> entries;
+  private int evictions;
+
+  /** {@code capacity} is a power of two. */
+  public BytesCache(int capacity) {
+    this.hashes = new int[capacity];
+    this.entries = new AtomicReferenceArray<>(capacity);
+  }
+
+  public @Nullable V get(Buffer key) {
+    int hash = hash(key);
+    int first = firstPlace(hash);
+    for (int at = first; at < first + WAYS; at++) {
+      Entry<V> entry = hashes[at] == hash ? entries.get(at) : null;
+      if (entry != null
+          && Arrays.equals(entry.key, 0, entry.key.length, key.array(), 0, key.size())) {
+        return entry.value;
+      }
+    }
+    return null;
+  }
+
+  public void put(Buffer key, V value) {
+    if (key.size() > MAX_KEY_BYTES) {
+      return;
+    }
+    int hash = hash(key);
+    int first = firstPlace(hash);
+    int at = first;
+    while (at < first + WAYS && hashes[at] != hash && entries.get(at) != null) {
+      at++;
+    }
+    at = at < first + WAYS ? at : first + Math.floorMod(evictions++, WAYS);
+    entries.set(at, new Entry<>(Arrays.copyOf(key.array(), key.size()), value));
+    hashes[at] = hash;
+  }
+
+  private int firstPlace(int hash) {
+    return hash & (hashes.length - WAYS);
+  }
+
+  private static int hash(Buffer key) {
+    CRC32C hash = new CRC32C();
+    hash.update(key.array(), 0, key.size());
+    return (int) hash.getValue();
+  }
+}

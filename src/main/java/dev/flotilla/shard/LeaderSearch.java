@@ -1,0 +1,156 @@
+package dev.flotilla.shard;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Placement;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Takes one call to a shard's leader, which it finds by redirect among the members. It resends only
+ * when the last sending is known to have done nothing. Once ended, it can be started again.
+ */
+public abstract class LeaderSearch {
+  /** How long a call looks for a leader. It covers an election, with a split vote or two. */
+  private static final long SEARCH_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A member that took this long to turn a call away was leading, so the search starts anew. */
+  private static final long HELD_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final NodeContext context;
+  private final Leaders leaders;
+  private final ShardClient.Directory directory;
+
+  private int shard;
+  private long deadlineNanos;
+  private long searchStartNanos;
+  private int membersTried;
+  private boolean redirected;
+
+  // The last sending.
+  private String node = "";
+  private long sentNanos;
+
+  protected LeaderSearch(ShardClient client) {
+    this.context = client.context;
+    this.leaders = client.leaders;
+    this.directory = client.directory();
+  }
+
+  /** Sends the call, which leads to {@link #onAnswered} or {@link #onFailed}. */
+  protected abstract void send(String node, long leftNanos);
+
+  /** Ends the call with a failure of {@link ShardClient#call}. */
+  protected abstract void giveUp(Failure failure);
+
+  public final void start(int shard, long nowNanos, long deadlineNanos) {
+    this.shard = shard;
+    this.searchStartNanos = nowNanos;
+    this.deadlineNanos = deadlineNanos;
+    begin(nowNanos);
+  }
+
+  public final void onAnswered() {
+    leaders.onFound(shard, node);
+  }
+
+  public final void onFailed(Failure failure) {
+    if (failure.code() != Code.NOT_LEADER && failure.code() != Code.UNREACHABLE) {
+      if (failure.mayHaveApplied()) {
+        leaders.forget(shard, node);
+      } else if (failure.code().httpStatus() < 500) {
+        onAnswered();
+      }
+      giveUp(failure);
+      return;
+    }
+    leaders.forget(shard, node);
+    String hint = failure.hint();
+    long now = context.loop().nanoTime();
+    if (failure.code() == Code.NOT_LEADER && now - sentNanos > HELD_NANOS) {
+      searchStartNanos = now;
+    }
+    if (isOutOfTime()) {
+      giveUp(noLeader());
+    } else if (!redirected && !hint.equals(node) && context.topology().isInService(hint)) {
+      // One redirect at a time, because during an election two members can name each other.
+      redirected = true;
+      sendTo(hint, now);
+    } else {
+      tryNextMember();
+    }
+  }
+
+  /** After a pause between passes over the members. */
+  final void resume() {
+    if (isOutOfTime()) {
+      giveUp(noLeader());
+    } else {
+      begin(context.loop().nanoTime());
+    }
+  }
+
+  final boolean isOutOfTime() {
+    long now = context.loop().nanoTime();
+    return now - searchStartNanos >= SEARCH_NANOS || deadlineNanos - now <= Leaders.PAUSE.toNanos();
+  }
+
+  private void begin(long nowNanos) {
+    membersTried = 0;
+    redirected = false;
+    String leader = leaders.of(shard);
+    if (leader == null) {
+      tryNextMember();
+    } else if (context.topology().isActive(leader)) {
+      sendTo(leader, nowNanos);
+    } else {
+      sendIfStillMember(leader);
+    }
+  }
+
+  /** It may have been drained since it last answered, and a machine that is off is slow to fail. */
+  private void sendIfStillMember(String leader) {
+    withPlacement(placement -> {
+      if (placement.getMembersList().contains(leader)) {
+        sendTo(leader, context.loop().nanoTime());
+      } else {
+        leaders.forget(shard, leader);
+        tryNextMember();
+      }
+    });
+  }
+
+  private void sendTo(String member, long nowNanos) {
+    node = member;
+    sentNanos = nowNanos;
+    send(member, deadlineNanos - nowNanos);
+  }
+
+  private void tryNextMember() {
+    redirected = false;
+    withPlacement(placement -> {
+      if (membersTried < placement.getMembersCount()) {
+        sendTo(placement.getMembers(membersTried++), context.loop().nanoTime());
+      } else {
+        leaders.await(shard, this);
+      }
+    });
+  }
+
+  private void withPlacement(Consumer<Placement> next) {
+    directory
+        .placement(shard)
+        .whenComplete((placement, thrown) ->
+            context
+                .loop()
+                .runOrHalt(
+                    thrown == null
+                        ? () -> next.accept(placement)
+                        : () -> giveUp(Failure.of(thrown))));
+  }
+
+  private Failure noLeader() {
+    return Code.UNAVAILABLE.because("shard " + shard + " has no leader within reach");
+  }
+}

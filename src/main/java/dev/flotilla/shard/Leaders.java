@@ -1,0 +1,86 @@
+package dev.flotilla.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.runtime.Loop;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The member of each shard that last answered as its leader, and the calls that wait for one. */
+final class Leaders {
+  /** The pause between passes over a shard's members. */
+  static final Duration PAUSE = Duration.ofMillis(40);
+
+  private final Loop loop;
+  private final IntObjectMap<String> byShard = new IntObjectHashMap<>();
+
+  /** By shard, the calls that have asked every member in vain. */
+  private final Map<Integer, Deque<LeaderSearch>> waiting = new HashMap<>();
+
+  Leaders(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Nullable String of(int shard) {
+    return byShard.get(shard);
+  }
+
+  /** The calls that wait go on in a task, since this may be called from within a host. */
+  void onFound(int shard, String node) {
+    if (!node.equals(byShard.get(shard))) {
+      byShard.put(shard, node);
+      loop.execute(() -> resume(shard, _ -> true));
+    }
+  }
+
+  void forget(int shard, String node) {
+    if (node.equals(byShard.get(shard))) {
+      byShard.remove(shard);
+    }
+  }
+
+  void await(int shard, LeaderSearch call) {
+    if (!waiting.containsKey(shard)) {
+      scoutLater(shard);
+    }
+    waiting.computeIfAbsent(shard, _ -> new ArrayDeque<>()).add(call);
+  }
+
+  private void scoutLater(int shard) {
+    loop.schedule(PAUSE, () -> scout(shard));
+  }
+
+  /**
+   * One call at a time looks for the leader on behalf of the rest. If each did, an election under
+   * load would cost more than the load, just when the members are busiest.
+   */
+  private void scout(int shard) {
+    Deque<LeaderSearch> calls = requireNonNull(waiting.get(shard));
+    if (calls.isEmpty()) {
+      waiting.remove(shard);
+      return;
+    }
+    scoutLater(shard);
+    LeaderSearch scout = calls.remove();
+    resume(shard, call -> call.isOutOfTime() || byShard.containsKey(shard));
+    scout.resume();
+  }
+
+  private void resume(int shard, Predicate<LeaderSearch> which) {
+    Deque<LeaderSearch> calls = waiting.get(shard);
+    if (calls != null) {
+      List<LeaderSearch> resumed = calls.stream().filter(which).toList();
+      calls.removeAll(Set.copyOf(resumed));
+      resumed.forEach(LeaderSearch::resume);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.flotilla.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Pool;
+import dev.flotilla.runtime.QueryScheduler;
+import dev.flotilla.transport.Network.Replies;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where queries enter a node's host: by a plain call from its own edge, and in flat frames from the
+ * others. Both kinds take their turn in one scheduler. Use it on the loop only.
+ */
+public final class QueryPort {
+  private final NodeContext context;
+  private final QueryScheduler scheduler;
+  private final QueryCodec codec = new QueryCodec();
+  private final Pool<Remote> pool = new Pool<>(Remote::new);
+  private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
+
+  public QueryPort(NodeContext context) {
+    this.context = context;
+    this.scheduler = new QueryScheduler(context.loop());
+  }
+
+  public void serve(QueryCall.Handler handler) {
+    host = handler;
+    context.network().serveFlat(ShardCalls.QUERY, this::onRemote);
+  }
+
+  public QueryScheduler scheduler() {
+    return scheduler;
+  }
+
+  /** For this node's edge, once the query has had its turn. */
+  public QueryCall.Handler host() {
+    return host;
+  }
+
+  private void onRemote(String from, Buffer request, Replies replies, long tag) throws IOException {
+    Remote call = pool.take();
+    codec.read(from, request, call);
+    call.replies = replies;
+    call.tag = tag;
+    scheduler.submit(call, context.loop().nanoTime());
+  }
+
+  private final class Remote extends QueryCall implements QueryScheduler.Entry {
+    private @Nullable Replies replies;
+    private long tag;
+
+    @Override
+    public long account() {
+      return grant.getAccount();
+    }
+
+    @Override
+    public boolean continuesStream() {
+      return !baton.isEmpty();
+    }
+
+    @Override
+    public void run() {
+      host.handle(this);
+    }
+
+    @Override
+    public void refuse(Failure overloaded) {
+      fail(overloaded);
+    }
+
+    @Override
+    public void succeed(Buffer answer) {
+      end().answer(tag, answer);
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      end().fail(tag, failure);
+    }
+
+    private Replies end() {
+      Replies way = requireNonNull(replies, "a query has ended twice");
+      replies = null;
+      if (requests.array().length <= Pool.KEPT_BYTES) {
+        pool.give(this);
+      }
+      return way;
+    }
+  }
+}
