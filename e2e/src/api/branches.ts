@@ -124,3 +124,40 @@ describe("a branch into a pinned group", () => {
     }
   });
 });
+
+describe("a restore in place", () => {
+  const restore = (database: Database, body: object): Promise<Reply> =>
+    database.account.call(`/databases/${database.name}/restore`, { body }, 1);
+  const moment = async (): Promise<string> => {
+    await sleep(20);
+    const timestamp = new Date().toISOString();
+    await sleep(20);
+    return timestamp;
+  };
+
+  it("undoes a migration, publishes a preview, and is itself undone, under one token", async () => {
+    const app = await cluster.newDatabase(SEEDED);
+    const preview = await branch(app, "preview");
+    await preview.column("INSERT INTO t VALUES ('preview')");
+    const beforeDrop = await moment();
+    await app.column("DROP TABLE t");
+
+    ok(await restore(app, { timestamp: beforeDrop }));
+    assert.deepEqual(await app.column(ROWS, 2), ["first"]);
+    await app.column("INSERT INTO t VALUES ('live')");
+    const beforePublishing = await moment();
+    ok(await restore(app, { source: "preview" }));
+    assert.deepEqual(await app.column(ROWS), ["first", "preview"]);
+    ok(await restore(app, { timestamp: beforePublishing }));
+    assert.deepEqual(await app.column(ROWS), ["first", "live"]);
+  });
+
+  it("changes nothing when it is refused", async () => {
+    const app = await cluster.newDatabase(SEEDED);
+    assertError(await restore(app, {}), 400);
+    assertError(await restore(app, { time: await moment() }), 400);
+    assertError(await restore(app, { timestamp: "2001-01-01T00:00:00Z" }), 400);
+    assertError(await restore(app, { source: "absent" }), 404);
+    assert.deepEqual(await app.column(ROWS), ["first"]);
+  });
+});

@@ -39,5 +39,6 @@ it("the example backend makes, previews, migrates and restores an app", async (t
   const { savepoint } = ok(await post<{ savepoint: string }>("/migrations", ["DROP TABLE notes"]));
   await assert.rejects(notes(live), /no such table/);
   assert.equal(ok(await call<Usage>(`${app}/usage`)).writes, 2);
-  assert.deepEqual(await notes(ok(await post("/restores", savepoint))), ["Welcome", "Mine"]);
+  ok(await post("/restores", savepoint));
+  assert.deepEqual(await notes(live), ["Welcome", "Mine"]);
 });

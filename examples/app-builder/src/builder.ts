@@ -21,7 +21,7 @@ export interface Credentials {
 
 export class NoSuchApp extends Error {}
 
-/** Gives every app a database. Which one is an app's current database is kept in Flotilla too. */
+/** Gives every app a database. Which one is whose is kept in Flotilla too. */
 export class Builder {
   private readonly api;
   private groupToken = "";
@@ -29,7 +29,7 @@ export class Builder {
   constructor(
     private readonly edge: string,
     private readonly org: string,
-    apiToken: string,
+    private readonly apiToken: string,
   ) {
     this.api = createApi({ baseUrl: `${edge}/v1/`, org, token: apiToken });
   }
@@ -84,25 +84,32 @@ export class Builder {
     return { savepoint };
   }
 
-  /** Moves the app to a branch of its past. The old database stays, in case this was a mistake. */
-  async restore(app: string, timestamp: string): Promise<Credentials> {
-    const restored = await this.branch(await this.databaseOf(app), timestamp);
-    await this.open(REGISTRY).execute("UPDATE apps SET database = ? WHERE name = ?", [
-      restored.database,
-      app,
-    ]);
-    return restored;
+  /** The app keeps its URL and token, and a later restore can undo this one. */
+  async restore(app: string, timestamp: string): Promise<object> {
+    const database = await this.databaseOf(app);
+    const response = await fetch(
+      `${this.edge}/v1/organizations/${this.org}/databases/${database}/restore`,
+      {
+        method: "POST",
+        headers: { Authorization: `Bearer ${this.apiToken}` },
+        body: JSON.stringify({ timestamp }),
+      },
+    );
+    if (!response.ok) {
+      throw new Error(await response.text());
+    }
+    return { database };
   }
 
   async usage(app: string): Promise<object> {
     return (await this.api.databases.usage(await this.databaseOf(app))).usage;
   }
 
-  private async branch(source: string, timestamp?: string): Promise<Credentials> {
+  private async branch(source: string): Promise<Credentials> {
     const database = `app-${randomUUID()}`;
     await this.api.databases.create(database, {
       group: "default",
-      seed: { type: "database", name: source, timestamp },
+      seed: { type: "database", name: source },
     });
     const { jwt } = await this.api.databases.createToken(database);
     return { database, url: this.url(database), authToken: jwt };

@@ -1049,6 +1049,43 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/organizations/{org}/databases/{name}/restore:
+    post:
+      operationId: restoreDatabase
+      summary: Give it the content of an earlier moment, or of another database
+      description: One commit. Its id, URL, tokens and history stay, and its open transactions fail.
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              properties:
+                source: { type: string, description: "By default, the database itself." }
+                timestamp: { type: string, format: date-time, description: "By default, now." }
+            example: { source: shop }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [database]
+                properties:
+                  database: { type: string }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/organizations/{org}/databases/{name}/auth/rotate:
     post:
       operationId: rotateDatabaseTokens

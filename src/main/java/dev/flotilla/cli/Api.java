@@ -8,6 +8,7 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -39,6 +40,11 @@ record Api(EdgeClient edge, String path, String token) {
     QueryStringEncoder uri = new QueryStringEncoder(path);
     parameters.forEach(uri::addParam);
     return new Api(edge, uri.toString(), token);
+  }
+
+  /** The same call, for one that may take long. */
+  Api within(Duration timeout) {
+    return new Api(new EdgeClient(edge.http(), edge.url(), timeout), path, token);
   }
 
   JsonNode get() {

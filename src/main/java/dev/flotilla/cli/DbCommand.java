@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +21,8 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  flotilla db create shop",
       "  flotilla db create shop-preview --from shop",
-      "  flotilla db create shop-restored --from shop --at 2027-01-05T09:30:00Z",
+      "  flotilla db create shop-earlier --from shop --at 2027-01-05T09:30:00Z",
+      "  flotilla db restore shop --from shop-preview",
       "  flotilla db list --json"
     })
 final class DbCommand {
@@ -123,6 +125,24 @@ final class DbCommand {
             .row("Block reads", text(answer, "block_reads"))
             .row("Block writes", text(answer, "block_writes"))
             .row("Delete protection", text(answer, "delete_protection")));
+  }
+
+  @Command(
+      name = "restore",
+      description = "Give a database the content of an earlier moment, or of another database.")
+  void restore(
+      @Parameters(paramLabel = "NAME", description = "The database.") String name,
+      @Option(names = "--from", paramLabel = "DB", description = "Take this database's content.")
+          @Nullable String source,
+      @Option(names = "--at", paramLabel = "TIME", description = "As it was at this RFC 3339 time.")
+          @Nullable String time,
+      @Mixin Target target)
+      throws IOException {
+    checkArgument(time != null || source != null, "say what to restore, with --at, --from or both");
+    ObjectNode body = Api.object().put("source", source).put("timestamp", time);
+    JsonNode answer =
+        target.account().at("databases", name, "restore").within(Duration.ofHours(1)).post(body);
+    target.print(answer, "Restored database " + name + ". Its history can undo that.");
   }
 
   @Command(name = "delete", description = "Delete a database and its history, for good.")

@@ -215,6 +215,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     }
     if (leadership != null) {
       leadership.moves.departures.onCommit(commit);
+      leadership.uploads.restores.onCommit(commit);
     }
   }
 

@@ -175,6 +175,11 @@ public final class Host {
             atRest(part.getRoute(), leader -> leader.upload(part))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(
+        CopyCalls.RESTORE,
+        (_, restore) ->
+            atRest(restore.getRoute(), leader -> leader.uploads.restores.run(restore))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    network.serve(
         CopyCalls.TEMPLATE,
         (_, copy) -> leader(copy.getShard()).templates.copyOf(copy.getSnapshot()));
     network.serve(

@@ -61,10 +61,10 @@ final class Restrictions {
     return pressure == Pressure.IN_RESERVE ? DISK_IN_RESERVE : null;
   }
 
-  /** Throws if the account's databases may not grow. */
-  void checkGrowth(long account) {
+  /** Throws if the account's databases may not take a commit that writes whole pages. */
+  void checkWrite(long account, boolean grows) {
     Restriction restriction = on(account);
-    if (restriction != null) {
+    if (restriction != null && (grows || restriction.kind() == Kind.ONLY_DELETES)) {
       throw Code.BLOCKED.because(restriction.reason());
     }
   }

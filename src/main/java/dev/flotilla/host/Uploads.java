@@ -3,11 +3,13 @@ package dev.flotilla.host;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.ObjectRecords.sequenceOf;
 
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
@@ -37,6 +39,9 @@ final class Uploads {
     }
   }
 
+  /** They write in the object's place too. */
+  final Restores restores;
+
   private final NodeContext context;
   private final DataShard shard;
   private final Leadership leadership;
@@ -48,16 +53,18 @@ final class Uploads {
     this.context = services.context();
     this.shard = shard;
     this.leadership = leadership;
+    this.restores = new Restores(services, shard, leadership);
   }
 
+  /** Whether a file, or a restore, is being written to the database. */
   boolean holds(long sequence) {
-    return uploads.containsKey(sequence);
+    return uploads.containsKey(sequence) || restores.holds(sequence);
   }
 
   CompletableFuture<Void> take(UploadPart part) {
     ObjectRecord record = shard.state.records.require(part.getRoute());
     Grants.checkWrite(part.getGrant(), record.getDatabase());
-    leadership.restrictions.checkGrowth(record.getDatabase().getAccount());
+    leadership.restrictions.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
     long sequence = sequenceOf(record);
     Upload upload = part.getFirst() == 1 ? start(record, part) : uploads.get(sequence);
     if (upload == null
@@ -84,6 +91,16 @@ final class Uploads {
         .thenRun(() -> shard.state.records.require(part.getRoute()));
   }
 
+  static void checkSize(int pages, Database database, Limits limits) {
+    long ownLimit = database.getConfiguration().getSizeLimitBytes();
+    long limit =
+        ownLimit == 0 ? limits.databaseBytes() : Math.min(limits.databaseBytes(), ownLimit);
+    if ((long) pages * Page.BYTES > limit) {
+      throw Code.TOO_LARGE.because(
+          "the file is over the database's size limit of " + limit + " bytes");
+    }
+  }
+
   void tick() {
     long now = context.loop().nanoTime();
     uploads
@@ -97,15 +114,11 @@ final class Uploads {
     if (volume.getHead().getPageCount() > 0) {
       throw Code.CONFLICT.because("the database has been written to; upload to a new one");
     }
-    long limit = context.limits().databaseBytes();
-    long ownLimit = record.getDatabase().getConfiguration().getSizeLimitBytes();
-    limit = ownLimit == 0 ? limit : Math.min(limit, ownLimit);
-    if ((long) part.getPageCount() * Page.BYTES > limit) {
-      throw Code.TOO_LARGE.because(
-          "the file is over the database's size limit of " + limit + " bytes");
-    }
+    checkSize(part.getPageCount(), record.getDatabase(), context.limits());
     Upload earlier = uploads.get(sequence);
-    if ((earlier != null && earlier.busy) || !leadership.putToSleep(sequence)) {
+    if ((earlier != null && earlier.busy)
+        || restores.holds(sequence)
+        || !leadership.putToSleep(sequence)) {
       throw Code.UNAVAILABLE.because("the database is being written to");
     }
     var target = shard.state.volumes.reader(sequence, volume);

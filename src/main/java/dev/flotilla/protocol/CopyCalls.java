@@ -7,14 +7,19 @@ import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.CopyTemplate;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
+import java.time.Duration;
 
 /** What a data shard's leader serves for branches, exports and imports. */
 public final class CopyCalls {
   /** The most pages in one read or one part of an upload. */
   public static final int MAX_PAGES = 128;
+
+  /** A restore that takes longer is given up. */
+  public static final Duration RESTORE_TIME = Duration.ofMinutes(30);
 
   /**
    * It holds every acknowledged write. {@code BAD_REQUEST} for a time whose history is not kept.
@@ -42,6 +47,12 @@ public final class CopyCalls {
    */
   public static final Method<CopyTemplate, Seed> TEMPLATE =
       new Method<>(353, "copy.template", Lane.REQUEST, CopyTemplate.parser(), Seed.parser());
+
+  /**
+   * Gives a database a snapshot's content, in one commit. Its open transactions are rolled back.
+   */
+  public static final Method<RestoreDatabase, Empty> RESTORE =
+      new Method<>(354, "copy.restore", Lane.REQUEST, RestoreDatabase.parser(), Empty.parser());
 
   private CopyCalls() {}
 }

@@ -18,6 +18,7 @@ import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
+import dev.flotilla.edge.manage.Restores;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
@@ -54,6 +55,8 @@ final class DatabaseApi {
       Fields.@Nullable Time timestamp,
       Fields.@Nullable Unused url) {}
 
+  record Restore(@Nullable String source, Fields.@Nullable Time timestamp) {}
+
   record Settings(
       Fields.@Nullable Size sizeLimit,
       @Nullable Boolean blockReads,
@@ -67,11 +70,13 @@ final class DatabaseApi {
   private static final String DATABASE = DATABASES + "/{name}";
 
   private final Databases databases;
+  private final Restores restores;
   private final Groups groups;
   private final Urls urls;
 
   DatabaseApi(Management management, Urls urls) {
     this.databases = management.databases();
+    this.restores = management.restores();
     this.groups = management.groups();
     this.urls = urls;
   }
@@ -82,6 +87,7 @@ final class DatabaseApi {
     routes.forAccount(Endpoint.get(DATABASES).taking("group", "limit", "cursor"), this::list);
     routes.forAccount(Endpoint.get(DATABASE), this::get);
     routes.forAccount(Endpoint.delete(DATABASE).with(Trait.TIMED, Trait.KEYED), this::delete);
+    routes.forAccount(Endpoint.post(DATABASE + "/restore"), Restore.class, this::restore);
     routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);
     routes.forAccount(Endpoint.get(DATABASE + "/configuration"), this::configuration);
     routes.forAccount(Endpoint.patch(DATABASE + "/configuration"), Settings.class, this::configure);
@@ -183,6 +189,17 @@ final class DatabaseApi {
     return databases
         .delete(account, call.get("name"), call.request().idempotencyKey())
         .thenApply(_ -> Json.object("database", call.get("name")));
+  }
+
+  private CompletableFuture<?> restore(Claims.Api account, Call call, Restore body) {
+    if (body.source() == null && body.timestamp() == null) {
+      throw Code.BAD_REQUEST.because("a restore needs \"timestamp\", \"source\" or both");
+    }
+    String name = call.get("name");
+    Optional<Instant> at = Optional.ofNullable(body.timestamp()).map(Fields.Time::instant);
+    return restores
+        .restore(account, name, new NewDatabase.Source(requireNonNullElse(body.source(), name), at))
+        .thenApply(_ -> Json.object("database", name));
   }
 
   private CompletableFuture<?> rotate(Claims.Api account, Call call) {

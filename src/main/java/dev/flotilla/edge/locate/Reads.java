@@ -43,6 +43,11 @@ public final class Reads {
     return unavailableIfLost(shards.call(shard, method, request, timeout));
   }
 
+  /** For a call that does change data. */
+  public ShardClient shards() {
+    return shards;
+  }
+
   /** The shards that this node has heard of. */
   public List<Placement> knownShards() {
     return shards.directory().known();

@@ -21,6 +21,7 @@ public final class Management {
   private final ApiTokenRegistry apiTokens;
   private final Groups groups;
   private final Databases databases;
+  private final Restores restores;
   private final Fleet fleet;
   private final Finder finder;
 
@@ -40,6 +41,7 @@ public final class Management {
     this.accounts = new Accounts(sequencer, reads);
     this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
+    this.restores = new Restores(reads, locator);
     this.databases =
         new Databases(
             context,
@@ -65,6 +67,10 @@ public final class Management {
     }
     throw Code.FORBIDDEN.because(
         "this call needs the organization's API token, not a database or group token");
+  }
+
+  public Restores restores() {
+    return restores;
   }
 
   public Accounts accounts() {

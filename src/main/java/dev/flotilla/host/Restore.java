@@ -1,0 +1,234 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.Page;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.RestoreDatabase;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives one database the content of a snapshot, in one ordinary commit of the pages that differ.
+ *
+ * <p>It compares the two while the database serves, and notes what is written meanwhile. Only then
+ * does it stop the database, so the pause follows the difference and not the size.
+ */
+final class Restore {
+  private static final Duration POLL = Duration.ofMillis(2);
+
+  /** For a move's cut-over or an upload to end, and the object's last commits to settle. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** Queries wait for this long. Those of a longer restore are refused. */
+  private static final Duration HOLD = Duration.ofSeconds(2);
+
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final DataShard shard;
+  private final Leadership leadership;
+  private final RestoreDatabase request;
+  private final long sequence;
+  private final int pageCount;
+  private final long deadlineNanos;
+
+  /** The pages that the commit has to write. */
+  private final BitSet differing = new BitSet();
+
+  private final CommitWriter writer = new CommitWriter();
+  private int nextPage = 1;
+  private boolean holding;
+  private boolean queriesWait;
+
+  Restore(Services services, DataShard shard, Leadership leadership, RestoreDatabase request) {
+    this.context = services.context();
+    this.shards = services.shards();
+    this.shard = shard;
+    this.leadership = leadership;
+    this.request = request;
+    this.sequence = request.getRoute().getSequence();
+    this.pageCount = request.getContent().getRevision().getPageCount();
+    this.deadlineNanos = context.loop().nanoTime() + CopyCalls.RESTORE_TIME.toNanos();
+  }
+
+  /** Whether it stands in for the object, as the database's one writer. */
+  boolean isHolding() {
+    return holding;
+  }
+
+  void onCommit(CommitEntry part) {
+    if (!holding) {
+      part.forEachPage(differing::set);
+    }
+  }
+
+  CompletableFuture<Void> run() {
+    return completedFuture(null)
+        .thenCompose(_ -> compare(checkedRecord().getVolume()))
+        .thenCompose(_ -> Futures.poll(context.loop(), POLL, PATIENCE, this::tryToHold))
+        .thenCompose(held -> {
+          if (!held) {
+            throw Code.UNAVAILABLE.because("the database is busy with a move, a file or a commit");
+          }
+          return write(checkedRecord().getVolume());
+        })
+        .whenComplete((_, _) -> {
+          holding = false;
+          releaseQueries();
+        });
+  }
+
+  private CompletableFuture<Void> compare(Volume volume) {
+    // Parts of a commit that came before this restore may hold any page.
+    int common =
+        volume.getStagedParts() > 0 ? 0 : Math.min(pageCount, volume.getHead().getPageCount());
+    differing.set(common + 1, pageCount + 1);
+    Snapshot own =
+        Snapshot.newBuilder().setRoute(request.getRoute()).setRevision(volume.getHead()).build();
+    return Futures.whileTrue(
+        () -> nextPage <= common,
+        () -> {
+          int count = Math.min(CopyCalls.MAX_PAGES, common - nextPage + 1);
+          return leadership
+              .snapshots
+              .read(pagesOf(own, count))
+              .thenAcceptBoth(readContent(count), (old, wanted) -> compare(old.getBytes(), wanted));
+        });
+  }
+
+  private void compare(ByteString old, ByteString wanted) {
+    for (int at = 0; at < old.size(); at += Page.BYTES, nextPage++) {
+      if (!pageAt(old, at)
+          .asReadOnlyByteBuffer()
+          .equals(pageAt(wanted, at).asReadOnlyByteBuffer())) {
+        differing.set(nextPage);
+      }
+    }
+  }
+
+  /** True once the object has stopped, and has nothing left in the log. */
+  private boolean tryToHold() {
+    Turnstile turnstile = leadership.moves.turnstile;
+    if (leadership.uploads.holds(sequence) || (!queriesWait && turnstile.isClosed(sequence))) {
+      return false;
+    }
+    queriesWait = true;
+    turnstile.close(sequence);
+    holding = leadership.putToSleep(sequence);
+    return holding;
+  }
+
+  private void releaseQueries() {
+    if (queriesWait) {
+      queriesWait = false;
+      leadership.moves.turnstile.open(sequence);
+    }
+  }
+
+  private CompletableFuture<Void> write(Volume volume) {
+    context.loop().schedule(HOLD, this::releaseQueries);
+    Revision head = volume.getHead();
+    differing.set(Math.min(head.getPageCount(), pageCount) + 1, pageCount + 1);
+    differing.clear(pageCount + 1, Math.max(pageCount + 1, differing.length()));
+    writer.begin(shard.state.volumes.reader(sequence, volume), after(head), 0);
+    return Futures.whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
+        .thenCompose(_ -> {
+          checkedRecord();
+          writer.stamp(after(head), context.loop().wallMillis());
+          return propose(writer.end(0));
+        })
+        // A delete that came first has made the log leave the commit out.
+        .thenRun(() -> shard.state.records.require(request.getRoute()));
+  }
+
+  private CompletableFuture<Void> writeNextPages() {
+    nextPage = differing.nextSetBit(1);
+    int count = differing.previousSetBit(nextPage + CopyCalls.MAX_PAGES - 1) - nextPage + 1;
+    return readContent(count)
+        .thenCompose(pages -> {
+          List<CompletableFuture<Void>> parts = new ArrayList<>();
+          for (int at = 0; at < pages.size(); at += Page.BYTES, nextPage++) {
+            if (differing.get(nextPage)) {
+              differing.clear(nextPage);
+              if (writer.isFull()) {
+                parts.add(Futures.unavailableIfLost(propose(writer.endPart())));
+              }
+              writer.add(nextPage, null, pageAt(pages, at).toByteArray());
+            }
+          }
+          return Futures.all(parts);
+        });
+  }
+
+  private CompletableFuture<Void> propose(CommitEntry part) {
+    leadership.checkLeading();
+    return shard.replica().propose(part.command());
+  }
+
+  /** The content's failures must not pass for the database's own, such as that it has moved. */
+  private CompletableFuture<ByteString> readContent(int count) {
+    if (context.loop().nanoTime() - deadlineNanos >= 0) {
+      return failedFuture(
+          Code.TOO_LARGE.because("the restore ran out of time, and changed nothing"));
+    }
+    ReadPages read = pagesOf(request.getContent(), count);
+    int home = request.getContent().getRoute().getShard();
+    return (home == request.getRoute().getShard()
+            ? leadership.snapshots.read(read)
+            : shards.read(home, CopyCalls.READ, read, READ_TIMEOUT))
+        .handle((pages, thrown) -> {
+          leadership.checkLeading();
+          if (thrown != null) {
+            throw Code.UNAVAILABLE.because(
+                "the content to restore cannot be read: " + Failure.of(thrown).getMessage());
+          }
+          return pages.getBytes();
+        });
+  }
+
+  /** Throws unless the database may take the content now. */
+  private ObjectRecord checkedRecord() {
+    leadership.checkLeading();
+    ObjectRecord record = shard.state.records.require(request.getRoute());
+    Grants.checkWrite(request.getGrant(), record.getDatabase());
+    int pagesInUse = request.getContent().getRevision().getPagesInUse();
+    boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
+    leadership.restrictions.checkWrite(record.getDatabase().getAccount(), grows);
+    if (grows) {
+      Uploads.checkSize(pagesInUse, record.getDatabase(), context.limits());
+    }
+    return record;
+  }
+
+  private Revision after(Revision head) {
+    int pagesInUse = request.getContent().getRevision().getPagesInUse();
+    return CommitWriter.next(head, pageCount, pagesInUse, context.loop().wallMillis());
+  }
+
+  private ReadPages pagesOf(Snapshot snapshot, int count) {
+    return ReadPages.newBuilder().setSnapshot(snapshot).setFirst(nextPage).setCount(count).build();
+  }
+
+  private static ByteString pageAt(ByteString pages, int offset) {
+    return pages.substring(offset, offset + Page.BYTES);
+  }
+}

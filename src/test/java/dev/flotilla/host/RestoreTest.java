@@ -1,0 +1,133 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.GRANT;
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.copy.CopyTemplate;
+import dev.flotilla.wire.copy.RestoreDatabase;
+import dev.flotilla.wire.copy.Snapshot;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RestoreTest extends OneDatabase {
+  private static final String SOUND =
+      "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check = 'ok'";
+
+  @Test
+  void aRestoreIsOneWriteThatCanBeUndone() {
+    Snapshot empty = rig.snapshot(rig.create());
+    rig.run(database, fill(300));
+    Snapshot full = rig.snapshot(database);
+    rig.run(database, "DROP TABLE t", "VACUUM", "CREATE TABLE u AS SELECT 7 AS v");
+    Snapshot dropped = rig.snapshot(database);
+    long writes = rig.describe(database).getUsage().getWrites();
+
+    world.await(restore(full));
+    assertThat(rig.number(database, COUNT)).isEqualTo(300);
+    assertThat(rig.describe(database).getUsage().getWrites()).isEqualTo(writes + 1);
+    world.await(restore(empty));
+    assertThat(rig.number(database, "SELECT count(*) FROM sqlite_schema")).isZero();
+    world.await(restore(dropped));
+    rig.run(database, "INSERT INTO u VALUES (1)");
+
+    assertThat(rig.number(database, "SELECT sum(v) FROM u")).isEqualTo(8);
+    assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  @Test
+  void itWritesOnlyThePagesThatDiffer() {
+    rig.run(database, fill(1_000));
+    Database preview = rig.branch(rig.snapshot(database));
+    rig.run(preview, "UPDATE t SET v = upper(v) WHERE rowid IN (1, 900)");
+    world.runFor(Duration.ofSeconds(1));
+    int before = rig.pageRecords("a", SHARD);
+
+    world.await(restore(rig.snapshot(preview)));
+
+    assertThat(rig.number(database, COUNT + " WHERE v GLOB 'X*'")).isEqualTo(2);
+    assertThat(rig.pageRecords("a", SHARD) - before).isEqualTo(2);
+  }
+
+  @Test
+  void writesWhileItComparesAreReplacedTooAndQueriesWaitForTheCommit() {
+    rig.run(database, fill(2_000));
+    Snapshot before = rig.snapshot(database);
+    var copy = CopyTemplate.newBuilder().setShard(HostRig.OTHER_SHARD).setSnapshot(before).build();
+    Database elsewhere =
+        rig.branch(world.await(rig.call(copy.getShard(), CopyCalls.TEMPLATE, copy)));
+
+    CompletableFuture<?> restore = restore(rig.snapshot(elsewhere));
+    int row = 0;
+    while (!restore.isDone()) {
+      rig.send(rig.query(database, "UPDATE t SET v = upper(v) WHERE rowid = " + ++row));
+      world.runFor(Duration.ofNanos(300_000));
+    }
+    world.await(restore);
+    world.runFor(Duration.ofSeconds(1));
+
+    // Those that are left came after the restore.
+    String changed = " FROM t WHERE v GLOB 'X*'";
+    long left = rig.number(database, "SELECT count(*)" + changed);
+    assertThat(left).isBetween(1L, row - 5L);
+    assertThat(rig.number(database, "SELECT min(rowid)" + changed)).isGreaterThan(5);
+    assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  @Test
+  void anOpenTransactionFailsAndLeavesNothing() {
+    Snapshot before = rig.snapshot(database);
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+
+    world.await(restore(before));
+
+    Failure refusal = world.awaitFailure(rig.send(rig.query(database, "COMMIT").setBaton(baton)));
+    assertThat(refusal.code()).isEqualTo(Code.STREAM_EXPIRED);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
+  void aRestoreThatLosesItsLeaderHalfWayLeavesNoTrace() {
+    rig.run(database, fill(2_000));
+    Snapshot before = rig.snapshot(database);
+    rig.run(database, "UPDATE t SET v = upper(v)");
+    int records = rig.pageRecords("a", SHARD);
+
+    CompletableFuture<?> restore = restore(before);
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > records + 200);
+    world.machine("a").crash();
+    world.awaitFailure(restore);
+    rig.run(database, INSERT);
+
+    assertThat(rig.number(database, COUNT + " WHERE v GLOB 'X*'")).isEqualTo(2_000);
+    assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  @Test
+  void itCannotGrowADatabaseThatMayNot() {
+    rig.run(database, fill(10));
+    Snapshot larger = rig.snapshot(database);
+    rig.run(database, "DELETE FROM t");
+    world.machine("b").disk().setRoom(150 << 20, 1_000 << 20);
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(world.awaitFailure(restore(larger)).code()).isEqualTo(Code.BLOCKED);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  private CompletableFuture<?> restore(Snapshot content) {
+    return rig.call(
+        SHARD,
+        CopyCalls.RESTORE,
+        RestoreDatabase.newBuilder()
+            .setRoute(database.getRoute())
+            .setGrant(GRANT)
+            .setContent(content)
+            .build());
+  }
+}
