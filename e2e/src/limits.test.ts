@@ -36,7 +36,7 @@ describe("an operator's limits", () => {
     const database = await cluster.newDatabase("CREATE TABLE t AS SELECT zeroblob(2400000)");
     // Checks run until the time is up, and nearly all of it is spent among their pages.
     const { message } = await database.stream()
-      .failure(`${ENDLESS} SELECT quick_check FROM n, pragma_quick_check(1 + i % 2)
+      .failure(`${ENDLESS} SELECT quick_check FROM n, pragma_quick_check(iif(i, 't', 't'))
                 WHERE quick_check != 'ok' LIMIT 1`);
     assert.match(message, /out of time/);
   });

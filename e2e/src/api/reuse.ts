@@ -45,8 +45,8 @@ describe("a new stream, whatever ran before it,", () => {
   it("plans with the latest statistics", async () => {
     const database = await cluster.newDatabase(`
       CREATE TABLE t (a, b); CREATE INDEX by_a ON t (a); CREATE INDEX by_b ON t (b);
-      INSERT INTO t SELECT value, 0 FROM json_each('[1,2,3,4,5,6,7,8,9]'); ANALYZE`);
-    const query = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 1 AND b = 1";
+      INSERT INTO t SELECT value, 0 FROM json_each('[0,1,2,3,4,5,6,7,8,9]'); ANALYZE`);
+    const query = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 0 AND b = 0";
     const [before, after] = await around(database, query, "UPDATE t SET b = a, a = 0", "ANALYZE");
     assert.match(String(before), /by_a/);
     assert.match(String(after), /by_b/);
