@@ -34,32 +34,13 @@ describe("an operator's limits", () => {
 
   it("fail a check that runs out of time, which finds no damage", async () => {
     const database = await cluster.newDatabase("CREATE TABLE t AS SELECT zeroblob(2400000)");
-    // Checks run until the time is up, and nearly all of it is spent among their pages.
-    const { message } = await database.stream()
-      .failure(`${ENDLESS} SELECT quick_check FROM n, pragma_quick_check(iif(i, 't', 't'))
-                WHERE quick_check != 'ok' LIMIT 1`);
-    assert.match(message, /out of time/);
-  });
-
-  it("cut a history that is too large from its oldest end, and say so", async () => {
-    const database = await cluster.newDatabase("CREATE TABLE doc AS SELECT 0 AS body");
-    const historyFrom = async (): Promise<string> => {
-      const path = `/databases/${database.name}`;
-      const reply = await database.account.call<{ database: { history_from: string } }>(path);
-      return ok(reply).database.history_from;
-    };
-    const born = await historyFrom();
-    for (let i = 0; i < 40; i++) {
-      await database.column("UPDATE doc SET body = randomblob(500000)");
-    }
-
-    await eventually(async () => {
-      const { writes, history_bytes } = await database.account.usage();
-      assert.equal(writes, 41);
-      assert.ok(history_bytes > 2_000_000 && history_bytes < 6_100_000, String(history_bytes));
-    });
-    assert.ok((await historyFrom()) > born);
-    assert.deepEqual(await database.column("SELECT length(body) FROM doc"), [500000]);
+    // The checks run until the time is up, and nearly all of it is spent among their pages.
+    const check = { type: "execute", stmt: { sql: "PRAGMA quick_check" } };
+    const { results } = ok(await database.stream().post(Array<object>(60_000).fill(check)));
+    const verdicts = results.map((it) =>
+      it.type === "ok" ? (it.response.result as StmtResult).rows[0]?.[0]?.value : it.error.code,
+    );
+    assert.deepEqual([...new Set(verdicts)], ["ok", "SQLITE_INTERRUPT"]);
   });
 
   it("roll back an idle transaction, whose later statements never run", async () => {

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.session.Backing;
 import dev.flotilla.session.Restriction;
+import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
@@ -17,12 +18,15 @@ final class Connection implements Backing {
   private final Engine engine;
   private final WorkingCopy pages;
   private Revision snapshot;
+  private long contentId;
+  private SchemaMemo schema;
   private @Nullable Stream stream;
 
   Connection(Engine engine, WorkingCopy pages, Session.Factory sessions) {
     this.engine = engine;
     this.pages = pages;
     this.snapshot = pages.head();
+    this.schema = pages.schema();
     this.session = sessions.open(this);
   }
 
@@ -34,12 +38,19 @@ final class Connection implements Backing {
   @Override
   public void beginRead() {
     snapshot = pages.head();
+    contentId = pages.contentId();
+    schema = pages.schema();
     pin(snapshot.getVersion());
   }
 
   @Override
-  public long version() {
-    return snapshot.getVersion();
+  public long contentId() {
+    return contentId;
+  }
+
+  @Override
+  public SchemaMemo schema() {
+    return schema;
   }
 
   @Override
@@ -48,9 +59,9 @@ final class Connection implements Backing {
   }
 
   @Override
-  public void read(int page, MemorySegment into) {
+  public void read(int page, MemorySegment memory, long offset) {
     try {
-      pages.read(page, snapshot.getVersion(), into);
+      pages.read(page, snapshot.getVersion(), memory.asSlice(offset, PAGE_BYTES));
     } catch (DamagedPageException damage) {
       throw engine.noteDamage(damage);
     }
@@ -76,11 +87,15 @@ final class Connection implements Backing {
   }
 
   @Override
-  public void commit(SortedMap<Integer, byte[]> written, int pageCount, long rowsWritten) {
+  public void commit(
+      SortedMap<Integer, byte[]> written, int pageCount, long rowsWritten, boolean schemaChanged) {
     try {
       engine.commit(written, pageCount, rowsWritten);
     } catch (DamagedPageException damage) {
       throw engine.noteDamage(damage);
+    }
+    if (schemaChanged) {
+      pages.onSchemaChanged();
     }
     beginRead();
   }

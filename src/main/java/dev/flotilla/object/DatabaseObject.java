@@ -184,7 +184,6 @@ public final class DatabaseObject implements SqlThread.Subject {
   }
 
   void sleep() {
-    engine.retireSpare();
     stop(Code.UNAVAILABLE.because("the database is going to sleep"));
   }
 

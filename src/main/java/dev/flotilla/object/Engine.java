@@ -1,7 +1,5 @@
 package dev.flotilla.object;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.object.Turn.After;
 import dev.flotilla.pages.CommitEntry;
@@ -40,9 +38,6 @@ final class Engine {
   private final Set<Connection> connections = new LinkedHashSet<>(2);
   private final LockQueue parked = new LockQueue();
 
-  /** A connection that no stream has left a trace on, with its statements still prepared. */
-  private @Nullable Connection spare;
-
   private @Nullable Connection writer;
 
   /** The head at which the parked requests' snapshots were last looked at. */
@@ -54,7 +49,7 @@ final class Engine {
   private @Nullable DamagedPageException damage;
 
   // The loop reads the first of these and writes the second.
-  private volatile Session.@Nullable Run running;
+  private volatile @Nullable Run running;
   private volatile boolean stopped;
 
   Engine(Residents node, DatabaseObject object, WorkingCopy pages, OutputGate.Progress progress) {
@@ -73,7 +68,7 @@ final class Engine {
 
   /** Rolls back the stream's transaction, and frees its connection. */
   void close(Stream stream) {
-    post(() -> release(stream, /* keepSpare= */ false));
+    post(() -> release(stream));
   }
 
   /** Gives up a request, if it is still parked. */
@@ -93,24 +88,13 @@ final class Engine {
     });
   }
 
-  /** Passes the spare connection on. The object has no request or stream, and stops next. */
-  void retireSpare() {
-    mailbox.execute(() -> {
-      if (spare != null) {
-        connections.remove(spare);
-        spare.session.retire();
-        spare = null;
-      }
-    });
-  }
-
   void stop() {
     stopped = true;
-    Session.Run run = running;
+    Run run = running;
     if (run != null) {
-      run.interrupt();
+      run.session.interrupt();
     }
-    mailbox.execute(() -> connections.forEach(connection -> connection.session.close()));
+    mailbox.execute(() -> connections.forEach(connection -> connection.session.reset()));
   }
 
   // Calls from SQLite, through a connection.
@@ -211,7 +195,7 @@ final class Engine {
   }
 
   private void takeTurn(Request request, boolean wasParked) {
-    Session.Run run = request.run != null ? request.run : start(request);
+    Run run = request.run != null ? request.run : start(request);
     running = run;
     if (stopped) {
       return;
@@ -239,7 +223,7 @@ final class Engine {
     report(request, outcome);
   }
 
-  private boolean advance(Session.Run run) {
+  private boolean advance(Run run) {
     SqlThread thread = SqlThread.current();
     thread.enter(object);
     try (Workers.Pace started = node.workers.pace()) {
@@ -252,7 +236,7 @@ final class Engine {
   }
 
   private Turn.Dropped abandon(Request request, Failure cause) {
-    release(request.stream, /* keepSpare= */ false);
+    release(request.stream);
     return new Turn.Dropped(cause);
   }
 
@@ -263,11 +247,10 @@ final class Engine {
     node.context.loop().execute(() -> object.onTurn(turn));
   }
 
-  private Session.Run start(Request request) {
+  private Run start(Request request) {
     Connection connection = request.stream.connection;
     if (connection == null) {
-      connection = spare != null ? spare : new Connection(this, pages, node.sessions);
-      spare = null;
+      connection = new Connection(this, pages, node.sessions);
       connections.add(connection);
       request.stream.connection = connection;
       if (request.stream.carried != null) {
@@ -275,37 +258,29 @@ final class Engine {
       }
     }
     connection.serve(request.stream);
-    boolean readOnly = request.query.getGrant().getReadOnly();
-    request.run =
-        connection.session.start(request.query.getRequestsList(), readOnly, request.deadlineNanos);
+    request.run = new Run(connection.session, request);
     return request.run;
   }
 
-  private Turn.Finished finish(Stream stream, Session.Run run) {
-    Session session = requireNonNull(stream.connection).session;
-    if (!run.closedStream()) {
+  private Turn.Finished finish(Stream stream, Run run) {
+    Session session = run.session;
+    if (!session.closedStream()) {
       After after = session.inTransaction() ? After.IN_TRANSACTION : After.IDLE;
-      return new Turn.Finished(run.results(), after, run.rowsRead(), session.memoryBytes());
+      return new Turn.Finished(run.results(), after, session.rowsRead(), session.memoryBytes());
     }
-    var results = run.results();
-    long rowsRead = run.rowsRead();
-    release(stream, /* keepSpare= */ true);
-    long spareBytes = spare == null ? 0 : spare.session.memoryBytes();
-    return new Turn.Finished(results, After.CLOSED, rowsRead, spareBytes);
+    long rowsRead = session.rowsRead();
+    release(stream);
+    return new Turn.Finished(run.results(), After.CLOSED, rowsRead, 0);
   }
 
-  private void release(Stream stream, boolean keepSpare) {
+  private void release(Stream stream) {
     Connection connection = stream.connection;
     if (connection == null) {
       // It came from another shard, and was never used here.
       return;
     }
-    if (keepSpare && spare == null && connection.session.recycle()) {
-      spare = connection;
-    } else {
-      connection.session.close();
-      connections.remove(connection);
-    }
+    connection.session.reset();
+    connections.remove(connection);
     connection.serve(null);
     stream.connection = null;
   }

@@ -1,7 +1,6 @@
 package dev.flotilla.object;
 
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.session.Session;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +25,7 @@ final class Request {
   long firstCommit = NO_COMMIT;
 
   /** The engine's, from when it starts the request. */
-  volatile Session.@Nullable Run run;
+  volatile @Nullable Run run;
 
   Request(Query query, Stream stream, long deadlineNanos) {
     this.query = query;
@@ -51,9 +50,9 @@ final class Request {
   }
 
   private void release() {
-    Session.Run started = run;
+    Run started = run;
     if (started != null) {
-      started.release();
+      started.session.release();
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.EdgeCalls;
-import dev.flotilla.session.Session;
 import dev.flotilla.wire.shard.Attempts;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -84,7 +83,7 @@ final class Watchdog {
 
   private void inspect(Watched it, long nowNanos) {
     Request request = it.request;
-    Session.Run run = request.run;
+    Run run = request.run;
     Thread worker = run == null ? null : run.worker();
     if (run == null || worker == null) {
       return;
@@ -97,7 +96,7 @@ final class Watchdog {
     if (nowNanos - request.deadlineNanos >= 0 && ++it.overdueTicks == GRACE_TICKS) {
       abandoned.increment();
       request.stream.object.abandon(request);
-      run.abandon();
+      run.session.abandon();
     }
   }
 

@@ -7,6 +7,7 @@ import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -34,6 +35,8 @@ final class WorkingCopy {
   private final UnstoredPages unstored;
 
   private Revision head;
+  private long contentId;
+  private SchemaMemo schema = new SchemaMemo();
 
   /** The head's. SQLite looks at it in every transaction. */
   private byte[] header = UNKNOWN;
@@ -43,11 +46,24 @@ final class WorkingCopy {
     this.cache = cache;
     this.owner = cache.newOwner();
     this.head = head;
+    this.contentId = owner;
     this.unstored = unstored;
   }
 
   Revision head() {
     return head;
+  }
+
+  long contentId() {
+    return contentId;
+  }
+
+  SchemaMemo schema() {
+    return schema;
+  }
+
+  void onSchemaChanged() {
+    schema = new SchemaMemo();
   }
 
   /** A page as SQLite must see it. */
@@ -102,6 +118,7 @@ final class WorkingCopy {
 
     // Nothing has changed up to here, so a damaged page has left the copy as it was.
     head = next;
+    contentId = cache.newOwner();
     header = written.containsKey(1) ? Arrays.copyOf(written.get(1), Header.END) : UNKNOWN;
     unstored.add(version, pages);
     pages.forEach((number, page) -> cache.put(owner, number, page));

@@ -60,6 +60,11 @@ public final class Header {
         .concat(ByteString.copyFrom(page, SCHEMA_COOKIE, LAST_WRITER - SCHEMA_COOKIE));
   }
 
+  /** Whether two headers have the same {@link #settings}. */
+  public static boolean sameSettings(byte[] a, byte[] b) {
+    return same(a, b, 0, CHANGE_COUNTER) && same(a, b, SCHEMA_COOKIE, LAST_WRITER);
+  }
+
   /** Whether this is the page that merely locking an empty database creates. */
   public static boolean isBlank(byte[] page) {
     return same(page, new byte[LAST_WRITER], SCHEMA_COOKIE, LAST_WRITER);

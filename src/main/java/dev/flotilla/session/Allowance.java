@@ -1,11 +1,13 @@
 package dev.flotilla.session;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * One session's use of something that the node has little of. A modest amount is always granted,
- * and only the excess is drawn from what all sessions share. So when that runs out, it is a greedy
- * statement that fails, and ordinary ones never touch the shared counter.
+ * and only the excess is drawn from what all sessions share, so ordinary statements never touch the
+ * shared counter. No account may draw more than twice what it leaves to the others, so the
+ * statement that fails is one of the account that has taken the pool.
  */
 final class Allowance {
   private static final long DRAW_BYTES = 1 << 20;
@@ -16,7 +18,8 @@ final class Allowance {
     private final SqlFailure.Code code;
     private final long modestBytes;
     private final long sessionBytes;
-    private final AtomicLong availableBytes;
+    private final Map<Long, Long> drawnBytes = new HashMap<>();
+    private long availableBytes;
 
     /** {@code use} completes the words "the limit on". */
     Pool(String use, SqlFailure.Code code, long modestBytes, long sessionBytes, long nodeBytes) {
@@ -24,23 +27,34 @@ final class Allowance {
       this.code = code;
       this.modestBytes = Math.min(modestBytes, sessionBytes);
       this.sessionBytes = sessionBytes;
-      this.availableBytes = new AtomicLong(nodeBytes);
+      this.availableBytes = nodeBytes;
     }
 
     long modestBytes() {
       return modestBytes;
     }
 
-    private void draw(long bytes) {
-      if (availableBytes.getAndUpdate(left -> left < bytes ? left : left - bytes) < bytes) {
-        throw code.because("large statements have reached this node's shared limit on " + use);
+    private synchronized void draw(long account, long bytes) {
+      long held = drawnBytes.getOrDefault(account, 0L) + bytes;
+      if (held > 2 * (availableBytes - bytes)) {
+        throw code.because(
+            "the account's large statements have reached their part of this node's shared limit on "
+                + use);
       }
+      drawnBytes.put(account, held);
+      availableBytes -= bytes;
+    }
+
+    private synchronized void giveBack(long account, long bytes) {
+      drawnBytes.computeIfPresent(account, (_, held) -> held == bytes ? null : held - bytes);
+      availableBytes += bytes;
     }
   }
 
   /** What stays drawn from a pool for memory that has left its session. Thread-safe. */
   static final class Debt {
     private final Pool pool;
+    private long account;
     private long bytes;
     private boolean closed;
 
@@ -50,9 +64,14 @@ final class Allowance {
 
     synchronized void repay() {
       if (bytes > 0) {
-        pool.availableBytes.addAndGet(bytes);
+        pool.giveBack(account, bytes);
         bytes = 0;
       }
+    }
+
+    /** Call it before the next pipeline, when nothing is owed and no other thread has it. */
+    void open() {
+      closed = false;
     }
 
     /** Repays it, and whatever is added later. */
@@ -61,7 +80,8 @@ final class Allowance {
       repay();
     }
 
-    private synchronized void add(long more) {
+    private synchronized void add(long debtor, long more) {
+      account = debtor;
       bytes += more;
       if (closed) {
         repay();
@@ -70,10 +90,12 @@ final class Allowance {
   }
 
   private final Pool pool;
+  private final long account;
   private long usedBytes;
   private long grantedBytes;
 
-  Allowance(Pool pool) {
+  Allowance(Pool pool, long account) {
+    this.account = account;
     this.pool = pool;
     this.grantedBytes = pool.modestBytes;
   }
@@ -89,7 +111,7 @@ final class Allowance {
           "over the limit of %s on %s".formatted(SqlFailure.size(pool.sessionBytes), pool.use));
     }
     long granted = Math.min(needed + Math.min(needed, DRAW_BYTES), pool.sessionBytes);
-    pool.draw(granted - grantedBytes);
+    pool.draw(account, granted - grantedBytes);
     grantedBytes = granted;
   }
 
@@ -109,7 +131,7 @@ final class Allowance {
     if (drawn > 0) {
       usedBytes -= drawn;
       grantedBytes -= drawn;
-      debt.add(drawn);
+      debt.add(account, drawn);
     }
   }
 
@@ -117,7 +139,7 @@ final class Allowance {
   void trim() {
     long kept = Math.max(usedBytes, pool.modestBytes);
     if (kept < grantedBytes) {
-      pool.availableBytes.addAndGet(grantedBytes - kept);
+      pool.giveBack(account, grantedBytes - kept);
       grantedBytes = kept;
     }
   }

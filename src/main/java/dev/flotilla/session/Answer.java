@@ -1,35 +1,31 @@
 package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.RESPONSE_TOO_LARGE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.base.Utf8;
+import com.google.protobuf.CodedOutputStream;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sqlite.Statement;
-import dev.flotilla.wire.hrana.Col;
-import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.Row;
-import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.Value;
-import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows out of SQLite, and keeps one pipeline's answer within its limit. */
+/** Writes rows from SQLite's columns, and keeps one pipeline's answer within its limit. */
 final class Answer {
-  /**
-   * About what a value takes in JSON besides its content. It also bounds the heap for tiny ones.
-   */
-  private static final int VALUE_OVERHEAD_BYTES = 24;
+  /** About what a value takes in JSON besides its content. */
+  static final int VALUE_OVERHEAD_BYTES = 24;
 
   private static final int SHORT_MESSAGE_CHARS = 160;
-  private static final Value NULL =
-      Value.newBuilder().setNull(Nothing.getDefaultInstance()).build();
 
   private final long limitBytes;
   private final Allowance.Pool pool;
-  private final LongConsumer ration;
-  private long bytes;
+  private final Terms terms;
+  private Buffer out = new Buffer();
+  private long chargedBytes;
 
   /** What has been built since the ration last heard, even if it was then dropped. */
   private long unrationedBytes;
@@ -42,37 +38,66 @@ final class Answer {
 
   private boolean released;
 
-  /** {@code ration} hears of a large answer's bytes, and may wait or throw. */
-  Answer(long limitBytes, Allowance.Pool pool, LongConsumer ration) {
-    this.ration = ration;
-    this.pool = pool;
-    this.grantedBytes = pool.modestBytes();
+  Answer(long limitBytes, Allowance.Pool pool, Terms terms) {
     this.limitBytes = limitBytes;
+    this.pool = pool;
+    this.terms = terms;
   }
 
-  long bytes() {
-    return bytes;
+  void start(Buffer buffer) {
+    out = buffer;
+    chargedBytes = 0;
+    unrationedBytes = 0;
+    grantedBytes = pool.modestBytes();
+    released = false;
+  }
+
+  Buffer out() {
+    return out;
+  }
+
+  long chargedBytes() {
+    return chargedBytes;
   }
 
   /** Forgets the rows of a statement that failed. */
-  void truncate(long earlierBytes) {
-    bytes = earlierBytes;
+  void refundTo(long earlierBytes) {
+    chargedBytes = earlierBytes;
   }
 
   void charge(long more) {
-    if (bytes + more > limitBytes) {
+    unrationedBytes += more;
+    if (chargedBytes + more > grantedBytes || unrationedBytes > Ration.FREE_BYTES) {
+      admitLarge(chargedBytes + more);
+    }
+    chargedBytes += more;
+  }
+
+  private void admitLarge(long wantedBytes) {
+    terms.beforeLongWork();
+    if (wantedBytes > limitBytes) {
+      unrationedBytes -= wantedBytes - chargedBytes;
       throw tooLarge();
     }
-    unrationedBytes += more;
     if (unrationedBytes > Ration.FREE_BYTES) {
       long builtBytes = unrationedBytes;
       unrationedBytes = 0;
-      ration.accept(builtBytes);
+      terms.awaitRation(builtBytes);
     }
-    if (bytes + more > grantedBytes) {
-      grow(bytes + more);
+    if (wantedBytes > grantedBytes) {
+      grow(wantedBytes);
     }
-    bytes += more;
+  }
+
+  private synchronized void grow(long wantedBytes) {
+    if (released) {
+      throw tooLarge();
+    }
+    if (allowance == null) {
+      allowance = new Allowance(pool, terms.account());
+    }
+    allowance.require(wantedBytes);
+    grantedBytes = allowance.grantedBytes();
   }
 
   /** Gives its share of the node's memory back. For any thread. */
@@ -84,60 +109,72 @@ final class Answer {
     }
   }
 
-  private synchronized void grow(long wanted) {
-    if (released) {
-      throw tooLarge();
-    }
-    if (allowance == null) {
-      allowance = new Allowance(pool);
-    }
-    allowance.require(wanted);
-    grantedBytes = allowance.grantedBytes();
-  }
-
-  void chargeColumns(List<Col> columns) {
-    for (Col column : columns) {
-      charge(VALUE_OVERHEAD_BYTES + column.getSerializedSize());
-    }
-  }
-
   /** Every request gets its error, but a long one only while there is room. */
-  SqlError error(SqlFailure failure) {
+  void writeError(int field, SqlFailure failure) {
+    SqlFailure told = failure;
     int length = failure.getMessage().length();
     if (length <= SHORT_MESSAGE_CHARS) {
-      bytes += length;
-      return failure.toError();
+      chargedBytes += length;
+    } else {
+      try {
+        charge(length);
+      } catch (SqlFailure noRoom) {
+        told = noRoom;
+      }
     }
-    try {
-      charge(length);
-      return failure.toError();
-    } catch (SqlFailure noRoom) {
-      return noRoom.toError();
-    }
+    WireWriter.message(out, field, told.toError());
   }
 
-  Row readRow(Statement statement, int columns) {
+  void writeRow(Statement statement, int columns) {
     charge((long) columns * VALUE_OVERHEAD_BYTES);
-    Row.Builder row = Row.newBuilder();
+    int row = WireWriter.begin(out, StmtResult.ROWS_FIELD_NUMBER);
     for (int column = 0; column < columns; column++) {
-      row.addValues(readValue(statement, column));
+      switch (statement.type(column)) {
+        case TEXT -> writeText(statement, statement.selectText(column));
+        case BLOB -> writeBytes(statement, Value.BLOB_FIELD_NUMBER, statement.selectBlob(column));
+        case INTEGER -> {
+          int value = WireWriter.begin(out, Row.VALUES_FIELD_NUMBER);
+          WireWriter.signed(out, Value.INTEGER_FIELD_NUMBER, statement.getLong(column));
+          WireWriter.end(out, value);
+        }
+        case FLOAT -> {
+          WireWriter.header(out, Row.VALUES_FIELD_NUMBER, 1 + Double.BYTES);
+          WireWriter.real(out, Value.FLOAT_FIELD_NUMBER, statement.getDouble(column));
+        }
+        case NULL -> {
+          WireWriter.header(out, Row.VALUES_FIELD_NUMBER, 2);
+          WireWriter.header(out, Value.NULL_FIELD_NUMBER, 0);
+        }
+      }
     }
-    return row.build();
+    WireWriter.end(out, row);
   }
 
-  private Value readValue(Statement statement, int column) {
-    return switch (statement.type(column)) {
-      case NULL -> NULL;
-      case INTEGER -> Value.newBuilder().setInteger(statement.getLong(column)).build();
-      case FLOAT -> Value.newBuilder().setFloat(statement.getDouble(column)).build();
-      case TEXT -> Value.newBuilder().setText(admit(statement.getText(column))).build();
-      case BLOB -> Value.newBuilder().setBlob(admit(statement.getBlob(column))).build();
-    };
+  /** SQLite can hold text that is not UTF-8, and no encoding of Hrana can. */
+  private void writeText(Statement statement, int length) {
+    int before = out.size();
+    int at = writeBytes(statement, Value.TEXT_FIELD_NUMBER, length);
+    if (!Utf8.isWellFormed(out.array(), at, length)) {
+      byte[] repaired = new String(out.array(), at, length, UTF_8).getBytes(UTF_8);
+      out.truncate(before);
+      charge(repaired.length - length);
+      beginBytes(Value.TEXT_FIELD_NUMBER, repaired.length);
+      out.put(repaired);
+    }
   }
 
-  private ByteString admit(byte[] content) {
-    charge(content.length);
-    return UnsafeByteOperations.unsafeWrap(content);
+  private int writeBytes(Statement statement, int field, int length) {
+    charge(length);
+    beginBytes(field, length);
+    int at = out.extend(length);
+    statement.copySelected(out.array(), at, length);
+    return at;
+  }
+
+  private void beginBytes(int field, int length) {
+    int valueBytes = 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
+    WireWriter.header(out, Row.VALUES_FIELD_NUMBER, valueBytes);
+    WireWriter.header(out, field, length);
   }
 
   private SqlFailure tooLarge() {

@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.ARGS_INVALID;
 
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.NamedArg;
 import dev.flotilla.wire.hrana.Stmt;
@@ -17,37 +18,54 @@ import org.jspecify.annotations.Nullable;
  * one may leave out its prefix, and wins over a positional one.
  */
 final class Arguments {
-  private Arguments() {}
+  private final WireReader positional = new WireReader();
 
-  static void bind(Prepared prepared, Stmt stmt) {
+  /** Binds the arguments of the message that {@code stmt} has open. */
+  void bind(Prepared prepared, WireReader stmt, int positionalCount, boolean hasNamed) {
     Statement statement = prepared.statement();
-    int count = statement.parameterCount();
-    if (stmt.getArgsCount() > count) {
+    int count = prepared.parameterCount();
+    if (positionalCount > count) {
       throw invalid(
           "the statement has %d parameters, but %d arguments were given"
-              .formatted(count, stmt.getArgsCount()));
+              .formatted(count, positionalCount));
     }
-    Value @Nullable [] named = stmt.getNamedArgsCount() == 0 ? null : match(statement, stmt);
+    WireReader @Nullable [] named = hasNamed ? match(statement, stmt.rewind()) : null;
+    stmt.rewind();
     for (int index = 0; index < count; index++) {
+      boolean given = index < positionalCount && stmt.next(Stmt.ARGS_FIELD_NUMBER);
       if (named != null && named[index] != null) {
-        bind(statement, index + 1, named[index]);
-      } else if (index < stmt.getArgsCount()) {
-        bind(statement, index + 1, stmt.getArgs(index));
+        bind(statement, index + 1, named[index].rewind());
+      } else if (given) {
+        bind(statement, index + 1, positional.enter(stmt));
       } else if (!prepared.isExplain()) {
-        String name = statement.parameterName(index + 1);
-        throw invalid("no value was given for parameter " + (name == null ? index + 1 : name));
+        throw missing(statement, index + 1);
       }
     }
   }
 
-  /** The named arguments in the order of the parameters, with gaps. */
-  private static Value[] match(Statement statement, Stmt stmt) {
-    Map<String, Value> byName = new LinkedHashMap<>();
-    for (NamedArg argument : stmt.getNamedArgsList()) {
-      byName.put(argument.getName(), argument.getValue());
+  /** For a statement of a script, which can have no arguments. */
+  static void bindNone(Prepared prepared) {
+    if (prepared.parameterCount() > 0 && !prepared.isExplain()) {
+      throw missing(prepared.statement(), 1);
+    }
+  }
+
+  void close() {
+    positional.close();
+  }
+
+  /** The named arguments' values in the order of the parameters, with gaps. */
+  private static WireReader[] match(Statement statement, WireReader stmt) {
+    Map<String, WireReader> byName = new LinkedHashMap<>();
+    for (WireReader argument = new WireReader(); stmt.next(Stmt.NAMED_ARGS_FIELD_NUMBER); ) {
+      String name = argument.enter(stmt).next(NamedArg.NAME_FIELD_NUMBER) ? argument.string() : "";
+      WireReader value = new WireReader();
+      byName.put(
+          name,
+          argument.rewind().next(NamedArg.VALUE_FIELD_NUMBER) ? value.enter(argument) : value);
     }
     Set<String> used = new HashSet<>();
-    Value[] values = new Value[statement.parameterCount()];
+    WireReader[] values = new WireReader[statement.parameterCount()];
     for (int index = 0; index < values.length; index++) {
       String name = statement.parameterName(index + 1);
       if (name != null) {
@@ -64,15 +82,22 @@ final class Arguments {
     return values;
   }
 
-  private static void bind(Statement statement, int parameter, Value value) {
-    switch (value.getValueCase()) {
-      case NULL -> statement.bindNull(parameter);
-      case INTEGER -> statement.bindLong(parameter, value.getInteger());
-      case FLOAT -> statement.bindDouble(parameter, value.getFloat());
-      case TEXT -> statement.bindText(parameter, value.getText().asReadOnlyByteBuffer());
-      case BLOB -> statement.bindBlob(parameter, value.getBlob().asReadOnlyByteBuffer());
-      case VALUE_NOT_SET -> throw invalid("the value for parameter " + parameter + " has no type");
+  private static void bind(Statement statement, int parameter, WireReader value) {
+    switch (value.next() ? value.field() : 0) {
+      case Value.NULL_FIELD_NUMBER -> statement.bindNull(parameter);
+      case Value.INTEGER_FIELD_NUMBER -> statement.bindLong(parameter, value.signed());
+      case Value.FLOAT_FIELD_NUMBER -> statement.bindDouble(parameter, value.real());
+      case Value.TEXT_FIELD_NUMBER ->
+          statement.bindText(parameter, value.array(), value.from(), value.until());
+      case Value.BLOB_FIELD_NUMBER ->
+          statement.bindBlob(parameter, value.array(), value.from(), value.until());
+      default -> throw invalid("the value for parameter " + parameter + " has no type");
     }
+  }
+
+  private static SqlFailure missing(Statement statement, int parameter) {
+    String name = statement.parameterName(parameter);
+    return invalid("no value was given for parameter " + (name == null ? parameter : name));
   }
 
   private static SqlFailure invalid(String reason) {

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pages behind one session, and the database's write lock. It is called only from the thread
  * that is running the session. Pages are numbered from 1, and their arrays are never changed.
+ *
+ * <p>Within one call of {@link Session#advance}, a <em>turn</em>, the latest commit is a fixed one
+ * or the turn's own. In a brief turn, whatever reads a page or reports progress may throw {@link
+ * NeedsWorker}.
  */
 public interface Backing {
   int PAGE_BYTES = Page.BYTES;
@@ -18,29 +22,36 @@ public interface Backing {
   /** The answer to a request for the write lock. */
   enum Lock {
     GRANTED,
-    /** Another session is writing. */
+    /** Another session is writing, or has committed since this turn began. */
     BUSY,
-    /** Something has been committed since this session's snapshot. */
+    /** Something has been committed since a snapshot that was kept from an earlier turn. */
     STALE
   }
 
   /** Takes a snapshot of the latest commit, in place of any earlier one. */
   void beginRead();
 
-  /** The snapshot's version, which every commit raises. */
-  long version();
+  /**
+   * Names the snapshot's content. The node never gives the same id to other content, not even after
+   * a commit was thrown away, because SQLite's cached pages are kept while it is equal.
+   */
+  long contentId();
+
+  /** The snapshot's. It is a new one after each commit that said that it changed the schema. */
+  SchemaMemo schema();
 
   /** The length of the snapshot; 0 for a database that has never been written. */
   int pageCount();
 
   /**
-   * Copies a page of the snapshot. An unchecked exception fails the statement with an I/O error.
+   * Copies a page of the snapshot to an offset in {@code memory}. An unchecked exception fails the
+   * statement with an I/O error.
    */
-  void read(int page, MemorySegment into);
+  void read(int page, MemorySegment memory, long offset);
 
   default byte[] read(int page) {
     byte[] bytes = new byte[PAGE_BYTES];
-    read(page, MemorySegment.ofArray(bytes));
+    read(page, MemorySegment.ofArray(bytes), 0);
     return bytes;
   }
 
@@ -56,10 +67,12 @@ public interface Backing {
   /**
    * Commits a transaction, and moves the snapshot to it. The write lock stays held.
    *
-   * @param pages those that were written, all within {@code pageCount}
+   * @param pages those that were written, all within {@code pageCount}; the caller gives them up
    * @param rowsWritten SQLite's count of the rows that the transaction changed, or {@link #UPKEEP}
+   * @param schemaChanged it changed something that a connection remembers
    */
-  void commit(SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten);
+  void commit(
+      SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten, boolean schemaChanged);
 
   /** Gives the write lock back. */
   void endWrite();
@@ -73,10 +86,8 @@ public interface Backing {
   /** The most bytes in use that the database's configuration lets it grow to. */
   long sizeLimitBytes();
 
-  /** The account whose other databases may use this one's connection after it, or 0 for none. */
-  default long account() {
-    return 0;
-  }
+  /** The database's account, whose other databases may use its connections. */
+  long account();
 
   /** Called every few microseconds while SQLite works. It may wait, to give others the core. */
   default void onProgress() {}

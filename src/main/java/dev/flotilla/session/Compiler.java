@@ -1,6 +1,5 @@
 package dev.flotilla.session;
 
-import static dev.flotilla.session.SqlFailure.Code.SQLITE_ERROR;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_TOOBIG;
 import static dev.flotilla.session.SqlFailure.Code.SQL_MANY_STATEMENTS;
 import static dev.flotilla.session.SqlFailure.Code.SQL_NO_STATEMENT;
@@ -19,78 +18,107 @@ import org.jspecify.annotations.Nullable;
  * compile as nothing until it is certain that they are to run.
  */
 final class Compiler {
-  private final Connection connection;
-  private final Guard guard;
-  private final Limits limits;
-  private final StatementCache cache;
+  /** SQLite does not call back all through a compilation, and some of it is quadratic. */
+  private static final int MAX_BRIEF_BYTES = 4 << 10;
 
-  Compiler(Connection connection, Guard guard, StatementCache cache, Limits limits) {
+  private final Connection connection;
+  private final Sandbox sandbox;
+  private final StatementCache cache;
+  private final Freshness freshness;
+  private final Limits limits;
+
+  Compiler(
+      Connection connection,
+      Sandbox sandbox,
+      StatementCache cache,
+      Freshness freshness,
+      Limits limits) {
     this.connection = connection;
-    this.guard = guard;
+    this.sandbox = sandbox;
     this.cache = cache;
+    this.freshness = freshness;
     this.limits = limits;
   }
 
-  static Script script(String sql) {
-    if (sql.indexOf('\0') >= 0) {
-      throw SQLITE_ERROR.because("the SQL text holds a NUL character; pass it in an argument");
-    }
-    return Script.of(sql);
-  }
-
-  /** The one statement of a text, to be run. */
-  Prepared single(String sql) {
-    Prepared cached = cache.get(sql);
-    if (cached != null) {
-      return cached;
-    }
-    Prepared prepared = inspect(sql);
+  /** The one statement of a text that is not in the cache, to be run. */
+  Prepared single(StatementRequest request, int hash) {
+    boolean keep = cache.wants(hash);
+    Prepared prepared = inspect(request, keep);
     if (prepared.traits().hasDeferredSetting()) {
       prepared.release();
-      try (Script script = script(sql)) {
+      try (Script script = request.script()) {
         return requireNonNull(next(script, /* applySettings= */ true));
       }
     }
-    if (prepared.traits().areLasting() && !prepared.isExplain()) {
-      cache.offer(sql, prepared);
+    if (keep && prepared.traits().areLasting() && !prepared.isExplain()) {
+      cache.offer(request, hash, prepared);
     }
     return prepared;
   }
 
   /** The one statement of a text, compiled afresh and with no effect. */
-  Prepared inspect(String sql) {
-    try (Script script = script(sql)) {
-      Prepared prepared = next(script, /* applySettings= */ false);
+  Prepared inspect(StatementRequest request) {
+    return inspect(request, /* keep= */ false);
+  }
+
+  private Prepared inspect(StatementRequest request, boolean keep) {
+    if (request.textBytes() > MAX_BRIEF_BYTES) {
+      sandbox.beforeLongWork();
+    }
+    try (Script script = request.script()) {
+      Prepared prepared = next(script, /* applySettings= */ false, keep);
       if (prepared == null) {
         throw SQL_NO_STATEMENT.because("SQL string does not contain any statement");
       }
-      if (hasStatement(script)) {
+      try {
+        if (hasStatement(script)) {
+          throw SQL_MANY_STATEMENTS.because("SQL string contains more than one statement");
+        }
+        return prepared;
+      } catch (RuntimeException e) {
         prepared.release();
-        throw SQL_MANY_STATEMENTS.because("SQL string contains more than one statement");
+        throw e;
       }
-      return prepared;
+    }
+  }
+
+  /** A statement of our own. */
+  Prepared own(String sql) {
+    try (Script script = Script.of(sql)) {
+      return requireNonNull(compile(script, /* applySettings= */ false, /* keep= */ false));
     }
   }
 
   private boolean hasStatement(Script script) {
     try {
-      Prepared extra = compile(script, /* applySettings= */ false);
+      Prepared extra = compile(script, /* applySettings= */ false, /* keep= */ false);
       if (extra != null) {
         extra.release();
       }
       return extra != null;
-    } catch (SqliteException | SqlFailure e) {
+    } catch (SqliteException e) {
+      // Only a refusal to compile it shows that there is one.
+      if (e.getCause() instanceof NeedsWorker || e.code() == ResultCode.INTERRUPT) {
+        throw e;
+      }
+      freshness.onCutShort();
+      return true;
+    } catch (SqlFailure _) {
       return true;
     }
   }
 
   /** The script's next statement, or null at its end. */
   @Nullable Prepared next(Script script, boolean applySettings) {
-    Prepared prepared = compile(script, applySettings);
+    return next(script, applySettings, /* keep= */ false);
+  }
+
+  private @Nullable Prepared next(Script script, boolean applySettings, boolean keep) {
+    Prepared prepared = compile(script, applySettings, keep);
     if (prepared != null && prepared.traits().mayIncludeRtreeSetup()) {
       prepared.release();
       script.stepBack();
-      prepared = compile(script, applySettings);
+      prepared = compile(script, applySettings, keep);
     }
     if (prepared == null) {
       return null;
@@ -100,18 +128,16 @@ final class Compiler {
       return prepared;
     }
     prepared.release();
-    try (Script other = Script.of(substitute)) {
-      return compile(other, applySettings);
-    }
+    return own(substitute);
   }
 
-  private @Nullable Prepared compile(Script script, boolean applySettings) {
+  private @Nullable Prepared compile(Script script, boolean applySettings, boolean keep) {
     if (script.isFinished()) {
       return null;
     }
-    Traits traits = guard.beginCompiling(applySettings);
+    Traits traits = sandbox.guard().beginCompiling(applySettings, freshness.schema());
     try {
-      Statement statement = connection.prepareNext(script);
+      Statement statement = connection.prepareNext(script, keep);
       return statement == null ? null : new Prepared(statement, traits);
     } catch (SqliteException e) {
       if (e.code() == ResultCode.TOOBIG) {
@@ -121,15 +147,7 @@ final class Compiler {
       }
       throw e;
     } finally {
-      guard.endCompiling();
+      sandbox.guard().endCompiling();
     }
-  }
-
-  long heapBytes() {
-    return cache.heapBytes();
-  }
-
-  void close() {
-    cache.clear();
   }
 }

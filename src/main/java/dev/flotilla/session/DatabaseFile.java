@@ -5,16 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.Comparators;
 import dev.flotilla.pages.Header;
+import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.sqlite.VfsFile;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The database as SQLite sees it: a snapshot from the {@link Backing}, under the pages that this
@@ -38,11 +38,12 @@ final class DatabaseFile implements VfsFile {
     void beforeCommit();
   }
 
-  private static final long NO_VERSION = -1;
+  /** The header's 16 bytes from the change counter on, as no database has them. */
+  private static final byte[] IMPOSSIBLE_COUNTERS = "\177".repeat(16).getBytes(US_ASCII);
 
+  private final Sessions.Shared shared;
   private final Gate gate;
   private final Allowance allowance;
-  private final long databaseBytes;
 
   private Backing backing;
   private TreeMap<Integer, byte[]> staged = new TreeMap<>();
@@ -56,31 +57,38 @@ final class DatabaseFile implements VfsFile {
   private boolean writing;
   private boolean snapshotIsStale;
 
-  private long seenVersion = NO_VERSION;
-  private boolean othersCommitted;
-  private @Nullable Boolean plain;
-  private int plainAsOf;
+  /** The schema that the connection was last made ready for, or made itself. */
+  private SchemaMemo seenSchema;
+
+  /** Whether SQLite has read or written some other schema than it was made ready for. */
+  private boolean strayed;
+
+  /** Whether the sealed commit changes what a connection remembers. */
+  private boolean changesSchema;
+
+  private long cachedContent;
 
   /**
-   * SQLite remembers the change counter of a commit that was dropped or refused, until it reads
-   * page 1 again, and another commit will reuse that number. So we make it discard its cache.
+   * SQLite keeps its cached pages while the header's change counter is the same, but another
+   * database, or the next commit after one that was dropped, can have that number too. So we make
+   * it discard them.
    */
   private boolean cacheIsSuspect;
 
-  DatabaseFile(Backing backing, Gate gate, Allowance allowance, long databaseBytes) {
+  DatabaseFile(
+      Sessions.Shared shared, Backing backing, SchemaMemo schema, Gate gate, Allowance allowance) {
+    this.shared = shared;
     this.backing = backing;
+    this.seenSchema = schema;
     this.gate = gate;
     this.allowance = allowance;
-    this.databaseBytes = databaseBytes;
   }
 
-  /** Becomes another database's file. SQLite drops its cached pages when it next takes a lock. */
-  void moveTo(Backing other) {
+  /** Becomes another stream's file, perhaps of another database. */
+  void attach(Backing other, SchemaMemo schema) {
     checkState(!reading && !writing && !sealed, "the file is in use");
     backing = other;
-    seenVersion = NO_VERSION;
-    plain = null;
-    cacheIsSuspect = true;
+    seenSchema = schema;
   }
 
   @Override
@@ -90,8 +98,11 @@ final class DatabaseFile implements VfsFile {
       publish(0);
     }
     if (!reading) {
-      beginRead();
+      backing.beginRead();
       reading = true;
+      strayed |= !backing.schema().equals(seenSchema);
+      cacheIsSuspect |= backing.contentId() != cachedContent;
+      cachedContent = backing.contentId();
       pageCount = backing.pageCount();
     }
     if (wanted == Access.WRITE && !writing) {
@@ -134,11 +145,15 @@ final class DatabaseFile implements VfsFile {
 
   @Override
   public int read(MemorySegment into, long offset) {
+    return read(into, 0, (int) into.byteSize(), offset);
+  }
+
+  @Override
+  public int read(MemorySegment memory, long at, int bytes, long offset) {
     int number = (int) (offset / PAGE_BYTES) + 1;
-    int bytes = (int) into.byteSize();
     if (cacheIsSuspect && offset == Header.CHANGE_COUNTER) {
       cacheIsSuspect = false;
-      into.fill(Byte.MAX_VALUE);
+      MemorySegment.copy(IMPOSSIBLE_COUNTERS, 0, memory, JAVA_BYTE, at, bytes);
       return bytes;
     }
     // On opening, SQLite peeks at the header with no lock. It looks again once it has one.
@@ -147,13 +162,13 @@ final class DatabaseFile implements VfsFile {
     }
     if (bytes == PAGE_BYTES) {
       gate.beforeRead();
-      if (number <= backing.pageCount() && !staged.containsKey(number)) {
-        backing.read(number, into);
+      if (!writing || (number <= backing.pageCount() && !staged.containsKey(number))) {
+        backing.read(number, memory, at);
         return bytes;
       }
     }
     byte[] page = offset + bytes <= Header.END ? header() : page(number);
-    MemorySegment.copy(page, (int) (offset % PAGE_BYTES), into, JAVA_BYTE, 0, bytes);
+    MemorySegment.copy(page, (int) (offset % PAGE_BYTES), memory, JAVA_BYTE, at, bytes);
     return bytes;
   }
 
@@ -173,6 +188,7 @@ final class DatabaseFile implements VfsFile {
   public void write(MemorySegment from, long offset) {
     checkArgument(writing && from.byteSize() == PAGE_BYTES && offset % PAGE_BYTES == 0);
     int number = (int) (offset / PAGE_BYTES) + 1;
+    long databaseBytes = shared.limits().databaseBytes();
     if (offset + PAGE_BYTES > databaseBytes && number > backing.pageCount()) {
       throw SQLITE_FULL.because(
           "over the limit of %s on a database's size".formatted(SqlFailure.size(databaseBytes)));
@@ -200,8 +216,28 @@ final class DatabaseFile implements VfsFile {
 
   @Override
   public void commit() {
+    changesSchema = changesSchema();
     gate.beforeCommit();
     sealed = true;
+  }
+
+  /** Judged by the pages, whatever statement wrote them. */
+  private boolean changesSchema() {
+    if (staged.isEmpty()) {
+      return false;
+    }
+    if (backing.pageCount() == 0 || !Header.sameSettings(backing.header(), header())) {
+      return true;
+    }
+    Schema schema = bucketOf(backing, shared).schema;
+    return !schema.isPlain() && staged.keySet().stream().anyMatch(schema.isRemembered()::test);
+  }
+
+  /** Throws away a commit that SQLite has made, but that has not been handed over. */
+  void dropSealed() {
+    cacheIsSuspect |= sealed;
+    strayed |= sealed;
+    sealed = false;
   }
 
   /** Whether SQLite has committed a transaction that {@link #settle} has yet to hand over. */
@@ -224,11 +260,16 @@ final class DatabaseFile implements VfsFile {
 
   private void publish(long rowsWritten) {
     sealed = false;
+    boolean wasSuspect = cacheIsSuspect;
     cacheIsSuspect |= !staged.isEmpty();
+    strayed |= changesSchema;
     if (rowsWritten > 0 || changesContent()) {
-      backing.commit(staged, pageCount, rowsWritten);
-      seenVersion = backing.version();
-      cacheIsSuspect = false;
+      backing.commit(staged, pageCount, rowsWritten, changesSchema);
+      if (changesSchema) {
+        seenSchema = backing.schema();
+      }
+      cachedContent = backing.contentId();
+      cacheIsSuspect = wasSuspect;
     }
     unstage();
     pageCount = backing.pageCount();
@@ -281,48 +322,50 @@ final class DatabaseFile implements VfsFile {
     return (long) (pageCount - Header.freePages(header())) * PAGE_BYTES;
   }
 
-  /** The schema's version in this transaction's snapshot, or else in the latest commit. */
-  int schemaCookie() {
-    return peek(() -> backing.pageCount() == 0 ? 0 : Header.schemaCookie(backing.header()));
-  }
-
-  /** Whether that version of the {@link Schema} is plain. */
-  boolean hasPlainSchema() {
-    int cookie = schemaCookie();
-    if (plain == null || plainAsOf != cookie) {
-      plain = peek(() -> Schema.hashIfPlain(backing).isPresent());
-      plainAsOf = cookie;
+  /** Whether this transaction's snapshot, or else the latest commit, has the schema last seen. */
+  boolean isSchemaAsSeen() {
+    if (reading) {
+      return backing.schema().equals(seenSchema);
     }
-    return plain;
+    backing.beginRead();
+    boolean same = backing.schema().equals(seenSchema);
+    backing.endRead();
+    return same;
   }
 
-  /** Whether a snapshot has shown another connection's commit since this was last asked. */
-  boolean takeOthersCommitted() {
-    boolean result = othersCommitted;
-    othersCommitted = false;
-    return result;
-  }
-
-  private <T> T peek(Supplier<T> read) {
-    boolean peeking = !reading;
+  /** Takes note of that schema, and gives its bucket. */
+  Bucket seeSchema() {
+    if (!reading) {
+      backing.beginRead();
+    }
     try {
-      if (peeking) {
-        beginRead();
-      }
-      return read.get();
-    } catch (RuntimeException e) {
-      throw SqlFailure.unreadable(e);
+      Bucket bucket = bucketOf(backing, shared);
+      seenSchema = backing.schema();
+      return bucket;
     } finally {
-      if (peeking) {
+      if (!reading) {
         backing.endRead();
       }
     }
   }
 
-  private void beginRead() {
-    backing.beginRead();
-    othersCommitted |= seenVersion != NO_VERSION && seenVersion != backing.version();
-    seenVersion = backing.version();
+  /** For the snapshot that {@code backing} holds. */
+  static Bucket bucketOf(Backing backing, Sessions.Shared shared) {
+    try {
+      return backing.schema().bucket(backing, shared);
+    } catch (RuntimeException e) {
+      throw SqlFailure.unreadable(e);
+    }
+  }
+
+  SchemaMemo seenSchema() {
+    return seenSchema;
+  }
+
+  boolean takeStrayed() {
+    boolean result = strayed;
+    strayed = false;
+    return result;
   }
 
   boolean holdsSnapshot() {

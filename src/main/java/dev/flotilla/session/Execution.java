@@ -2,21 +2,23 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY_SNAPSHOT;
+import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.session.Tally.Change;
 import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
-import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.StmtResult;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a statement whose arguments are bound. While it waits for the write lock it is not
- * reset, as that would zero {@code changes()}: SQLite resumes at the instruction that locks.
+ * A connection's current statement, from when its arguments are bound. While it waits for the write
+ * lock it is not reset, as that would zero {@code changes()}: SQLite resumes at the instruction
+ * that locks.
  */
 final class Execution {
   private static final double NANOS_PER_MILLI = 1e6;
@@ -24,129 +26,138 @@ final class Execution {
   private final Connection connection;
   private final DatabaseFile file;
   private final Tally tally;
-  private final Prepared prepared;
-  private final Terms terms;
-  private final boolean wantRows;
-  private final long changesBefore;
-  private final long rowsAddedBefore;
-  private final long lastChanges;
+  private @Nullable Prepared prepared;
+  private boolean wantRows;
+  private long changesBefore;
+  private long rowsAddedBefore;
+  private long lastChanges;
   private boolean waiting;
   private boolean watched;
 
-  Execution(
-      Connection connection,
-      DatabaseFile file,
-      Tally tally,
-      Prepared prepared,
-      Terms terms,
-      boolean wantRows) {
+  Execution(Connection connection, DatabaseFile file, Tally tally) {
     this.connection = connection;
     this.file = file;
     this.tally = tally;
-    this.prepared = prepared;
-    this.terms = terms;
-    this.wantRows = wantRows;
-    this.changesBefore = connection.totalChanges();
-    this.rowsAddedBefore = connection.netRowsAdded();
-    this.lastChanges = connection.changes();
+  }
+
+  void begin(Prepared statement, boolean rowsWanted) {
+    prepared = statement;
+    wantRows = rowsWanted;
+    changesBefore = connection.totalChanges();
+    rowsAddedBefore = connection.netRowsAdded();
+    lastChanges = statement.writes() ? connection.changes() : 0;
+    waiting = false;
+    watched = false;
+  }
+
+  boolean isUnderWay() {
+    return prepared != null;
   }
 
   Prepared prepared() {
-    return prepared;
+    return requireNonNull(prepared);
   }
 
-  Terms terms() {
-    return terms;
+  void end() {
+    prepared = null;
   }
 
-  /** Runs the statement to its end. Null means that it waits for the write lock. */
-  @Nullable StmtResult advance() {
-    Answer answer = terms.answer();
-    long answerBytes = answer.bytes();
-    boolean mayInsert = prepared.traits().mayInsert();
-    StmtResult result = null;
+  /**
+   * Runs the statement to its end, and writes the fields of its result. False means that it waits
+   * for the write lock. Unless it returns true, the caller drops what it wrote.
+   */
+  boolean advance(Terms terms, boolean restricted) {
+    if (waiting) {
+      checkPatience(terms);
+    }
+    // Counting costs an upcall for each row, and a restriction may arrive until the commit.
+    boolean counts = prepared().traits().mayInsert() && (restricted || !connection.isAutocommit());
+    long chargedBytes = terms.answer().chargedBytes();
+    boolean finished = false;
     try {
-      if (mayInsert) {
+      if (counts) {
         connection.countRowsAdded(true);
       }
-      do {
-        checkPatience();
-        answer.truncate(answerBytes);
-        result = attempt();
-        waiting = result == null;
-      } while (waiting && shouldRetryAtOnce());
-      return result;
+      finished = attempt(terms);
     } finally {
-      if (mayInsert) {
+      if (counts) {
         connection.countRowsAdded(false);
       }
-      if (result == null) {
-        answer.truncate(answerBytes);
+      if (!finished) {
+        terms.answer().refundTo(chargedBytes);
       }
     }
+    waiting = !finished;
+    if (waiting && file.snapshotWasStale() && file.holdsSnapshot()) {
+      throw SQLITE_BUSY_SNAPSHOT.because(
+          "database is locked: another stream has committed since this transaction first read;"
+              + " roll back and try again, or start with BEGIN IMMEDIATE");
+    }
+    return finished;
   }
 
-  private void checkPatience() {
-    if (!waiting) {
-      return;
-    }
+  private static void checkPatience(Terms terms) {
     if (terms.isOutOfTime()) {
       throw SQLITE_BUSY.because(
           "database is locked: another stream held the write lock until this request ran out of"
               + " time");
     }
-    terms.check();
+    terms.checkBeforeStatement();
   }
 
-  /** A commit slipped in between the statement's snapshot and its lock, so a new one will do. */
-  private boolean shouldRetryAtOnce() {
-    if (file.snapshotWasStale() && file.holdsSnapshot()) {
-      throw SQLITE_BUSY_SNAPSHOT.because(
-          "database is locked: another stream has committed since this transaction first read;"
-              + " roll back and try again, or start with BEGIN IMMEDIATE");
-    }
-    return file.snapshotWasStale();
-  }
-
-  private @Nullable StmtResult attempt() {
-    long startNanos = terms.nowNanos();
-    Statement statement = prepared.statement();
+  private boolean attempt(Terms terms) {
+    long startNanos = terms.checkedNanos();
+    Prepared current = prepared();
+    Statement statement = current.statement();
+    Answer answer = terms.answer();
     // Charged first, because once a write has finished it is too late to refuse it.
-    terms.answer().chargeColumns(prepared.columns());
-    Step step = watch() ? statement.step() : Step.BUSY;
-    List<Col> columns = step == Step.BUSY ? List.of() : prepared.columns();
-    StmtResult.Builder result = StmtResult.newBuilder().addAllCols(columns);
-    Rows kept = new Rows(result, terms.answer());
-    long rows = 0;
-    for (; step == Step.ROW; step = statement.step()) {
-      rows++;
-      if (wantRows) {
-        addRow(kept, columns.size());
-      }
-    }
+    answer.charge(current.columnsCharge());
+    Step step = watch(current) ? statement.step() : Step.BUSY;
     if (step == Step.BUSY) {
       if (file.holdsWriteLock()) {
         throw new IllegalStateException("busy while holding the write lock");
       }
-      return null;
+      return false;
     }
-    kept.flush();
-    long affected = prepared.kind().changesRows() ? connection.changes() : 0;
-    return result
-        .setAffectedRowCount(affected)
-        .setLastInsertRowid(connection.lastInsertRowid())
-        .setRowsRead(estimateRowsRead(rows, affected))
-        .setRowsWritten(rowsWritten())
-        .setQueryDurationMs((terms.nowNanos() - startNanos) / NANOS_PER_MILLI)
-        .build();
+    current.refreshColumns();
+    Buffer out = answer.out().put(current.columns());
+    long rows = 0;
+    for (; step == Step.ROW; step = statement.step()) {
+      rows++;
+      if (wantRows) {
+        writeRow(current, answer);
+      }
+    }
+    if (step == Step.BUSY) {
+      return false;
+    }
+    long affected = current.kind().changesRows() ? connection.changes() : 0;
+    long rowsRead = estimateRowsRead(current, rows, affected);
+    terms.addRowsRead(rowsRead);
+    writeCount(out, StmtResult.AFFECTED_ROW_COUNT_FIELD_NUMBER, affected);
+    WireWriter.signed(out, StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER, connection.lastInsertRowid());
+    writeCount(out, StmtResult.ROWS_READ_FIELD_NUMBER, rowsRead);
+    writeCount(out, StmtResult.ROWS_WRITTEN_FIELD_NUMBER, rowsWritten());
+    long nanos = terms.nowNanos() - startNanos;
+    current.onFinished(nanos);
+    if (nanos != 0) {
+      WireWriter.real(out, StmtResult.QUERY_DURATION_MS_FIELD_NUMBER, nanos / NANOS_PER_MILLI);
+    }
+    return true;
+  }
+
+  private static void writeCount(Buffer out, int field, long count) {
+    if (count != 0) {
+      WireWriter.number(out, field, count);
+    }
   }
 
   /**
    * Has the witness watch a statement that may fail and yet leave rows in an open transaction.
    * False if that has to wait for the write lock, as the statement would.
    */
-  private boolean watch() {
-    if (!prepared.traits().writesRows() || !prepared.writes() || connection.isAutocommit()) {
+  private boolean watch(Prepared current) {
+    if (!current.writes() || !current.traits().writesRows() || connection.isAutocommit()) {
       return true;
     }
     if (!tally.isWitnessed() && !connection.witness().join(lastChanges)) {
@@ -163,48 +174,51 @@ final class Execution {
     return file.isSealed() || (watched && !connection.witness().sawUndo());
   }
 
-  private void addRow(Rows kept, int columns) {
+  private static void writeRow(Prepared current, Answer answer) {
     try {
-      kept.add(terms.answer().readRow(prepared.statement(), columns));
+      answer.writeRow(current.statement(), current.columnCount());
     } catch (RuntimeException | Error e) {
-      if (prepared.writes()) {
-        prepared.statement().abort();
+      if (current.writes()) {
+        current.statement().abort();
       }
       throw e;
     }
   }
 
-  /** The largest of three counts, because one row may be in all of them. */
-  private long estimateRowsRead(long returned, long affected) {
+  /** The larger of two counts, because one row may be in both. */
+  private static long estimateRowsRead(Prepared current, long returned, long affected) {
+    boolean readsTable = current.traits().readsTable();
     long found =
-        switch (prepared.kind()) {
+        switch (current.kind()) {
           case UPDATE, DELETE -> affected;
-          case PLAIN -> prepared.traits().readsTable() ? returned : 0;
+          case PLAIN -> readsTable ? returned : 0;
           default -> 0;
         };
-    long estimate = Math.max(found, prepared.statement().takeScanSteps());
-    terms.addRowsRead(estimate);
-    return estimate;
+    return readsTable ? Math.max(found, current.statement().takeRowsVisited()) : found;
   }
 
   private long rowsWritten() {
-    return prepared.traits().writesOnlyTemporaryTables()
+    return prepared().traits().writesOnlyTemporaryTables()
         ? 0
         : connection.totalChanges() - changesBefore;
   }
 
   /** What the statement has done, if none of it is rolled back. */
   Effect effect() {
-    Traits traits = prepared.traits();
+    Prepared current = prepared();
     Change change = Change.NONE;
-    if (traits.createsTableOrIndex() || connection.netRowsAdded() > rowsAddedBefore) {
+    if (current.traits().createsTableOrIndex() || connection.netRowsAdded() > rowsAddedBefore) {
       change = Change.ADDS;
-    } else if (prepared.writes() && traits.doesMoreThanDelete()) {
+    } else if (current.writes() && current.traits().doesMoreThanDelete()) {
       change = Change.WRITES;
     }
-    return prepared.kind() == Kind.DELETE || prepared.kind() == Kind.DROP
-        ? new Effect(rowsWritten(), Change.NONE, change)
-        : new Effect(rowsWritten(), change, Change.NONE);
+    long rows = rowsWritten();
+    if (rows == 0 && change == Change.NONE) {
+      return Effect.NONE;
+    }
+    return current.kind() == Kind.DELETE || current.kind() == Kind.DROP
+        ? new Effect(rows, Change.NONE, change)
+        : new Effect(rows, change, Change.NONE);
   }
 
   Effect transactionEffect() {
@@ -213,6 +227,6 @@ final class Execution {
 
   /** False for a query, which can commit only from within a function, and then carries on. */
   boolean endsAtCommit() {
-    return prepared.writes() || prepared.kind().controlsTransaction();
+    return prepared().writes() || prepared().kind().controlsTransaction();
   }
 }

@@ -2,77 +2,104 @@ package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 
 /**
  * Makes a used connection answer as a new one would. SQLite is not trusted to notice that what it
- * remembers is out of date, so before every statement:
+ * remembers is out of date, or is another database's. So before every statement:
  *
  * <ol>
  *   <li>Outside a transaction, the connection holds no snapshot.
- *   <li>Its schema and its statements are those of the database's schema cookie, and none was
- *       compiled before its own last change of the schema.
- *   <li>Unless the {@link Schema} is plain, it remembers nothing from before another connection's
- *       commit, or from a write that was undone.
+ *   <li>Its schema and statements were loaded from the snapshot's {@link Schema}, or changed since
+ *       by this stream alone. In that case they end with the stream.
+ *   <li>Unless the schema is plain, it remembers nothing from a statement that was undone.
  * </ol>
+ *
+ * <p>{@link DatabaseFile} does the same for cached pages, and {@link Runner#detach} for what a
+ * stream has set.
  */
+@SuppressWarnings("ReferenceEquality") // A bucket or a memo is its identity.
 final class Freshness {
   private final Connection connection;
   private final DatabaseFile file;
   private final StatementCache statements;
-  private int schemaCookie;
 
-  /** Whether what the connection remembers of the data, if it remembers any, may be wrong. */
-  private boolean doubtful;
+  /** Where the connection belongs, unless it has strayed. */
+  private Bucket bucket;
+
+  /** Whether it may have loaded some other schema than its bucket's. */
+  private boolean strayed;
+
+  private boolean undone;
 
   // What the open transaction has done.
   private boolean wrote;
   private boolean defined;
 
-  /** {@code schemaCookie} was read before the connection loaded its schema. */
-  Freshness(Connection connection, DatabaseFile file, StatementCache statements, int schemaCookie) {
+  Freshness(Connection connection, DatabaseFile file, StatementCache statements, Bucket bucket) {
     this.connection = connection;
     this.file = file;
     this.statements = statements;
-    this.schemaCookie = schemaCookie;
+    this.bucket = bucket;
+  }
+
+  Schema schema() {
+    return bucket.schema;
+  }
+
+  /** Starts a stream. The connection was in this bucket, or among its blanks. */
+  void attach(Bucket wanted) {
+    if (bucket != wanted) {
+      bucket = wanted;
+    }
   }
 
   void beforeStatement() {
-    int cookie = file.schemaCookie();
-    doubtful |= file.takeOthersCommitted();
-    if (cookie != schemaCookie) {
-      statements.clear();
-      connection.checkSchema();
-      schemaCookie = cookie;
-    }
+    strayed |= file.takeStrayed();
     // A virtual table that has been written holds changes in memory until the commit.
-    if (doubtful && !wrote) {
-      if (!file.hasPlainSchema()) {
+    if (!file.isSchemaAsSeen()) {
+      Bucket current = file.seeSchema();
+      if (wrote) {
+        statements.clear();
+        connection.checkSchema();
+        strayed = true;
+      } else if (strayed || current != bucket) {
         forget();
+        bucket = current;
       }
-      doubtful = false;
+    }
+    if (undone && !wrote) {
+      if (strayed || !bucket.schema.isPlain()) {
+        Bucket current = file.seeSchema();
+        forget();
+        bucket = current;
+      }
+      undone = false;
     }
   }
 
-  /** {@code undone} says that the statement failed, or was some kind of rollback. */
-  void afterStatement(Prepared statement, boolean undone) {
+  void afterStatement(Prepared statement) {
     boolean defines = statement.kind() == Kind.DEFINE || statement.kind() == Kind.DROP;
     wrote |= statement.writes() && statement.kind() != Kind.BEGIN;
-    defined |= defines;
-    doubtful |= statement.traits().writesStatistics();
-    if (undone) {
-      onUndone();
-    } else if (defines) {
+    if (defines) {
+      defined = true;
       statements.clear();
     }
   }
 
+  /** Call it after any kind of rollback, or a statement that failed. */
   void onUndone() {
-    doubtful |= wrote;
+    undone |= wrote;
     if (defined) {
       statements.clear();
     }
+  }
+
+  /** A callback cut SQLite short, perhaps while it was loading something. */
+  void onCutShort() {
+    undone = true;
   }
 
   /**
@@ -83,15 +110,29 @@ final class Freshness {
     wrote = false;
     defined = false;
     if (file.holdsSnapshot()) {
-      forget();
+      statements.clear();
+      connection.forgetSchema();
       connection.execute("BEGIN");
       connection.execute("ROLLBACK");
       checkState(!file.holdsSnapshot(), "SQLite keeps a snapshot outside any transaction");
     }
   }
 
+  /** Ends a stream, and says where the connection now belongs. */
+  Bucket detach() {
+    endTransaction();
+    strayed |= file.takeStrayed();
+    if (strayed || (undone && !bucket.schema.isPlain())) {
+      forget();
+      bucket = bucket.blanks;
+    }
+    undone = false;
+    return bucket;
+  }
+
   private void forget() {
     statements.clear();
     connection.forgetSchema();
+    strayed = false;
   }
 }

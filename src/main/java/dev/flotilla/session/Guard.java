@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_AUTH;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sqlite.Action;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,21 @@ import org.jspecify.annotations.Nullable;
  * compiles for itself while one runs: VACUUM, virtual tables and pragma functions all do.
  */
 final class Guard {
+  private static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
+
+  /** The virtual tables that need no definition, but for those of JSON, whose work is linear. */
+  private static final ImmutableSet<String> BUILT_IN = ImmutableSet.of("dbstat", "fts3tokenize");
+
   private @Nullable Traits compiling;
+  private ImmutableSet<String> virtualTables = ImmutableSet.of();
+  private boolean foreignKeysOn = true;
   private boolean appliesSettings = true;
   private boolean settingsChanged;
   private boolean vacuuming;
 
   /** Until {@link #endCompiling}, actions are the tenant's own, and are noted in the result. */
-  Traits beginCompiling(boolean applySettings) {
+  Traits beginCompiling(boolean applySettings, Schema loaded) {
+    virtualTables = loaded.virtualTables();
     appliesSettings = applySettings;
     compiling = new Traits();
     return compiling;
@@ -42,14 +51,28 @@ final class Guard {
     return settingsChanged;
   }
 
+  void setForeignKeysOn(boolean on) {
+    foreignKeysOn = on;
+  }
+
   /** Throws to refuse an action, and returns false to have it do nothing. */
   boolean authorize(Action action, String subject, String detail, String schema) {
     if (compiling != null) {
       compiling.observe(action, subject, detail, schema);
     }
     switch (action) {
+      case READ, INSERT, UPDATE, DELETE -> {
+        String table = Ascii.toLowerCase(subject);
+        if (compiling != null && (virtualTables.contains(table) || BUILT_IN.contains(table))) {
+          compiling.useVirtualTable();
+        }
+      }
       case PRAGMA -> {
-        return authorizePragma(Ascii.toLowerCase(subject), !detail.isEmpty());
+        String name = Ascii.toLowerCase(subject);
+        // Many apps say this on every stream, and SQLite would compile all statements again.
+        boolean needless =
+            foreignKeysOn && name.equals("foreign_keys") && ON.contains(Ascii.toLowerCase(detail));
+        return !needless && authorizePragma(name, !detail.isEmpty());
       }
       case ATTACH -> {
         // A running VACUUM attaches a nameless temporary database. VACUUM INTO names its file.
@@ -95,8 +118,11 @@ final class Guard {
       compiling.deferSetting();
       return false;
     }
-    // Many apps set foreign_keys on every stream, so recycling puts that one back.
-    settingsChanged |= !name.equals("foreign_keys");
+    if (name.equals("foreign_keys")) {
+      foreignKeysOn = false; // Or not known. The stream's end puts this one back.
+    } else {
+      settingsChanged = true;
+    }
     return true;
   }
 

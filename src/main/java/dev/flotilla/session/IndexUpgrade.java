@@ -2,14 +2,12 @@ package dev.flotilla.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sqlite.ComputedIndexes;
-import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +21,26 @@ final class IndexUpgrade {
   private static final String MARK = "\"flotilla: indexes are up to date\"";
 
   private final Runner runner;
+  private final StatementRequest request;
   private final Terms terms;
 
-  IndexUpgrade(Runner runner, Terms terms) {
+  IndexUpgrade(Runner runner, StoredSql storedSql, Terms terms) {
+    this.request = new StatementRequest(storedSql);
     this.runner = runner;
     this.terms = terms;
   }
 
   /** False if the write lock is busy, and it has to be run again. */
   boolean run() {
-    long answerBytes = terms.answer().bytes();
+    long answerBytes = terms.answer().chargedBytes();
     terms.setUpkeep(true);
     try {
       ComputedIndexes indexes = new ComputedIndexes(this::column);
       if (!indexes.exist()) {
+        runner.schema().onNoIndexToUpgrade();
         return true;
       }
+      terms.beforeLongWork();
       if (attempt("BEGIN IMMEDIATE") == null) {
         return false;
       }
@@ -51,29 +53,31 @@ final class IndexUpgrade {
       throw failure.during("rebuilding the indexes on expressions for a newer SQLite");
     } finally {
       terms.setUpkeep(false);
-      terms.answer().truncate(answerBytes);
+      terms.answer().refundTo(answerBytes);
     }
   }
 
   private List<String> column(String sql) {
-    StmtResult result = requireNonNull(attempt(sql));
-    List<Row> rows = new ArrayList<>(result.getRowsList());
-    try (InputStream more = result.getMoreRows().newInput()) {
-      for (Row row; (row = Row.parseDelimitedFrom(more)) != null; ) {
-        rows.add(row);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return rows.stream().map(row -> row.getValues(0).getText().toStringUtf8()).toList();
+    return requireNonNull(attempt(sql)).getRowsList().stream()
+        .map(row -> row.getValues(0).getText().toStringUtf8())
+        .toList();
   }
 
   private @Nullable StmtResult attempt(String sql) {
-    Execution execution = runner.start(sql, Stmt.getDefaultInstance(), terms);
-    StmtResult result = runner.advance(execution);
-    if (result == null) {
-      execution.prepared().release();
+    Buffer out = terms.answer().out();
+    int start = out.size();
+    request.read(new WireReader().open(Buffer.of(Stmt.newBuilder().setSql(sql).build())));
+    runner.start(request);
+    try {
+      if (!runner.advance()) {
+        runner.dropStatement();
+        return null;
+      }
+      return StmtResult.parser().parseFrom(out.array(), start, out.size() - start);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    } finally {
+      out.truncate(start);
     }
-    return result;
   }
 }

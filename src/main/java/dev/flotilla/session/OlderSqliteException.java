@@ -15,21 +15,16 @@ public final class OlderSqliteException extends RuntimeException {
 
   /**
    * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
-   * replicas, branches and other shards. The database must have no snapshot open.
+   * replicas, branches and other shards. {@code backing} must hold a snapshot.
    *
    * @return whether it is an older SQLite that has written the database
    */
   static boolean check(Backing backing, int ownVersion) {
-    backing.beginRead();
-    try {
-      int writer = backing.pageCount() == 0 ? 0 : Header.writerVersion(backing.header());
-      if (writer > ownVersion) {
-        throw new OlderSqliteException(writer, ownVersion);
-      }
-      return backing.pageCount() > 0 && writer < ownVersion;
-    } finally {
-      backing.endRead();
+    int writer = backing.pageCount() == 0 ? 0 : Header.writerVersion(backing.header());
+    if (writer > ownVersion) {
+      throw new OlderSqliteException(writer, ownVersion);
     }
+    return backing.pageCount() > 0 && writer < ownVersion;
   }
 
   private static String spell(int version) {

@@ -2,224 +2,242 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.PROTOCOL_ERROR;
 
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.wire.hrana.Autocommit;
 import dev.flotilla.wire.hrana.BatchRan;
+import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.Described;
+import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Executed;
-import dev.flotilla.wire.hrana.Nothing;
-import dev.flotilla.wire.hrana.SqlText;
-import dev.flotilla.wire.hrana.StepList;
-import dev.flotilla.wire.hrana.Stmt;
-import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResponse;
 import dev.flotilla.wire.hrana.StreamResult;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works through a pipeline's requests. A method that returns null has met a busy write lock, and
- * carries on from the same place when it is called again.
+ * Works through a pipeline's requests where they lie, and writes their results. A method that
+ * returns false has met a busy write lock, and carries on from there when it is called again.
  */
-final class Pipeline implements Session.Run {
-  private static final Nothing NOTHING = Nothing.getDefaultInstance();
+final class Pipeline {
+  /** The field of an answer that holds its results. */
+  private static final int RESULTS = 2;
+
+  private static final int MAP_KEY = 1;
+  private static final int MAP_VALUE = 2;
+  private static final int MAX_BRIEF_BYTES = 32 << 10;
+  private static final int NOWHERE = -1;
 
   private final SqlSession session;
-  private final List<StreamRequest> requests;
+  private final StoredSql storedSql;
   private final Terms terms;
-  private final List<StreamResult> results;
+  private final Answer answer;
+  private final WireReader requests = new WireReader();
+  private final WireReader request = new WireReader();
+  private final StatementRequest statement;
+  private final Batch batch = new Batch();
+  private int requestBytes;
   private boolean closedStream;
-  private volatile @Nullable Thread worker;
 
-  // The place within the current request.
-  private @Nullable BatchProgress batch;
+  // The current request: its type, where its result and the fields within that start, and its work.
+  private int type;
+  private int resultAt = NOWHERE;
+  private int responseAt;
+  private int bodyAt;
+  private int batchAt = NOWHERE;
   private @Nullable Script script;
-  private @Nullable Execution waiting;
+  private boolean waiting;
 
-  Pipeline(SqlSession session, List<StreamRequest> requests, Terms terms) {
+  Pipeline(SqlSession session, StoredSql storedSql, Terms terms) {
     this.session = session;
-    this.requests = requests;
+    this.storedSql = storedSql;
     this.terms = terms;
-    this.results = new ArrayList<>(requests.size());
+    this.answer = terms.answer();
+    this.statement = new StatementRequest(storedSql);
   }
 
-  @Override
-  public boolean advance() {
-    worker = Thread.currentThread();
-    try {
-      return runRemaining();
-    } finally {
-      worker = null;
+  void start(Buffer encoded) {
+    requests.open(encoded);
+    requestBytes = encoded.size();
+    closedStream = false;
+  }
+
+  boolean advance() {
+    if (requestBytes > MAX_BRIEF_BYTES) {
+      terms.beforeLongWork();
     }
-  }
-
-  private boolean runRemaining() {
-    session.wake(this);
-    while (results.size() < requests.size()) {
-      StreamResult.Builder result = StreamResult.newBuilder();
+    Buffer out = answer.out();
+    while (resultAt != NOWHERE || nextRequest(out)) {
       try {
-        StreamResponse.Builder response = respond(requests.get(results.size()));
-        if (response == null) {
-          session.rest(/* finished= */ false);
+        if (!respond(out)) {
           return false;
         }
-        result.setOk(response);
+        WireWriter.end(out, bodyAt);
+        WireWriter.end(out, responseAt);
       } catch (SqlFailure failure) {
-        result.setError(terms.answer().error(failure));
+        out.truncate(resultAt);
+        answer.writeError(StreamResult.ERROR_FIELD_NUMBER, failure);
       }
+      WireWriter.end(out, resultAt);
       leaveRequest();
-      results.add(result.build());
     }
-    session.rest(/* finished= */ true);
+    drop();
     return true;
   }
 
-  private StreamResponse.@Nullable Builder respond(StreamRequest request) {
+  /** A response has the same field number as its request. */
+  private boolean nextRequest(Buffer out) {
+    if (!requests.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
+      return false;
+    }
+    type = request.enter(requests).next() ? request.field() : 0;
+    resultAt = WireWriter.begin(out, RESULTS);
+    responseAt = WireWriter.begin(out, StreamResult.OK_FIELD_NUMBER);
+    bodyAt = WireWriter.begin(out, type);
+    if (type != 0) {
+      request.enter(request);
+    }
+    return true;
+  }
+
+  private boolean respond(Buffer out) {
     if (closedStream) {
       throw PROTOCOL_ERROR.because("the stream is closed");
     }
-    StreamResponse.Builder response = StreamResponse.newBuilder();
-    return switch (request.getRequestCase()) {
-      case EXECUTE -> {
-        StmtResult result = execute(request.getExecute().getStmt());
-        yield result == null ? null : response.setExecute(Executed.newBuilder().setResult(result));
+    switch (type) {
+      case StreamRequest.EXECUTE_FIELD_NUMBER -> {
+        return isReady()
+            && execute(request, Execute.STMT_FIELD_NUMBER, Executed.RESULT_FIELD_NUMBER);
       }
-      case BATCH -> {
-        BatchRan ran = runBatch(request.getBatch().getBatch());
-        yield ran == null ? null : response.setBatch(ran);
+      case StreamRequest.BATCH_FIELD_NUMBER -> {
+        return isReady() && runBatch(out);
       }
-      case SEQUENCE -> runSequence(request.getSequence()) ? response.setSequence(NOTHING) : null;
-      case DESCRIBE -> {
-        String sql = session.storedSql().resolve(request.getDescribe());
-        yield response.setDescribe(
-            Described.newBuilder().setResult(session.runner(terms).describe(sql, terms)));
+      case StreamRequest.SEQUENCE_FIELD_NUMBER -> {
+        terms.beforeLongWork();
+        return isReady() && runSequence();
       }
-      case STORE_SQL -> {
-        session.storedSql().store(request.getStoreSql().getSqlId(), request.getStoreSql().getSql());
-        yield response.setStoreSql(NOTHING);
+      case StreamRequest.DESCRIBE_FIELD_NUMBER -> {
+        statement.read(request);
+        WireWriter.message(
+            out, Described.RESULT_FIELD_NUMBER, session.runner().describe(statement));
       }
-      case CLOSE_SQL -> {
-        session.storedSql().close(request.getCloseSql().getSqlId());
-        yield response.setCloseSql(NOTHING);
+      case StreamRequest.STORE_SQL_FIELD_NUMBER -> storedSql.store(request);
+      case StreamRequest.CLOSE_SQL_FIELD_NUMBER -> storedSql.close(request);
+      case StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER -> {
+        if (!session.inTransaction()) {
+          WireWriter.number(out, Autocommit.IS_AUTOCOMMIT_FIELD_NUMBER, 1);
+        }
       }
-      case GET_AUTOCOMMIT ->
-          response.setGetAutocommit(
-              Autocommit.newBuilder().setIsAutocommit(!session.inTransaction()));
-      case CLOSE -> {
+      case StreamRequest.CLOSE_FIELD_NUMBER -> {
         session.endStream();
         closedStream = true;
-        yield response.setClose(NOTHING);
       }
-      case REQUEST_NOT_SET -> throw PROTOCOL_ERROR.because("the request has no known type");
-    };
+      default -> throw PROTOCOL_ERROR.because("the request has no known type");
+    }
+    return true;
   }
 
-  private @Nullable StmtResult execute(Stmt stmt) {
-    if (waiting != null) {
-      return run(waiting);
-    }
-    String sql = session.storedSql().resolve(stmt);
-    return session.upgradeIndexes(terms)
-        ? run(session.runner(terms).start(sql, stmt, terms))
-        : null;
+  private boolean isReady() {
+    return waiting || session.upgradeIndexes();
   }
 
-  private @Nullable StmtResult run(Execution execution) {
-    waiting = null;
-    StmtResult result = session.runner(terms).advance(execution);
-    if (result == null) {
-      waiting = execution;
+  /** Runs the statement in one field of {@code parent}, and writes its result as another. */
+  private boolean execute(WireReader parent, int stmtField, int resultField) {
+    if (!waiting) {
+      statement.read(parent, stmtField);
+      session.runner().start(statement);
     }
-    return result;
+    return run(resultField);
   }
 
-  private @Nullable BatchRan runBatch(StepList steps) {
-    if (batch == null) {
-      batch = new BatchProgress(steps.getStepsList());
+  private boolean run(int resultField) {
+    waiting = false;
+    Buffer out = answer.out();
+    int before = out.size();
+    int at = WireWriter.begin(out, resultField);
+    if (session.runner().advance()) {
+      WireWriter.end(out, at);
+    } else {
+      out.truncate(before);
+      waiting = true;
     }
-    for (Stmt stmt; (stmt = batch.current(!session.inTransaction())) != null; ) {
+    return !waiting;
+  }
+
+  private boolean runBatch(Buffer out) {
+    if (batchAt == NOWHERE) {
+      batch.open(request, RunBatch.BATCH_FIELD_NUMBER);
+      batchAt = WireWriter.begin(out, BatchRan.RESULT_FIELD_NUMBER);
+    }
+    while (waiting || batch.nextStep(!session.inTransaction())) {
+      int before = out.size();
+      int entry = beginEntry(out, BatchResult.STEP_RESULTS_FIELD_NUMBER);
       try {
-        StmtResult result = execute(stmt);
-        if (result == null) {
-          return null;
+        if (!execute(batch.step(), Batch.STMT_FIELD, MAP_VALUE)) {
+          out.truncate(before);
+          return false;
         }
-        batch.succeeded(result);
+        batch.succeeded();
       } catch (SqlFailure failure) {
-        batch.failed(terms.answer().error(failure));
+        out.truncate(before);
+        entry = beginEntry(out, BatchResult.STEP_ERRORS_FIELD_NUMBER);
+        answer.writeError(MAP_VALUE, failure);
+        batch.failed();
       }
+      WireWriter.end(out, entry);
     }
-    return BatchRan.newBuilder().setResult(batch.result()).build();
+    WireWriter.end(out, batchAt);
+    return true;
   }
 
-  private boolean runSequence(SqlText text) {
+  private int beginEntry(Buffer out, int map) {
+    int entry = WireWriter.begin(out, map);
+    WireWriter.number(out, MAP_KEY, batch.index());
+    return entry;
+  }
+
+  private boolean runSequence() {
     if (script == null) {
-      script = Compiler.script(session.storedSql().resolve(text));
+      statement.read(request);
+      script = statement.script();
     }
-    if (!session.upgradeIndexes(terms)) {
-      return false;
-    }
-    long answerBytes = terms.answer().bytes();
-    while (true) {
-      Execution next = waiting != null ? waiting : session.runner(terms).startNext(script, terms);
-      if (next == null) {
-        return true;
-      }
-      if (run(next) == null) {
+    long chargedBytes = answer.chargedBytes();
+    while (waiting || session.runner().startNext(script)) {
+      if (!run(Executed.RESULT_FIELD_NUMBER)) {
         return false;
       }
-      terms.answer().truncate(answerBytes);
+      answer.out().truncate(bodyAt);
+      answer.refundTo(chargedBytes);
     }
+    return true;
   }
 
-  /** Lets go of whatever the current request holds. */
-  void leaveRequest() {
-    batch = null;
+  private void leaveRequest() {
+    resultAt = NOWHERE;
+    batchAt = NOWHERE;
+    waiting = false;
     if (script != null) {
       script.close();
       script = null;
     }
-    if (waiting != null) {
-      waiting.prepared().release();
-      waiting = null;
+  }
+
+  /** Lets go of the requests, which may be large. */
+  void drop() {
+    leaveRequest();
+    if (requestBytes > 0) {
+      requestBytes = 0;
+      requests.close();
+      request.close();
+      statement.close();
+      batch.close();
     }
   }
 
-  @Override
-  public List<StreamResult> results() {
-    return results;
-  }
-
-  @Override
-  public boolean closedStream() {
+  boolean closedStream() {
     return closedStream;
-  }
-
-  @Override
-  public long rowsRead() {
-    return terms.rowsRead();
-  }
-
-  @Override
-  public void interrupt() {
-    terms.interrupt();
-  }
-
-  @Override
-  public @Nullable Thread worker() {
-    return worker;
-  }
-
-  @Override
-  public void abandon() {
-    interrupt();
-    session.abandon();
-  }
-
-  @Override
-  public void release() {
-    terms.answer().release();
-    terms.committedPages().close();
   }
 }

@@ -5,6 +5,7 @@ import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Param;
+import dev.flotilla.wire.hrana.StmtResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -16,14 +17,27 @@ final class Prepared {
   /** libSQL's syntax, which SQLite takes for a transaction with a name. */
   private static final Pattern READONLY = Pattern.compile("(?i)\\bTRANSACTION\\s+READONLY\\b");
 
+  /** Running this long is too much to do twice, on the loop and then on a worker. */
+  private static final long SLOW_NANOS = 50_000;
+
+  private static final byte[] NONE = {};
+
   private final Statement statement;
   private final Traits traits;
   private final boolean explain;
   private final boolean readOnly;
   private final boolean beginsReadOnly;
-  private List<Col> columns = List.of();
+  private final boolean plainQuery;
+  private final int parameterCount;
+
+  /** The {@code cols} fields of its result, as of the last compilation. */
+  private byte[] columns = NONE;
+
+  private int columnCount;
   private int columnsAsOf = -1;
+  private byte[] text = NONE;
   private int cachedBytes;
+  private boolean slow;
 
   Prepared(Statement statement, Traits traits) {
     this.statement = statement;
@@ -34,6 +48,9 @@ final class Prepared {
     this.beginsReadOnly =
         kind() == Kind.BEGIN
             && READONLY.matcher(COMMENT.matcher(statement.sql()).replaceAll(" ")).find();
+    this.plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
+    this.parameterCount = statement.parameterCount();
+    refreshColumns();
   }
 
   boolean beginsReadOnly() {
@@ -61,14 +78,52 @@ final class Prepared {
     return !readOnly && !explain;
   }
 
-  /** The columns as of the last compilation, which a step may repeat. */
-  List<Col> columns() {
+  /** Whether running it can leave nothing on its connection. */
+  boolean isPlainQuery() {
+    return plainQuery;
+  }
+
+  /** Whether a brief turn should not even try it. A virtual table's code is not all watched. */
+  boolean needsWorker() {
+    return slow || traits.usesVirtualTable() || kind() == Kind.DEFINE || kind() == Kind.DROP;
+  }
+
+  void onGaveUp(long nanos) {
+    slow = nanos > SLOW_NANOS;
+  }
+
+  void onFinished(long nanos) {
+    if (slow && nanos <= SLOW_NANOS) {
+      slow = false;
+    }
+  }
+
+  int parameterCount() {
+    return parameterCount;
+  }
+
+  /** Call it after the first step, in which SQLite may compile the statement again. */
+  void refreshColumns() {
     int compilation = statement.recompilations();
     if (columnsAsOf != compilation) {
-      columns = readColumns();
+      List<Col> read = readColumns();
+      columns = StmtResult.newBuilder().addAllCols(read).build().toByteArray();
+      columnCount = read.size();
       columnsAsOf = compilation;
     }
+  }
+
+  byte[] columns() {
     return columns;
+  }
+
+  int columnCount() {
+    return columnCount;
+  }
+
+  /** What the columns add to an answer's size. */
+  int columnsCharge() {
+    return columns.length + columnCount * Answer.VALUE_OVERHEAD_BYTES;
   }
 
   private List<Col> readColumns() {
@@ -87,7 +142,7 @@ final class Prepared {
   DescribeResult describe() {
     DescribeResult.Builder result =
         DescribeResult.newBuilder()
-            .addAllCols(columns())
+            .addAllCols(readColumns())
             .setIsExplain(explain)
             .setIsReadonly(readOnly);
     for (int index = 1, count = statement.parameterCount(); index <= count; index++) {
@@ -102,7 +157,12 @@ final class Prepared {
     return cachedBytes;
   }
 
-  void markCached(int bytes) {
+  byte[] text() {
+    return text;
+  }
+
+  void markCached(byte[] sql, int bytes) {
+    text = sql;
     cachedBytes = bytes;
   }
 

@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static dev.flotilla.session.SqlFailure.Code.TRANSACTION_LOST;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
@@ -10,10 +11,7 @@ import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.wire.hrana.DescribeResult;
-import dev.flotilla.wire.hrana.Stmt;
-import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.move.StreamState;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,186 +23,320 @@ import org.jspecify.annotations.Nullable;
  * client's own ROLLBACK.
  */
 final class Runner {
-  /** An idle connection drops its cached pages once it has grown by this much. */
+  // An idle connection drops its cached pages once it has grown by this much.
   private static final int IDLE_BYTES = 9 * Backing.PAGE_BYTES;
+  private static final int IDLE_BYTES_WITH_ROOM = 1 << 20;
 
+  private static final int OWN_HEAP_BYTES = 2048;
+
+  private final ConnectionPool pool;
+  private final ConnectionPool.Entry poolEntry = new ConnectionPool.Entry();
   private final Limits limits;
   private final Sandbox sandbox;
   private final DatabaseFile file;
   private final Connection connection;
+  private final StatementCache statements = new StatementCache();
   private final Compiler compiler;
   private final Freshness freshness;
   private final Tally tally = new Tally();
+  private final Execution execution;
   private @Nullable SqlFailure lost;
+
+  /** False while the stream has only run queries that were cached, which can set nothing. */
+  private boolean used;
 
   /** The least memory that it has had since it last dropped its pages. */
   private long leanBytes;
 
-  Runner(Sessions.Shared shared, Sandbox sandbox) {
+  private Runner(Sessions.Shared shared, Sandbox sandbox, Bucket bucket) {
+    this.pool = shared.connections();
     this.limits = shared.limits();
     this.sandbox = sandbox;
     this.file = sandbox.database();
-    int schemaCookie = file.schemaCookie();
     try {
+      sandbox.enforce(null);
       this.connection = shared.library().open(sandbox);
     } catch (SqliteException e) {
+      sandbox.trim();
       throw SqlFailure.of(e, limits);
+    } finally {
+      sandbox.relax();
     }
     connection.setLimit(Limit.VALUE_BYTES, limits.valueBytes());
     connection.setLimit(Limit.STATEMENT_BYTES, limits.statementBytes());
     connection.setLimit(Limit.COLUMNS, limits.columns());
     connection.setLimit(Limit.PARAMETERS, limits.parameters());
-    StatementCache statements = new StatementCache();
-    this.compiler = new Compiler(connection, sandbox.guard(), statements, limits);
-    this.freshness = new Freshness(connection, file, statements, schemaCookie);
+    this.freshness = new Freshness(connection, file, statements, bucket);
+    this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
+    this.execution = new Execution(connection, file, tally);
+    this.leanBytes = sandbox.memoryBytes();
+  }
+
+  /** A connection for a new stream, from the pool if that has one for the database's schema. */
+  static Runner borrow(Sessions.Shared shared, Backing backing, Terms terms) {
+    SchemaMemo memo;
+    Bucket bucket;
+    backing.beginRead();
+    try {
+      memo = backing.schema();
+      bucket = DatabaseFile.bucketOf(backing, shared);
+    } finally {
+      backing.endRead();
+    }
+    Runner runner = shared.connections().take(bucket);
+    if (runner == null) {
+      return new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket);
+    }
+    runner.sandbox.attach(backing, terms, memo);
+    runner.freshness.attach(bucket);
+    return runner;
+  }
+
+  /** Ends the stream. The connection goes to the pool only if it is sound, and holds nothing. */
+  void giveBack(boolean sound) {
+    Bucket bucket = null;
+    try {
+      bucket = sound ? detach() : null;
+    } finally {
+      if (bucket == null) {
+        pool.close(this);
+      }
+    }
+    if (bucket != null) {
+      pool.give(this, bucket);
+    }
+  }
+
+  private @Nullable Bucket detach() {
+    dropStatement();
+    if (used) {
+      if (!isPlain()) {
+        return null;
+      }
+      rollBack();
+      connection.forgetHistory();
+      sandbox.guard().setForeignKeysOn(true);
+      used = false;
+    }
+    Bucket bucket = freshness.detach();
+    shed(pool.hasRoom() ? IDLE_BYTES_WITH_ROOM : IDLE_BYTES);
+    sandbox.trim();
+    return bucket;
+  }
+
+  /** Gives up a statement that has not finished, if there is one. */
+  void dropStatement() {
+    if (execution.isUnderWay()) {
+      endStatement(/* succeeded= */ false);
+    }
+  }
+
+  SchemaMemo schema() {
+    return file.seenSchema();
   }
 
   /** Gets a statement ready for {@link #advance}. */
-  Execution start(String sql, Stmt stmt, Terms terms) {
-    Prepared prepared =
-        compile(terms, () -> lost == null ? compiler.single(sql) : compiler.inspect(sql));
-    return admit(prepared, stmt, terms, !stmt.hasWantRows() || stmt.getWantRows());
+  void start(StatementRequest request) {
+    boolean wasInTransaction = beginCompiling();
+    Prepared prepared;
+    try {
+      freshness.beforeStatement();
+      int hash = request.textHash();
+      prepared = lost == null ? statements.get(request, hash) : null;
+      if (prepared == null) {
+        used = true;
+        prepared = lost == null ? compiler.single(request, hash) : compiler.inspect(request);
+      }
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      sandbox.relax();
+    }
+    admit(prepared, request);
   }
 
-  /** Gets a script's next statement ready for {@link #advance}. Null at the script's end. */
-  @Nullable Execution startNext(Script script, Terms terms) {
-    Prepared prepared =
-        this.<@Nullable Prepared>compile(terms, () -> compiler.next(script, lost == null));
-    return prepared == null ? null : admit(prepared, Stmt.getDefaultInstance(), terms, false);
+  /** Gets a script's next statement ready for {@link #advance}. False at the script's end. */
+  boolean startNext(Script script) {
+    boolean wasInTransaction = beginCompiling();
+    Prepared prepared;
+    try {
+      freshness.beforeStatement();
+      used = true;
+      prepared = compiler.next(script, lost == null);
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      sandbox.relax();
+    }
+    if (prepared != null) {
+      admit(prepared, null);
+    }
+    return prepared != null;
   }
 
-  DescribeResult describe(String sql, Terms terms) {
-    terms.check();
-    Prepared prepared = compile(terms, () -> compiler.inspect(sql));
+  DescribeResult describe(StatementRequest request) {
+    sandbox.terms().checkBeforeStatement();
+    boolean wasInTransaction = beginCompiling();
+    Prepared prepared;
+    try {
+      freshness.beforeStatement();
+      used = true;
+      prepared = compiler.inspect(request);
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      sandbox.relax();
+    }
     try {
       DescribeResult description = prepared.describe();
-      terms.answer().charge(description.getSerializedSize());
+      sandbox.terms().answer().charge(description.getSerializedSize());
       return description;
     } finally {
       prepared.release();
     }
   }
 
-  private <T extends @Nullable Object> T compile(Terms terms, Supplier<T> compilation) {
-    boolean wasInTransaction = !connection.isAutocommit();
-    try {
-      if (!wasInTransaction) {
-        freshness.endTransaction();
-      }
-      sandbox.enforce(terms, null);
-      freshness.beforeStatement();
-      return compilation.get();
-    } catch (SqliteException e) {
-      SqlFailure failure = SqlFailure.of(e, limits);
-      // Compiling runs statements of SQLite's own, whose failure can roll a transaction back.
-      if (wasInTransaction && connection.isAutocommit()) {
-        lose(failure);
-      }
-      throw lost == null || wasInTransaction ? failure : lost;
-    } finally {
-      sandbox.relax();
+  /** Returns whether a transaction is open. */
+  private boolean beginCompiling() {
+    boolean inTransaction = !connection.isAutocommit();
+    if (!inTransaction) {
+      freshness.endTransaction();
     }
+    connection.setBrief(sandbox.terms().isBrief());
+    sandbox.enforce(null);
+    return inTransaction;
   }
 
-  private Execution admit(Prepared asked, Stmt stmt, Terms terms, boolean wantRows) {
+  private SqlFailure failCompiling(SqliteException error, boolean wasInTransaction) {
+    if (error.getCause() != null) {
+      freshness.onCutShort();
+    }
+    SqlFailure failure = SqlFailure.of(error, limits);
+    // Compiling runs statements of SQLite's own, whose failure can roll a transaction back.
+    if (wasInTransaction && connection.isAutocommit()) {
+      lose(failure);
+    }
+    return lost == null || wasInTransaction ? failure : lost;
+  }
+
+  private void admit(Prepared asked, @Nullable StatementRequest request) {
     Prepared prepared = asked;
+    used |= !prepared.isPlainQuery();
     try {
       if (prepared.kind() != Kind.ROLLBACK) {
         if (lost != null) {
           throw lost;
         }
-        terms.check();
+        sandbox.terms().checkBeforeStatement();
+      }
+      if (prepared.needsWorker()) {
+        sandbox.terms().beforeLongWork();
       }
       if (connection.isAutocommit()) {
         sandbox.setReadOnlyTransaction(prepared.beginsReadOnly());
       }
-      SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal(terms) : null;
+      SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal() : null;
       if (refusal != null) {
         if (prepared.kind() != Kind.BEGIN) {
           throw refusal;
         }
         // Clients begin with IMMEDIATE by habit, and a reader must not hold the write lock.
-        prepared.release();
-        prepared = compiler.single("BEGIN");
+        prepared = compiler.own("BEGIN");
+        asked.release();
       }
-      Arguments.bind(prepared, stmt);
-      return new Execution(connection, file, tally, prepared, terms, wantRows);
+      if (request == null) {
+        Arguments.bindNone(prepared);
+      } else {
+        request.bind(prepared);
+      }
+      execution.begin(prepared, request != null && request.wantsRows());
     } catch (RuntimeException e) {
       prepared.release();
       throw e instanceof SqliteException error ? SqlFailure.of(error, limits) : e;
     }
   }
 
-  /** Runs a statement to its end, or else to a busy write lock, and then returns null. */
-  @Nullable StmtResult advance(Execution execution) {
+  /** Runs the statement to its end, or else to a busy write lock, and then returns false. */
+  boolean advance() {
     Prepared prepared = execution.prepared();
     if (lost != null) {
       lost = null;
       prepared.release();
-      return StmtResult.getDefaultInstance();
+      execution.end();
+      return true;
     }
+    Terms terms = sandbox.terms();
     boolean wasInTransaction = !connection.isAutocommit();
-    StmtResult result;
+    boolean finished;
     try {
+      connection.setBrief(terms.isBrief());
       if (prepared.kind() != Kind.ROLLBACK) {
-        sandbox.enforce(execution.terms(), execution);
+        sandbox.enforce(execution);
       }
-      result = execution.advance();
+      finished = execution.advance(terms, prepared.writes() && sandbox.isRestricted());
     } catch (SqliteException e) {
-      throw fail(execution, SqlFailure.of(e, limits), e.code(), wasInTransaction);
+      if (e.getCause() != null) {
+        freshness.onCutShort();
+      }
+      if (e.getCause() instanceof NeedsWorker) {
+        throw giveUp(prepared, terms);
+      }
+      throw fail(SqlFailure.of(e, limits), e.code(), wasInTransaction);
+    } catch (NeedsWorker _) {
+      throw giveUp(prepared, terms);
     } catch (SqlFailure e) {
-      throw fail(execution, e, ResultCode.ERROR, wasInTransaction);
-    } catch (RuntimeException | Error e) {
-      sandbox.relax();
-      prepared.release();
-      throw e;
+      throw fail(e, ResultCode.ERROR, wasInTransaction);
     } finally {
       sandbox.relax();
     }
-    if (result != null) {
-      if (prepared.kind().changesRows()) {
-        connection.onRowsChanged();
-      }
-      prepared.release();
+    if (finished) {
       tally.add(execution.effect());
       tally.follow(prepared.traits());
-      freshness.afterStatement(prepared, prepared.kind().rollsBack());
+      endStatement(/* succeeded= */ true);
     }
-    settle(execution.terms().isUpkeep());
-    return result;
+    settle();
+    return finished;
   }
 
-  private SqlFailure fail(
-      Execution execution, SqlFailure failure, int code, boolean wasInTransaction) {
-    sandbox.relax();
+  /** The stream ends next, and {@link #detach} clears up after the statement. */
+  private NeedsWorker giveUp(Prepared prepared, Terms terms) {
+    prepared.onGaveUp(terms.nowNanos() - terms.checkedNanos());
+    return NeedsWorker.INSTANCE;
+  }
+
+  private void endStatement(boolean succeeded) {
     Prepared prepared = execution.prepared();
+    execution.end();
     prepared.release();
     if (prepared.kind().changesRows()) {
       connection.onRowsChanged();
     }
+    freshness.afterStatement(prepared);
+    if (!succeeded || prepared.kind().rollsBack()) {
+      freshness.onUndone();
+    }
+  }
+
+  private SqlFailure fail(SqlFailure failure, int code, boolean wasInTransaction) {
+    sandbox.relax();
+    // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
+    boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
+    execution.prepared().statement().reset();
     if (execution.keptChanges()) {
       tally.add(execution.effect());
     }
-    freshness.afterStatement(prepared, /* undone= */ true);
+    endStatement(/* succeeded= */ false);
     settle();
-    // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
-    boolean inDoubt =
-        code == ResultCode.INTERRUPT && execution.endsAtCommit() && !connection.isAutocommit();
     // OR ROLLBACK is the client's own wish, and leaves the stream in autocommit as in SQLite.
-    boolean rolledBack =
-        wasInTransaction && connection.isAutocommit() && code != ResultCode.CONSTRAINT;
-    if (inDoubt || rolledBack) {
+    boolean rolledBack = wasInTransaction && code != ResultCode.CONSTRAINT;
+    if (connection.isAutocommit() ? rolledBack : mayHaveFinished) {
       lose(failure);
     }
     return failure;
   }
 
   private void settle() {
-    settle(/* upkeep= */ false);
-  }
-
-  private void settle(boolean upkeep) {
-    long rowsWritten = upkeep ? Backing.UPKEEP : tally.total().rowsWritten();
+    long rowsWritten = sandbox.terms().isUpkeep() ? Backing.UPKEEP : tally.total().rowsWritten();
     if (connection.isAutocommit()) {
       tally.reset();
     }
@@ -222,53 +354,58 @@ final class Runner {
 
   /** Whether the client has a transaction to end, which may be a lost one. */
   boolean inTransaction() {
-    return lost != null || !connection.isAutocommit();
+    return used && (lost != null || !connection.isAutocommit());
   }
 
   void rollBack() {
     lost = null;
     if (!connection.isAutocommit()) {
       connection.execute("ROLLBACK");
+      freshness.onUndone();
     }
-    freshness.onUndone();
+    // A commit that is still sealed belongs to a turn that gave up.
+    file.dropSealed();
     settle();
   }
 
-  /** Sheds memory at the end of a pipeline. The Backing has the pages cached anyway. */
-  void rest() {
-    if (connection.isAutocommit()) {
+  /** Sheds what a stream need not hold between its turns. The Backing has the pages cached. */
+  void rest(boolean finished) {
+    if (finished && connection.isAutocommit()) {
       freshness.endTransaction();
+      shed(IDLE_BYTES);
     }
-    leanBytes = Math.min(leanBytes, sandbox.memoryBytes());
-    if (sandbox.memoryBytes() - leanBytes > IDLE_BYTES && connection.isAutocommit()) {
-      dropCachedPages();
-    }
+    sandbox.trim();
   }
 
-  /** Makes the connection as good as new, if that can be done. No transaction may be open. */
-  boolean forgetStream() {
-    connection.forgetHistory();
-    return isPlain();
+  private void shed(int allowedBytes) {
+    leanBytes = Math.min(leanBytes, sandbox.memoryBytes());
+    if (sandbox.memoryBytes() - leanBytes > allowedBytes) {
+      connection.releaseMemory();
+      leanBytes = sandbox.memoryBytes();
+    }
   }
 
   private boolean isPlain() {
     return !sandbox.guard().settingsChanged() && !connection.hasTemporaryDatabase();
   }
 
-  @Nullable StreamState pack() {
-    if (!isPlain()) {
-      return null;
+  /** False if the stream has more on the connection than can be packed. */
+  boolean pack(StreamState.Builder state) {
+    if (inTransaction() || !isPlain()) {
+      return false;
     }
     Connection.History history = connection.history();
-    return StreamState.newBuilder()
+    state
         .setForeignKeysOff(!history.foreignKeys())
         .setLastInsertRowid(history.lastInsertRowid())
         .setChanges(history.changes())
-        .setTotalChanges(history.totalChanges())
-        .build();
+        .setTotalChanges(history.totalChanges());
+    return true;
   }
 
   void unpack(StreamState state) {
+    used = true;
+    sandbox.guard().setForeignKeysOn(!state.getForeignKeysOff());
     connection.setHistory(
         new Connection.History(
             !state.getForeignKeysOff(),
@@ -282,17 +419,20 @@ final class Runner {
     connection.refusePatterns();
   }
 
-  void dropCachedPages() {
-    connection.releaseMemory();
-    leanBytes = sandbox.memoryBytes();
+  long memoryBytes() {
+    return OWN_HEAP_BYTES + sandbox.memoryBytes() + statements.heapBytes();
   }
 
-  long heapBytes() {
-    return compiler.heapBytes();
+  ConnectionPool.Entry poolEntry() {
+    return poolEntry;
   }
 
   void close() {
-    compiler.close();
+    if (execution.isUnderWay()) {
+      execution.prepared().release();
+    }
+    statements.clear();
     connection.close();
+    sandbox.trim();
   }
 }

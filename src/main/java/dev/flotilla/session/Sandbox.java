@@ -9,7 +9,6 @@ import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,37 +17,49 @@ import org.jspecify.annotations.Nullable;
  * statement compiles or runs. Our own rollbacks, which must not fail, run outside them.
  */
 final class Sandbox implements Supervisor, DatabaseFile.Gate {
-  private final Path tempDir;
-  private final long transactionBytes;
+  /** The work on a larger value can take too long between two checks. */
+  private static final int MAX_BRIEF_ALLOCATION_BYTES = 32 << 10;
+
+  private final Sessions.Shared shared;
   private final Guard guard = new Guard();
   private final Allowance memory;
   private final Allowance stagedPages;
   private final Allowance temporaryFiles;
   private final DatabaseFile file;
+
+  // Those of the stream that has the connection, or that had it last.
   private Backing backing;
-  private @Nullable Terms terms;
+  private Terms terms;
+
+  private boolean enforced;
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
 
-  Sandbox(Sessions.Shared shared, Backing backing) {
+  Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo) {
+    this.shared = shared;
     this.backing = backing;
-    this.tempDir = shared.tempDir();
-    this.transactionBytes = shared.limits().transactionBytes();
-    this.memory = new Allowance(shared.memory());
-    this.stagedPages = new Allowance(shared.stagedPages());
-    this.temporaryFiles = new Allowance(shared.temporaryFiles());
-    this.file = new DatabaseFile(backing, this, stagedPages, shared.limits().databaseBytes());
-  }
-
-  /** Holds SQLite to a pipeline's terms, while it compiles or else runs {@code execution}. */
-  void enforce(Terms terms, @Nullable Execution execution) {
     this.terms = terms;
-    this.running = execution;
+    this.memory = new Allowance(shared.memory(), backing.account());
+    this.stagedPages = new Allowance(shared.stagedPages(), backing.account());
+    this.temporaryFiles = new Allowance(shared.temporaryFiles(), backing.account());
+    this.file = new DatabaseFile(shared, backing, memo, this, stagedPages);
   }
 
-  void moveTo(Backing other) {
-    backing = other;
-    file.moveTo(other);
+  /** Turns to another stream, of a database of the same account. */
+  void attach(Backing streamBacking, Terms streamTerms, SchemaMemo memo) {
+    backing = streamBacking;
+    terms = streamTerms;
+    file.attach(streamBacking, memo);
+  }
+
+  Terms terms() {
+    return terms;
+  }
+
+  /** Holds SQLite to the pipeline's terms, while it compiles or else runs {@code execution}. */
+  void enforce(@Nullable Execution execution) {
+    enforced = true;
+    running = execution;
   }
 
   /** Says, before each statement outside a transaction, whether it begins one that only reads. */
@@ -57,7 +68,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   void relax() {
-    terms = null;
+    enforced = false;
     running = null;
     guard.endStatement();
   }
@@ -73,12 +84,15 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public VfsFile createTemporaryFile() throws IOException {
-    return new DiskFile(tempDir, guard.isVacuuming() ? vacuumCharge() : temporaryFiles::take);
+    beforeLongWork();
+    return new DiskFile(
+        shared.tempDir(), guard.isVacuuming() ? vacuumCharge() : temporaryFiles::take);
   }
 
   /** A VACUUM writes its whole copy back in one transaction, so a larger copy is work in vain. */
   private LongConsumer vacuumCharge() {
-    long limitBytes = temporaryFiles.usedBytes() + transactionBytes + DiskFile.LEAST_BYTES;
+    long limitBytes =
+        temporaryFiles.usedBytes() + shared.limits().transactionBytes() + DiskFile.LEAST_BYTES;
     return bytes -> {
       if (bytes > 0 && temporaryFiles.usedBytes() + bytes > limitBytes) {
         throw vacuumTooLarge();
@@ -89,7 +103,8 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public void beforeStaging() {
-    if (guard.isVacuuming() && stagedPages.usedBytes() + Backing.PAGE_BYTES > transactionBytes) {
+    if (guard.isVacuuming()
+        && stagedPages.usedBytes() + Backing.PAGE_BYTES > shared.limits().transactionBytes()) {
       throw vacuumTooLarge();
     }
   }
@@ -99,7 +114,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
         ("VACUUM would rewrite more than the limit of %s on the bytes that a transaction"
                 + " changes; free pages are reused and not counted as storage, and to repack"
                 + " the rest, export a dump and import it")
-            .formatted(SqlFailure.size(transactionBytes)));
+            .formatted(SqlFailure.size(shared.limits().transactionBytes())));
   }
 
   @Override
@@ -109,15 +124,24 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public void checkProgress() {
-    if (terms != null) {
-      backing.onProgress();
-      terms.check();
+    if (enforced) {
+      terms.checkProgress();
+    }
+  }
+
+  @Override
+  public void beforeLongWork() {
+    if (enforced) {
+      terms.beforeLongWork();
     }
   }
 
   @Override
   public void checkAllocation(long bytes) {
-    if (terms != null) {
+    if (enforced) {
+      if (bytes > MAX_BRIEF_ALLOCATION_BYTES) {
+        terms.beforeLongWork();
+      }
       memory.require(bytes);
     }
   }
@@ -129,11 +153,17 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public void beforeRead() {
-    checkProgress();
+    if (enforced) {
+      terms.checkBeforeRead();
+    }
+  }
+
+  boolean isRestricted() {
+    return backing.restriction() != null;
   }
 
   /** Why nothing may be written now, or null. */
-  @Nullable SqlFailure writeRefusal(Terms terms) {
+  @Nullable SqlFailure writeRefusal() {
     if (terms.isUpkeep()) {
       return null;
     }
@@ -153,7 +183,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   /** Catches the writes that hide in a query, such as those of a full-text {@code optimize()}. */
   @Override
   public void beforeWrite() {
-    SqlFailure refusal = terms == null ? null : writeRefusal(terms);
+    SqlFailure refusal = enforced ? writeRefusal() : null;
     if (refusal != null) {
       throw refusal;
     }
@@ -162,7 +192,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   /** The Backing grants the lock only once little of the earlier commits is left to replicate. */
   @Override
   public void afterWriteLock() {
-    if (terms != null) {
+    if (enforced) {
       terms.committedPages().repay();
     }
   }
@@ -185,10 +215,10 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       throw new IllegalStateException("a commit outside any statement");
     }
     beforeWrite();
-    if (!running.terms().isUpkeep()) {
+    if (!terms.isUpkeep()) {
       checkGrowth(running.transactionEffect());
     }
-    stagedPages.passTo(running.terms().committedPages());
+    stagedPages.passTo(terms.committedPages());
     if (running.endsAtCommit()) {
       // SQLite checks progress once more on its way out, and must not call a commit interrupted.
       relax();

@@ -1,93 +1,95 @@
 package dev.flotilla.session;
 
-import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.StreamState;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Hrana stream: a SQLite connection that runs untrusted SQL within the limits. One thread uses
- * it at a time, though not always the same one.
+ * Runs one Hrana stream's untrusted SQL within the limits, and after a {@link #reset} another's.
+ * The stream's first statement borrows a SQLite connection from the node's pool. One thread uses a
+ * session at a time, though not always the same one, and needs a stack of {@link
+ * dev.flotilla.sqlite.Sqlite#STACK_BYTES}.
  */
 public interface Session extends AutoCloseable {
   /** Opens sessions. Thread-safe. */
   interface Factory {
+    /** Between a {@link #reset} and the next start, the backing may turn to another database. */
     Session open(Backing backing);
   }
 
-  /** One pipeline's progress. A session has at most one unfinished run. */
-  interface Run {
+  /** Where a call of {@link #advance} stopped. */
+  enum Progress {
+    FINISHED,
     /**
-     * Runs the remaining requests. False means that a statement needs the write lock, which is
-     * busy: call again when it may be free. Once the run is out of time, that statement fails with
-     * {@code SQLITE_BUSY} instead.
+     * A statement needs the write lock, which is busy. Advance again when it may be free, with the
+     * answer as it was left. Once out of time, that statement fails with {@code SQLITE_BUSY}.
      */
-    boolean advance();
-
-    /** One result for each request, once {@link #advance} has returned true. */
-    List<StreamResult> results();
-
-    /** Whether the pipeline had a {@code close}, which has rolled back any open transaction. */
-    boolean closedStream();
-
-    /** An estimate, never too high, of the rows read so far. */
-    long rowsRead();
-
-    /** Makes the running statement, and every later one, fail soon. For any thread. */
-    void interrupt();
-
-    /** The thread that is inside {@link #advance}, if any is. For any thread. */
-    @Nullable Thread worker();
-
+    NEEDS_LOCK,
     /**
-     * Interrupts even a statement that looks at no clock, as far as that can be done. The session
-     * is then good only for closing. For any thread.
+     * A brief turn gave up part-way. Drop its answer and its commits, reset the session, and run
+     * the whole pipeline again where it may take long.
      */
-    void abandon();
-
-    /**
-     * The results have been sent on and the commits stored, or both dropped, so others may have
-     * their memory. For any thread.
-     */
-    void release();
+    NEEDS_WORKER
   }
 
   /**
    * Prepares to run a pipeline, and runs none of it.
    *
+   * @param requests an encoded {@code PipelineRequest}, unchanged until it is finished or reset
+   * @param answer gets each request's result, as field 2 of a shard's {@code Answer}
    * @param readOnly statements that would change the database fail
-   * @param deadlineNanos when, on the monotonic clock, the run is out of time
+   * @param deadlineNanos when, on the monotonic clock, the pipeline is out of time
    */
-  Run start(List<StreamRequest> requests, boolean readOnly, long deadlineNanos);
+  void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos);
 
-  /** Whether an explicit transaction is open. */
+  /**
+   * Runs the remaining requests. After an exception the session can only be reset or closed.
+   *
+   * @param brief nothing may sleep or run for long, as on a node's loop. It is only for a stream
+   *     that can start again, being new or just unpacked.
+   */
+  Progress advance(boolean brief);
+
+  /** Whether the pipeline had a {@code close}, which has rolled back any open transaction. */
+  boolean closedStream();
+
+  /** Whether an explicit transaction is open, or lost and not yet rolled back by the client. */
   boolean inTransaction();
 
-  /**
-   * Ends the stream, rolling back any transaction and dropping any unfinished run. True if no trace
-   * of the stream is left, so that another may use the session; otherwise close it.
-   */
-  boolean recycle();
+  /** An estimate of the rows that the pipeline has read. */
+  long rowsRead();
 
-  /**
-   * What the stream has left on the session, for one on another node. Null if it has temporary
-   * tables, or settings other than {@code foreign_keys}.
-   */
-  @Nullable StreamState pack();
-
-  /** Goes on with a stream that another session packed. Call it before the stream's first run. */
-  void unpack(StreamState state);
-
-  /** Roughly the memory that the session holds, native and heap. It is cheap to ask. */
+  /** Roughly the memory that the stream holds, native and heap. It is cheap to ask. */
   long memoryBytes();
 
   /**
-   * Closes a session that has been recycled, because its database is going to sleep. Its connection
-   * may go on to serve another database of the same account and schema.
+   * What the stream needs to go on in another session. Null if it needs its connection: for a
+   * transaction, temporary tables, or settings other than {@code foreign_keys}.
    */
-  void retire();
+  @Nullable StreamState pack();
 
+  /** Goes on with a stream that was packed. Call it on a new or reset session, before it starts. */
+  void unpack(StreamState state);
+
+  /** Ends the stream and any unfinished pipeline, rolls back, and gives the connection back. */
+  void reset();
+
+  /** Makes the pipeline's running statement, and its later ones, fail soon. For any thread. */
+  void interrupt();
+
+  /**
+   * Interrupts even a statement that looks at no clock, as far as that can be done. The session is
+   * then good only for resetting or closing. For any thread.
+   */
+  void abandon();
+
+  /**
+   * The answer has been sent on and the commits stored, or both dropped, so others may have their
+   * memory. Call it before the next start. For any thread.
+   */
+  void release();
+
+  /** As {@link #reset}, but the connection is closed. */
   @Override
   void close();
 }

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
  */
 public final class Sessions implements Session.Factory {
   private static final long MIB = 1 << 20;
+  private static final long DEFAULT_IDLE_BYTES = 192 * MIB;
 
   /** What the sessions of one node have in common. */
   record Shared(
@@ -26,12 +27,22 @@ public final class Sessions implements Session.Factory {
       Allowance.Pool stagedPages,
       Allowance.Pool temporaryFiles,
       Allowance.Pool answers,
-      SpareConnections spares) {}
+      ConnectionPool connections) {}
 
   private final Shared shared;
 
-  /** Large sorts and temporary tables go to {@code tempDir}, which is made when first needed. */
   public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
+    this(library, limits, nanoClock, tempDir, DEFAULT_IDLE_BYTES);
+  }
+
+  /**
+   * Makes a node's sessions.
+   *
+   * @param tempDir for large sorts and temporary tables; it is made when first needed
+   * @param idleBytes the memory for connections that no stream is using
+   */
+  public Sessions(
+      Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir, long idleBytes) {
     long memoryBytes = limits.queryMemoryBytes();
     long allMemoryBytes = Math.clamp(MemoryBudget.STATEMENTS.bytes(), memoryBytes, 2 * memoryBytes);
     long stagedBytes = limits.transactionBytes();
@@ -58,17 +69,21 @@ public final class Sessions implements Session.Factory {
                 4 * temporaryBytes),
             new Allowance.Pool(
                 "answers", SQLITE_NOMEM, 32 << 10, limits.answerBytes(), 5L * limits.answerBytes()),
-            new SpareConnections());
+            new ConnectionPool(idleBytes));
   }
 
-  /** Costs almost nothing: the connection is opened by the first statement. */
+  /** Costs almost nothing: the connection is borrowed by the first statement. */
   @Override
   public Session open(Backing backing) {
     return new SqlSession(shared, backing);
   }
 
-  /** Frees the connections that retired sessions have left. */
-  public void closeSpares() {
-    shared.spares().clear();
+  /** Roughly the memory of the connections that are kept for later streams. */
+  public long idleBytes() {
+    return shared.connections().bytes();
+  }
+
+  public void closeIdle() {
+    shared.connections().closeIdle();
   }
 }

@@ -50,10 +50,11 @@ final class SqlFailure extends RuntimeException {
     this.reason = Ascii.truncate(reason, MAX_MESSAGE_CHARS, "…");
   }
 
-  /** SQLite's error, or the refusal of ours that caused it. */
+  /** SQLite's error, or the refusal of ours that caused it. {@link NeedsWorker} is thrown on. */
   static SqlFailure of(SqliteException error, Limits limits) {
     return switch (error.getCause()) {
       case SqlFailure refusal -> refusal;
+      case NeedsWorker givingUp -> throw givingUp;
       case SqliteException cause -> of(cause, limits);
       case null -> new SqlFailure(ResultCode.name(error.code()), explain(error, limits));
       default -> {
@@ -78,7 +79,10 @@ final class SqlFailure extends RuntimeException {
     return message;
   }
 
-  static SqlFailure unreadable(RuntimeException cause) {
+  static RuntimeException unreadable(RuntimeException cause) {
+    if (cause instanceof NeedsWorker || cause instanceof OlderSqliteException) {
+      return cause;
+    }
     if (!(cause instanceof Failure)) {
       LOG.error("A page could not be read", cause);
     }

@@ -1,131 +1,93 @@
 package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNullElse;
 
-import dev.flotilla.session.SpareConnections.Kind;
-import dev.flotilla.session.SpareConnections.Spare;
-import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.StreamState;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's life: its connection opens with the first statement, and may outlive the stream. */
+/** A stream's life. Everything in it is used again, so that a warm read allocates nothing. */
 final class SqlSession implements Session {
   private static final long OWN_HEAP_BYTES = 1024;
+
+  private enum State {
+    IDLE,
+    UNFINISHED,
+    GAVE_UP,
+    /** Still so after an exception, when the state of the connection is anyone's guess. */
+    RUNNING
+  }
 
   private final Sessions.Shared shared;
   private final Backing backing;
   private final StoredSql storedSql;
-  private Sandbox sandbox;
-  private @Nullable Runner runner;
-  private @Nullable Kind kind;
-  private @Nullable Pipeline unfinished;
-  private boolean closed;
-  private boolean indexesMayBeStale;
+  private final Terms terms;
+  private final Pipeline pipeline;
+  private State state = State.IDLE;
 
-  /** From another node, until a statement needs the connection. */
+  /** What was unpacked, until a statement needs the connection. */
   private @Nullable StreamState carried;
 
-  /** Still set after a run threw, when the state of the connection is anyone's guess. */
-  private boolean running;
+  // Changed under the session's lock, so that abandoning never reaches another stream's connection.
+  private @Nullable Runner runner;
+  private boolean abandoned;
 
   SqlSession(Sessions.Shared shared, Backing backing) {
     this.shared = shared;
     this.backing = backing;
-    this.sandbox = new Sandbox(shared, backing);
     this.storedSql = new StoredSql(shared.limits().requestBytes());
+    this.terms = new Terms(shared, backing);
+    this.pipeline = new Pipeline(this, storedSql, terms);
   }
 
   @Override
-  public Run start(List<StreamRequest> requests, boolean readOnly, long deadlineNanos) {
-    checkState(!closed && unfinished == null, "the session is closed, or has an unfinished run");
-    Terms terms = new Terms(readOnly, deadlineNanos, shared, backing);
-    unfinished = new Pipeline(this, requests, terms);
-    return unfinished;
+  public void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos) {
+    checkState(state == State.IDLE, "the last pipeline has not finished");
+    state = State.UNFINISHED;
+    terms.start(answer, readOnly, deadlineNanos);
+    pipeline.start(requests);
   }
 
-  @SuppressWarnings("ReferenceEquality") // A run is its identity.
-  void wake(Pipeline run) {
-    checkState(run == unfinished && !running, "the run has finished, failed or been dropped");
-    running = true;
+  @Override
+  public Progress advance(boolean brief) {
+    checkState(state == State.UNFINISHED, "no pipeline can go on");
+    state = State.RUNNING;
+    terms.setBrief(brief);
+    boolean finished;
+    try {
+      finished = pipeline.advance();
+    } catch (NeedsWorker _) {
+      checkState(brief, "only a brief turn may give up");
+      state = State.GAVE_UP;
+      return Progress.NEEDS_WORKER;
+    }
+    if (runner != null && !pipeline.closedStream()) {
+      runner.rest(finished);
+    }
+    state = finished ? State.IDLE : State.UNFINISHED;
+    return finished ? Progress.FINISHED : Progress.NEEDS_LOCK;
   }
 
-  void rest(boolean finished) {
-    if (finished) {
-      unfinished = null;
-      if (runner != null) {
-        runner.rest();
+  /** The stream's connection, which this borrows if need be. */
+  Runner runner() {
+    Runner open = runner;
+    if (open == null) {
+      open = Runner.borrow(shared, backing, terms);
+      synchronized (this) {
+        runner = open;
+      }
+      if (carried != null) {
+        open.unpack(carried);
+        carried = null;
       }
     }
-    sandbox.trim();
-    running = false;
-  }
-
-  Runner runner(Terms terms) {
-    if (runner == null) {
-      indexesMayBeStale = OlderSqliteException.check(backing, shared.library().versionNumber());
-    }
-    if (runner == null && !shared.spares().isEmpty()) {
-      kind = Kind.of(backing, kind).orElse(null);
-      Optional.ofNullable(kind).map(shared.spares()::take).ifPresent(this::adopt);
-    }
-    if (runner == null) {
-      try {
-        sandbox.enforce(terms, null);
-        runner = new Runner(shared, sandbox);
-      } finally {
-        sandbox.relax();
-      }
-    }
-    if (carried != null) {
-      runner.unpack(carried);
-      carried = null;
-    }
-    return runner;
+    return open;
   }
 
   /** Must come before a request's statements. False if it waits for the write lock. */
-  boolean upgradeIndexes(Terms terms) {
-    Runner open = runner(terms);
-    indexesMayBeStale = indexesMayBeStale && !new IndexUpgrade(open, terms).run();
-    return !indexesMayBeStale;
-  }
-
-  private void adopt(Spare spare) {
-    sandbox = spare.sandbox();
-    runner = spare.runner();
-    sandbox.moveTo(backing);
-  }
-
-  /** For any thread, while a run is under way. */
-  void abandon() {
-    Runner open = runner;
-    if (open != null) {
-      open.abandon();
-    }
-  }
-
-  StoredSql storedSql() {
-    return storedSql;
-  }
-
-  @Override
-  public @Nullable StreamState pack() {
-    StreamState state =
-        carried != null || runner == null
-            ? requireNonNullElse(carried, StreamState.getDefaultInstance())
-            : runner.pack();
-    return state == null
-        ? null
-        : state.toBuilder().clearStoredSql().putAllStoredSql(storedSql.texts()).build();
-  }
-
-  @Override
-  public void unpack(StreamState state) {
-    state.getStoredSqlMap().forEach(storedSql::store);
-    carried = state;
+  boolean upgradeIndexes() {
+    Runner open = runner();
+    return !open.schema().indexesMayBeStale() || new IndexUpgrade(open, storedSql, terms).run();
   }
 
   void endStream() {
@@ -137,60 +99,88 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public boolean closedStream() {
+    return pipeline.closedStream();
+  }
+
+  @Override
   public boolean inTransaction() {
     return runner != null && runner.inTransaction();
   }
 
   @Override
-  public boolean recycle() {
-    if (running || closed) {
-      close();
-      return false;
-    }
-    dropRun();
-    endStream();
-    rest(/* finished= */ true);
-    return runner == null || runner.forgetStream();
-  }
-
-  private void dropRun() {
-    if (unfinished != null) {
-      unfinished.leaveRequest();
-      unfinished = null;
-    }
+  public long rowsRead() {
+    return terms.rowsRead();
   }
 
   @Override
   public long memoryBytes() {
-    long cacheBytes = runner == null ? 0 : runner.heapBytes();
-    return OWN_HEAP_BYTES + sandbox.memoryBytes() + storedSql.bytes() + cacheBytes;
+    return OWN_HEAP_BYTES + storedSql.bytes() + (runner == null ? 0 : runner.memoryBytes());
   }
 
   @Override
-  public void retire() {
-    kind = runner == null ? null : Kind.of(backing, kind).orElse(null);
-    if (runner == null || kind == null) {
-      close();
-      return;
+  public @Nullable StreamState pack() {
+    StreamState.Builder packed = StreamState.newBuilder();
+    if (runner != null && !runner.pack(packed)) {
+      return null;
     }
-    runner.dropCachedPages();
-    closed = true;
-    Spare spare = new Spare(sandbox, runner);
-    // Another thread may adopt them at once, so this session must not reach them again.
-    runner = null;
-    sandbox = new Sandbox(shared, backing);
-    shared.spares().give(kind, spare);
+    if (carried != null) {
+      packed.mergeFrom(carried).clearStoredSql();
+    }
+    return packed.putAllStoredSql(storedSql.texts()).build();
+  }
+
+  @Override
+  public void unpack(StreamState packed) {
+    checkState(runner == null, "the session has a stream");
+    storedSql.restore(packed.getStoredSqlMap());
+    carried = packed;
+  }
+
+  @Override
+  public void reset() {
+    end(/* reuse= */ state != State.RUNNING);
   }
 
   @Override
   public void close() {
-    closed = true;
-    dropRun();
-    storedSql.clear();
-    if (runner != null) {
-      runner.close();
+    end(/* reuse= */ false);
+  }
+
+  private void end(boolean reuse) {
+    Runner open;
+    boolean sound;
+    synchronized (this) {
+      open = runner;
+      sound = reuse && !abandoned;
       runner = null;
+      abandoned = false;
     }
-    sandbox.trim();
+    state = State.IDLE;
+    carried = null;
+    storedSql.clear();
+    pipeline.drop();
+    if (open != null) {
+      open.giveBack(sound);
+    }
+  }
+
+  @Override
+  public void interrupt() {
+    terms.interrupt();
+  }
+
+  @Override
+  public synchronized void abandon() {
+    interrupt();
+    abandoned = true;
+    if (runner != null) {
+      runner.abandon();
+    }
+  }
+
+  @Override
+  public void release() {
+    terms.release();
   }
 }

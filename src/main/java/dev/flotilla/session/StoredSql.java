@@ -4,14 +4,17 @@ import static dev.flotilla.session.SqlFailure.Code.PROTOCOL_ERROR;
 import static dev.flotilla.session.SqlFailure.Code.SQL_STORE_TOO_LARGE;
 import static dev.flotilla.session.SqlFailure.Code.SQL_STORE_TOO_MANY;
 
-import com.google.common.base.Utf8;
-import dev.flotilla.wire.hrana.SqlText;
-import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.wire.hrana.CloseSql;
+import dev.flotilla.wire.hrana.StoreSql;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The SQL texts that a stream has stored, to refer to by number. */
+/**
+ * The SQL texts that a stream has stored, to refer to by number. Each counts as its length in
+ * characters, so that unpacking a stream reads none of them.
+ */
 final class StoredSql {
   private static final int MAX_TEXTS = 1000;
 
@@ -23,42 +26,41 @@ final class StoredSql {
     this.limitBytes = limitBytes;
   }
 
-  void store(int id, String sql) {
+  void store(WireReader request) {
+    int id = request.next(StoreSql.SQL_ID_FIELD_NUMBER) ? (int) request.number() : 0;
+    String sql = request.rewind().next(StoreSql.SQL_FIELD_NUMBER) ? request.string() : "";
     if (texts.containsKey(id)) {
       throw PROTOCOL_ERROR.because("SQL text " + id + " is already stored");
     }
     if (texts.size() >= MAX_TEXTS) {
       throw SQL_STORE_TOO_MANY.because("the limit is " + MAX_TEXTS + " stored SQL texts");
     }
-    int size = Utf8.encodedLength(sql);
-    if (bytes + size > limitBytes) {
+    if (bytes + sql.length() > limitBytes) {
       throw SQL_STORE_TOO_LARGE.because(
           "the limit on a stream's stored SQL is " + SqlFailure.size(limitBytes));
     }
+    put(id, sql);
+  }
+
+  void restore(Map<Integer, String> packed) {
+    packed.forEach(this::put);
+  }
+
+  private void put(Integer id, String sql) {
     texts.put(id, sql);
-    bytes += size;
+    bytes += sql.length();
   }
 
-  void close(int id) {
-    String sql = texts.remove(id);
+  void close(WireReader request) {
+    String sql =
+        texts.remove(request.next(CloseSql.SQL_ID_FIELD_NUMBER) ? (int) request.number() : 0);
     if (sql != null) {
-      bytes -= Utf8.encodedLength(sql);
+      bytes -= sql.length();
     }
   }
 
-  String resolve(Stmt stmt) {
-    return resolve(stmt.hasSql(), stmt.getSql(), stmt.hasSqlId(), stmt.getSqlId());
-  }
-
-  String resolve(SqlText text) {
-    return resolve(text.hasSql(), text.getSql(), text.hasSqlId(), text.getSqlId());
-  }
-
-  private String resolve(boolean hasSql, String sql, boolean hasId, int id) {
-    if (hasSql == hasId) {
-      throw PROTOCOL_ERROR.because("exactly one of sql and sql_id must be given");
-    }
-    String text = hasSql ? sql : texts.get(id);
+  String get(int id) {
+    String text = texts.get(id);
     if (text == null) {
       throw PROTOCOL_ERROR.because("SQL text " + id + " is not stored");
     }

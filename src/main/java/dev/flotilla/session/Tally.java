@@ -61,7 +61,9 @@ final class Tally {
   }
 
   void add(Effect effect) {
-    total = total.plus(effect);
+    if (!effect.equals(Effect.NONE)) {
+      total = total.plus(effect);
+    }
   }
 
   /** Follows a statement that succeeded. */
@@ -86,7 +88,9 @@ final class Tally {
 
   void reset() {
     total = Effect.NONE;
-    savepoints.clear();
+    if (!savepoints.isEmpty()) {
+      savepoints.clear();
+    }
     witnessed = false;
   }
 }

@@ -2,29 +2,71 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
 
+import dev.flotilla.runtime.Buffer;
 import java.util.function.LongSupplier;
 
 /** What one pipeline may do and for how long, and what it has used. */
 final class Terms {
-  private final boolean readOnly;
-  private final long deadlineNanos;
+  /** Reading this many pages takes about as long as SQLite runs between its own checks. */
+  private static final int PAGES_PER_CHECK = 8;
+
   private final long requestMillis;
   private final LongSupplier nanoClock;
   private final Backing backing;
   private final Answer answer;
   private final Allowance.Debt committedPages;
-  private volatile boolean interrupted;
+  private boolean readOnly;
+  private boolean brief;
   private boolean upkeep;
+  private long deadlineNanos;
+  private long checkedNanos;
+  private int pagesRead;
+  private volatile boolean interrupted;
   private long rowsRead;
 
-  Terms(boolean readOnly, long deadlineNanos, Sessions.Shared shared, Backing backing) {
+  Terms(Sessions.Shared shared, Backing backing) {
     this.backing = backing;
-    this.readOnly = readOnly;
-    this.deadlineNanos = deadlineNanos;
     this.requestMillis = shared.limits().requestMillis();
     this.nanoClock = shared.nanoClock();
-    this.answer = new Answer(shared.limits().answerBytes(), shared.answers(), this::awaitRation);
+    this.answer = new Answer(shared.limits().answerBytes(), shared.answers(), this);
     this.committedPages = new Allowance.Debt(shared.stagedPages());
+  }
+
+  void start(Buffer out, boolean onlyReads, long deadline) {
+    readOnly = onlyReads;
+    deadlineNanos = deadline;
+    pagesRead = 0;
+    rowsRead = 0;
+    if (interrupted) {
+      interrupted = false;
+    }
+    answer.start(out);
+    committedPages.open();
+  }
+
+  /** For any thread. */
+  void release() {
+    answer.release();
+    committedPages.close();
+  }
+
+  void setBrief(boolean briefTurn) {
+    brief = briefTurn;
+  }
+
+  boolean isBrief() {
+    return brief;
+  }
+
+  /** Call it before anything that could sleep, or run for long with no check. */
+  void beforeLongWork() {
+    if (brief) {
+      throw NeedsWorker.INSTANCE;
+    }
+  }
+
+  long account() {
+    return backing.account();
   }
 
   boolean isReadOnly() {
@@ -62,10 +104,32 @@ final class Terms {
     return nowNanos() - deadlineNanos >= 0;
   }
 
-  /** Throws if the pipeline has to stop. */
-  void check() {
+  /** Throws if the pipeline has to stop. It may also wait, to give others the core. */
+  void checkProgress() {
+    backing.onProgress();
+    check(nowNanos());
+  }
+
+  void checkBeforeStatement() {
+    backing.onProgress();
+    checkedNanos = nowNanos();
+    check(checkedNanos);
+  }
+
+  /** When the current statement started, or last went on after a wait. */
+  long checkedNanos() {
+    return checkedNanos;
+  }
+
+  void checkBeforeRead() {
+    if (++pagesRead % PAGES_PER_CHECK == 0) {
+      checkProgress();
+    }
+  }
+
+  private void check(long nanos) {
     checkInterrupt();
-    if (isOutOfTime()) {
+    if (nanos - deadlineNanos >= 0) {
       throw SQLITE_INTERRUPT.because(
           "interrupted: out of time; the limit on a request's running time is %d ms"
               .formatted(requestMillis));
@@ -78,7 +142,7 @@ final class Terms {
     }
   }
 
-  private void awaitRation(long answerBytes) {
+  void awaitRation(long answerBytes) {
     while (!backing.takeRation(answerBytes)) {
       if (isOutOfTime()) {
         throw SQLITE_INTERRUPT.because(

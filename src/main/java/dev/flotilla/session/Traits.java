@@ -46,7 +46,6 @@ final class Traits {
   private boolean readsTable;
   private boolean writesMain;
   private boolean writesTemporary;
-  private boolean writesStatistics;
   private boolean mayInsert;
   private boolean mayUpdate;
   private boolean namesNewTable;
@@ -54,6 +53,15 @@ final class Traits {
   private boolean mayIncludeRtreeSetup;
   private boolean hasDeferredSetting;
   private @Nullable String substitute;
+  private boolean usesVirtualTable;
+
+  void useVirtualTable() {
+    usesVirtualTable = true;
+  }
+
+  boolean usesVirtualTable() {
+    return usesVirtualTable;
+  }
 
   void observe(Action action, String subject, String detail, String schema) {
     switch (action) {
@@ -102,7 +110,6 @@ final class Traits {
     // An update of a virtual table, or of a view, can insert too.
     mayInsert |= write == Kind.INSERT || kind == Kind.UPDATE;
     mayUpdate |= write == Kind.UPDATE;
-    writesStatistics |= table.startsWith("sqlite_stat");
     writesMain |= schema.equals("main");
     writesTemporary |= schema.equals("temp");
     mayIncludeRtreeSetup |= write == Kind.INSERT && table.endsWith("_node");
@@ -156,10 +163,6 @@ final class Traits {
     return (kind == Kind.DELETE || kind == Kind.DROP)
         ? (mayInsert || mayUpdate)
         : (!kind.controlsTransaction() && !writesOnlyTemporaryTables());
-  }
-
-  boolean writesStatistics() {
-    return writesStatistics;
   }
 
   boolean writesOnlyTemporaryTables() {

@@ -15,7 +15,7 @@ public enum Action {
   INSERT(18),
   UPDATE(23),
   DELETE(9),
-  /** A column of a table. It comes with no details, as there are so many. */
+  /** A column of a table. It comes with the table alone, as there are so many. */
   READ(20),
   PRAGMA(19),
   TRANSACTION(22),

@@ -54,8 +54,14 @@ public final class Connection implements AutoCloseable {
   private static final int MAX_PATTERN_BYTES = 1024;
 
   private static final int INSTRUCTIONS_PER_CHECK = 1000;
+  private static final int BRIEF_INSTRUCTIONS_PER_CHECK = 200;
   private static final int ALLOCATIONS_PER_CHECK = 256;
-  private static final int LARGE_ALLOCATION_BYTES = 64 << 10;
+
+  /** A block of many times this counts as that many allocations. */
+  private static final int ALLOCATION_BYTES = 256;
+
+  private static final int PREPARE_PERSISTENT = 1;
+  private static final String LONG_PATTERN = "LIKE or GLOB pattern too complex";
 
   private static final long DATABASE_NAME = Memory.constant(Vfs.DATABASE_NAME);
   private static final long TEMP = Memory.constant("temp");
@@ -84,11 +90,12 @@ public final class Connection implements AutoCloseable {
   private long handle;
   private @Nullable Throwable callbackFailure;
   private @Nullable RuntimeException denial;
-  private int allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
+  private long allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
   private long forgottenChanges;
   private History inherited = History.NONE;
   private long inheritedChanges;
   private long netRowsAdded;
+  private boolean brief;
   private volatile boolean refusesPatterns;
 
   private Connection(Api api, Supervisor supervisor) {
@@ -174,13 +181,41 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /**
+   * A brief connection reports progress more often, and asks {@link Supervisor#beforeLongWork} in
+   * place of any LIKE or GLOB, which must refuse.
+   */
+  public void setBrief(boolean wanted) {
+    if (brief != wanted) {
+      brief = wanted;
+      int instructions = wanted ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK;
+      api.progressHandler.call(handle, instructions, Hooks.PROGRESS, NULL);
+      synchronized (this) {
+        setLimit(Limit.PATTERN_BYTES, wanted || refusesPatterns ? 0 : MAX_PATTERN_BYTES);
+      }
+    }
+  }
+
   /** Compiles the script's next statement. Null if only space and comments were left. */
   public @Nullable Statement prepareNext(Script script) {
+    return prepareNext(script, /* keep= */ false);
+  }
+
+  /** A statement to {@code keep} for long is slower to compile, and leaves the lookaside alone. */
+  public @Nullable Statement prepareNext(Script script, boolean keep) {
     long result = enter().scratch.address();
     long tail = result + Memory.WORD_BYTES;
-    check(api.prepare.call(handle, script.beginStatement(), -1, 0, result, tail));
+    check(
+        api.prepare.call(
+            handle, script.beginStatement(), -1, keep ? PREPARE_PERSISTENT : 0, result, tail));
     script.endStatement(Memory.getLong(tail));
     long statement = Memory.getLong(result);
+    if (hasFailedCallback()) {
+      // SQLite carried on regardless, as it does when it cannot load a schema's statistics.
+      SqliteException failure = error(ResultCode.INTERRUPT);
+      api.finalizeStatement.call(statement);
+      throw failure;
+    }
     return statement == NULL ? null : new Statement(this, statement);
   }
 
@@ -313,7 +348,9 @@ public final class Connection implements AutoCloseable {
   /** Must come before any call in which SQLite may allocate, free or touch a file. */
   CallingThread enter() {
     CallingThread thread = CallingThread.current();
-    thread.connection = this;
+    if (!equals(thread.connection)) {
+      thread.connection = this;
+    }
     callbackFailure = null;
     denial = null;
     return thread;
@@ -326,15 +363,17 @@ public final class Connection implements AutoCloseable {
   }
 
   SqliteException error(int code) {
-    if (refusesPatterns) {
-      try {
+    String message = Memory.getString(api.errmsg.call(handle));
+    try {
+      if (refusesPatterns) {
         supervisor.checkProgress();
-      } catch (RuntimeException realReason) {
-        callbackFailed(realReason);
+      } else if (brief && message.contains(LONG_PATTERN)) {
+        supervisor.beforeLongWork();
       }
+    } catch (RuntimeException realReason) {
+      callbackFailed(realReason);
     }
-    Throwable cause = callbackFailure != null ? callbackFailure : denial;
-    return new SqliteException(code, Memory.getString(api.errmsg.call(handle)), cause);
+    return new SqliteException(code, message, callbackFailure != null ? callbackFailure : denial);
   }
 
   boolean hasFailedCallback() {
@@ -359,7 +398,8 @@ public final class Connection implements AutoCloseable {
    * bound its recursion through views and triggers. But in all of these it allocates.
    */
   void beforeAllocating(long bytes) {
-    if (--allocationsUntilCheck <= 0 || bytes >= LARGE_ALLOCATION_BYTES) {
+    allocationsUntilCheck -= 1 + Math.max(bytes, 0) / ALLOCATION_BYTES;
+    if (allocationsUntilCheck <= 0) {
       allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
       if (CallingThread.current().isTooDeep()) {
         allocationsUntilCheck = 0;

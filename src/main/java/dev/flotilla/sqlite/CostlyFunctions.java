@@ -38,7 +38,7 @@ final class CostlyFunctions {
   private static final long FAILED = Memory.constant("the function failed");
   private static final int DETERMINISTIC = 0x800;
   private static final int RESULT_SUBTYPE = 0x1000000;
-  private static final long SMALL_PRODUCT = 1 << 16;
+  private static final long SMALL_PRODUCT = 1 << 14;
 
   private final Connection owner;
   private final Api api;
@@ -98,6 +98,7 @@ final class CostlyFunctions {
           null);
     }
     if (product > SMALL_PRODUCT) {
+      owner.supervisor().beforeLongWork();
       owner.supervisor().checkProgress();
     }
   }

@@ -24,9 +24,10 @@ final class Hooks {
     Supervisor supervisor = connection.supervisor();
     Action action = Action.of(code);
     try {
+      // A statement reads many columns, and only their table matters.
       boolean wanted =
           action == Action.READ
-              ? supervisor.authorize(action, "", "", "")
+              ? supervisor.authorize(action, Memory.getString(subject), "", "")
               : supervisor.authorize(
                   action,
                   Memory.getString(subject),

@@ -16,7 +16,7 @@ final class Memory {
   /** The destructor that tells SQLite to make its own copy of a value. */
   static final long TRANSIENT = -1;
 
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private Memory() {}
 
@@ -40,6 +40,14 @@ final class Memory {
     byte[] bytes = new byte[length];
     MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, 0, length);
     return bytes;
+  }
+
+  static void getBytes(long address, byte[] into, int at, int length) {
+    MemorySegment.copy(ALL, JAVA_BYTE, address, into, at, length);
+  }
+
+  static void putBytes(long address, byte[] bytes, int from, int until) {
+    MemorySegment.copy(bytes, from, ALL, JAVA_BYTE, address, until - from);
   }
 
   static @Nullable String getStringOrNull(long address) {

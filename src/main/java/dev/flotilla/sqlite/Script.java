@@ -33,8 +33,12 @@ public final class Script implements AutoCloseable {
 
   public static Script of(String sql) {
     byte[] utf8 = sql.getBytes(StandardCharsets.UTF_8);
-    Script script = new Script(utf8.length);
-    script.text().copyFrom(MemorySegment.ofArray(utf8));
+    return of(utf8, 0, utf8.length);
+  }
+
+  public static Script of(byte[] utf8, int from, int until) {
+    Script script = new Script(until - from);
+    Memory.putBytes(script.start, utf8, from, until);
     return script;
   }
 

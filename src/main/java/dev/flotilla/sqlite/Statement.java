@@ -27,13 +27,19 @@ public final class Statement implements AutoCloseable {
   }
 
   private static final Type[] TYPES = Type.values();
+
+  /** It has no name in SQLite, where it takes the steps of each loop that is not a full scan. */
+  private static final int STATUS_OTHER_STEP = 0;
+
   private static final int STATUS_FULLSCAN_STEP = 1;
+  private static final int STATUS_SORT = 2;
   private static final int STATUS_REPREPARE = 5;
   private static final int STATUS_MEMUSED = 99;
 
   private final Connection connection;
   private final Api api;
   private long handle;
+  private long selected;
 
   Statement(Connection connection, long handle) {
     this.connection = connection;
@@ -78,29 +84,27 @@ public final class Statement implements AutoCloseable {
   }
 
   public void bindText(int parameter, ByteBuffer utf8) {
-    bindBytes(api.bindText, parameter, MemorySegment.ofBuffer(utf8));
+    byte[] bytes = new byte[utf8.remaining()];
+    utf8.duplicate().get(bytes);
+    bindText(parameter, bytes, 0, bytes.length);
   }
 
-  public void bindBlob(int parameter, ByteBuffer bytes) {
-    bindBytes(api.bindBlob, parameter, MemorySegment.ofBuffer(bytes));
+  public void bindText(int parameter, byte[] utf8, int from, int until) {
+    bindBytes(api.bindText, parameter, utf8, from, until);
   }
 
-  private void bindBytes(NativeFunction bind, int parameter, MemorySegment bytes) {
+  public void bindBlob(int parameter, byte[] bytes, int from, int until) {
+    bindBytes(api.bindBlob, parameter, bytes, from, until);
+  }
+
+  private void bindBytes(NativeFunction bind, int parameter, byte[] bytes, int from, int until) {
     MemorySegment scratch = connection.enter().scratch;
-    if (bytes.byteSize() <= scratch.byteSize()) {
-      bindThrough(scratch, bind, parameter, bytes);
-      return;
+    int length = until - from;
+    try (Arena arena = length <= scratch.byteSize() ? null : Arena.ofConfined()) {
+      long address = (arena == null ? scratch : arena.allocate(length)).address();
+      Memory.putBytes(address, bytes, from, until);
+      connection.check(bind.call(handle, parameter, address, length, Memory.TRANSIENT, 0));
     }
-    try (Arena arena = Arena.ofConfined()) {
-      bindThrough(arena.allocate(bytes.byteSize()), bind, parameter, bytes);
-    }
-  }
-
-  private void bindThrough(
-      MemorySegment buffer, NativeFunction bind, int parameter, MemorySegment bytes) {
-    buffer.copyFrom(bytes);
-    connection.check(
-        bind.call(handle, parameter, buffer.address(), bytes.byteSize(), Memory.TRANSIENT, 0));
   }
 
   public Step step() {
@@ -169,16 +173,44 @@ public final class Statement implements AutoCloseable {
   }
 
   private byte[] getBytes(NativeFunction accessor, int column) {
-    long address = accessor.call(handle, column);
-    if (address == NULL && (int) api.errcode.call(connection.handle()) == ResultCode.NOMEM) {
-      throw connection.error(ResultCode.NOMEM);
-    }
-    return Memory.getBytes(address, (int) api.columnBytes.call(handle, column));
+    int length = select(accessor, column);
+    return Memory.getBytes(selected, length);
   }
 
-  /** The steps taken through full scans since this was last asked. */
-  public long takeScanSteps() {
-    return Integer.toUnsignedLong((int) api.stmtStatus.call(handle, STATUS_FULLSCAN_STEP, 1));
+  /** Gives the length of a text, which {@link #copySelected} can then copy. */
+  public int selectText(int column) {
+    return select(api.columnText, column);
+  }
+
+  public int selectBlob(int column) {
+    return select(api.columnBlob, column);
+  }
+
+  public void copySelected(byte[] into, int at, int length) {
+    Memory.getBytes(selected, into, at, length);
+  }
+
+  private int select(NativeFunction accessor, int column) {
+    selected = accessor.call(handle, column);
+    if (selected == NULL && (int) api.errcode.call(connection.handle()) == ResultCode.NOMEM) {
+      throw connection.error(ResultCode.NOMEM);
+    }
+    return (int) api.columnBytes.call(handle, column);
+  }
+
+  /**
+   * About how many rows its loops have visited since this was last asked. SQLite counts their
+   * steps, and so misses the first row of each. A sorted row is visited again, and is counted once.
+   */
+  public long takeRowsVisited() {
+    long scanned = takeCount(STATUS_FULLSCAN_STEP);
+    long steps = scanned + takeCount(STATUS_OTHER_STEP);
+    long sorts = takeCount(STATUS_SORT);
+    return steps == 0 ? 0 : 1 + Math.max(scanned, steps / (1 + sorts));
+  }
+
+  private long takeCount(int counter) {
+    return Integer.toUnsignedLong((int) api.stmtStatus.call(handle, counter, 1));
   }
 
   /** How often SQLite has compiled the statement again, which may change its columns. */

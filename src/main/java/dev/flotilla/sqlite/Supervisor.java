@@ -31,6 +31,9 @@ public interface Supervisor {
   /** Called every so often while a statement compiles or runs. */
   void checkProgress();
 
+  /** What SQLite does next may take long, with no call of {@link #checkProgress} in it. */
+  default void beforeLongWork() {}
+
   /** SQLite is about to take this much more memory. */
   void checkAllocation(long bytes);
 

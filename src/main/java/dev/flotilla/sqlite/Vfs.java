@@ -11,7 +11,6 @@ import static dev.flotilla.sqlite.ResultCode.OK;
 
 import dev.flotilla.sqlite.VfsFile.Access;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /**
@@ -117,12 +116,11 @@ final class Vfs {
   }
 
   static int read(long file, long buffer, int bytes, long offset) throws IOException {
-    MemorySegment into = Memory.slice(buffer, bytes);
-    int filled = resolve(file).read(into, offset);
+    int filled = resolve(file).read(Memory.ALL, buffer, bytes, offset);
     if (filled == bytes) {
       return OK;
     }
-    into.asSlice(filled).fill((byte) 0);
+    Memory.slice(buffer + filled, bytes - filled).fill((byte) 0);
     return IOERR_SHORT_READ;
   }
 

@@ -18,6 +18,11 @@ public interface VfsFile extends Closeable {
   /** Fills as much of {@code into} as the file has, and returns how many bytes that was. */
   int read(MemorySegment into, long offset) throws IOException;
 
+  /** The same for a part of {@code memory}, which a file may do without making a slice. */
+  default int read(MemorySegment memory, long at, int bytes, long offset) throws IOException {
+    return read(memory.asSlice(at, bytes), offset);
+  }
+
   void write(MemorySegment from, long offset) throws IOException;
 
   void truncate(long bytes) throws IOException;

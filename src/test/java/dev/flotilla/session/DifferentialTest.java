@@ -78,7 +78,7 @@ class DifferentialTest extends SessionFixture {
   private final class Pair {
     Client client = connect();
     Connection reference = openReference();
-    Session.Run waiting;
+    Run waiting;
     PreparedStatement twin;
     String sql;
 
@@ -86,10 +86,7 @@ class DifferentialTest extends SessionFixture {
 
     void startNewStream() throws SQLException {
       waiting = null;
-      if (!client.session.recycle()) {
-        client.session.close();
-        client = connect();
-      }
+      client.session.reset();
       reference.close();
       reference = openReference();
     }

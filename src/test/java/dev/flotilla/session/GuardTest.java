@@ -52,7 +52,7 @@ class GuardTest extends SessionFixture {
         NUMBERS.formatted(3000) + "INSERT INTO t SELECT zeroblob(2000) FROM n",
         "ROLLBACK");
     assertThat(database.isIdle()).isTrue();
-    assertThat(client.session.recycle()).isTrue();
+    assertThat(client.session.pack()).isNotNull();
     assertThat(
             client.query("SELECT * FROM pragma_page_size, pragma_encoding, pragma_integrity_check"))
         .isEqualTo("4096|UTF-8|ok");

@@ -25,7 +25,7 @@ class IndexUpgradeTest extends SessionFixture {
     Backing backing = database.newBacking();
     backing.beginRead();
     backing.beginWrite();
-    backing.commit(pages, pages.size(), 0);
+    backing.commit(pages, pages.size(), 0, /* schemaChanged= */ true);
     backing.endWrite();
     backing.endRead();
     database.commits.clear();
@@ -59,7 +59,7 @@ class IndexUpgradeTest extends SessionFixture {
     Backing other = database.newBacking();
     other.beginRead();
     other.beginWrite();
-    Session.Run run = connect().start(Requests.execute(BY_EXPRESSION));
+    Run run = connect().start(Requests.execute(BY_EXPRESSION));
     assertThat(run.advance()).isFalse();
 
     other.endWrite();

@@ -75,7 +75,7 @@ class LimitsTest extends SessionFixture {
   @Test
   void checkThatRunsOutOfTimeFailsAndReportsNoDamage() {
     Client client = connect("CREATE TABLE t (a); CREATE TABLE found (a);" + fill(5));
-    nanosPerClockReading = REQUEST_NANOS / 500;
+    nanosPerClockReading = REQUEST_NANOS / 60;
     for (String check :
         List.of("PRAGMA quick_check", "INSERT INTO found SELECT * FROM pragma_quick_check")) {
       assertThat(client.error(check)).startsWith("SQLITE_INTERRUPT").contains("out of time");
@@ -87,7 +87,7 @@ class LimitsTest extends SessionFixture {
   void answerLimitCoversTheWholePipeline() {
     limits = SMALL;
     String half = "SELECT zeroblob(600000)";
-    Session.Run run = connect().start(execute(half), execute(half), execute("SELECT 1"));
+    Run run = connect().start(execute(half), execute(half), execute("SELECT 1"));
     run.advance();
     assertThat(run.results())
         .extracting(result -> result.getError().getCode())
@@ -101,7 +101,7 @@ class LimitsTest extends SessionFixture {
     Arrays.fill(failing, execute("SELECT " + "x".repeat(4000)));
     long heldChars = 0;
     for (int stream = 0; stream < 20; stream++) {
-      Session.Run run = connect().start(failing);
+      Run run = connect().start(failing);
       run.advance();
       heldChars += run.results().stream().mapToInt(it -> it.getError().getMessage().length()).sum();
     }
@@ -121,31 +121,33 @@ class LimitsTest extends SessionFixture {
   }
 
   @Test
-  void stagedPagesAreBoundedOverTheNode() {
+  void accountThatHasTakenTheNodesStagedPagesIsTheOneThatFails() {
     limits = SMALL;
     Client first = connect("CREATE TABLE t (a); BEGIN;" + fill(9));
     database = new MemoryDatabase();
-    connect("CREATE TABLE t (a); BEGIN;" + fill(9));
+    Client second = connect("CREATE TABLE t (a)");
+    assertThat(second.error(fill(7))).contains("shared limit");
+    second.run("INSERT INTO t VALUES ('a modest write still works')");
+
     database = new MemoryDatabase();
-    Client third = connect("CREATE TABLE t (a)");
-    assertThat(third.error(fill(7))).contains("shared limit");
-    third.run("INSERT INTO t VALUES ('a modest write still works')");
+    database.account = 2;
+    Client neighbour = connect("CREATE TABLE t (a)");
+    neighbour.run(fill(3));
+    assertThat(neighbour.error(fill(7))).contains("shared limit");
     first.run("ROLLBACK");
-    third.run(fill(7));
+    second.run(fill(7));
   }
 
   @Test
   void committedPagesCountAgainstTheNodeUntilTheirRunIsReleased() {
     limits = SMALL;
-    Session.Run unreplicated = connect("CREATE TABLE t (a)").start(execute(fill(7)));
+    Run unreplicated = connect("CREATE TABLE t (a)").start(execute(fill(7)));
     unreplicated.advance();
     database = new MemoryDatabase();
-    connect("CREATE TABLE t (a)").run("BEGIN", fill(7));
-    database = new MemoryDatabase();
-    Client third = connect("CREATE TABLE t (a)");
-    assertThat(third.error(fill(7))).contains("shared limit");
+    Client second = connect("CREATE TABLE t (a)");
+    assertThat(second.error(fill(7))).contains("shared limit");
     unreplicated.release();
-    third.run(fill(7));
+    second.run(fill(7));
   }
 
   @Test
@@ -208,7 +210,7 @@ class LimitsTest extends SessionFixture {
 
   @Test
   void interruptStopsARunFromAnotherThread() throws Exception {
-    Session.Run run =
+    Run run =
         connect()
             .start(
                 execute(NUMBERS.formatted(Long.MAX_VALUE) + "SELECT max(i) FROM n"),

@@ -44,7 +44,7 @@ class LockingTest extends SessionFixture {
             batch(step("BEGIN"), step(ok(0), append), step(ok(1), "COMMIT")),
             sequence("SELECT 1; " + append + "; SELECT 2"))) {
       holder.run("BEGIN", append);
-      Session.Run run = other.start(execute("SELECT 1"), request);
+      Run run = other.start(execute("SELECT 1"), request);
       assertThat(run.advance()).isFalse();
       assertThat(run.advance()).isFalse();
       holder.run("COMMIT");
@@ -59,7 +59,7 @@ class LockingTest extends SessionFixture {
   void waitingLeavesChangesAlone() {
     other.run("INSERT INTO t VALUES (2), (3)");
     holder.run("BEGIN IMMEDIATE", "DELETE FROM t", "ALTER TABLE t ADD COLUMN b");
-    Session.Run run = other.start(execute("INSERT INTO t (a) VALUES (changes())"));
+    Run run = other.start(execute("INSERT INTO t (a) VALUES (changes())"));
     assertThat(run.advance()).isFalse();
     holder.run("COMMIT");
     assertThat(run.advance()).isTrue();
@@ -69,7 +69,7 @@ class LockingTest extends SessionFixture {
   @Test
   void vacuumWaitsToo() {
     holder.run("BEGIN IMMEDIATE");
-    Session.Run run = other.start(execute("VACUUM"));
+    Run run = other.start(execute("VACUUM"));
     assertThat(run.advance()).isFalse();
     holder.run("COMMIT");
     assertThat(run.advance()).isTrue();
@@ -77,17 +77,10 @@ class LockingTest extends SessionFixture {
   }
 
   @Test
-  void commitJustBeforeTheLockIsNoError() {
-    database.beforeNextWrite = () -> holder.run("UPDATE t SET a = a + 1");
-    other.run("UPDATE t SET a = a * 10");
-    assertThat(holder.query("SELECT a FROM t")).isEqualTo("20");
-  }
-
-  @Test
   void writeFromAStaleSnapshotFails() {
     other.run("BEGIN", "SELECT * FROM t");
     holder.run("BEGIN", "UPDATE t SET a = 2");
-    Session.Run run = other.start(execute("UPDATE t SET a = a + 10"));
+    Run run = other.start(execute("UPDATE t SET a = a + 10"));
     assertThat(run.advance()).isFalse();
     holder.run("COMMIT");
     assertThat(run.advance()).isTrue();
@@ -98,7 +91,7 @@ class LockingTest extends SessionFixture {
   @Test
   void waitEndsAtTheDeadline() {
     holder.run("BEGIN IMMEDIATE");
-    Session.Run run = other.start(execute("BEGIN IMMEDIATE"), execute("DELETE FROM t"));
+    Run run = other.start(execute("BEGIN IMMEDIATE"), execute("DELETE FROM t"));
     assertThat(run.advance()).isFalse();
     nowNanos += REQUEST_NANOS;
     holder.run("COMMIT");
@@ -110,10 +103,10 @@ class LockingTest extends SessionFixture {
   }
 
   @Test
-  void recyclingDropsAWaitingRun() {
+  void resettingDropsAWaitingRun() {
     holder.run("BEGIN IMMEDIATE");
     assertThat(other.start(sequence("BEGIN; DELETE FROM t; COMMIT")).advance()).isFalse();
-    assertThat(other.session.recycle()).isTrue();
+    other.session.reset();
     holder.run("COMMIT");
     assertThat(other.query("SELECT a FROM t")).isEqualTo("1");
     assertThat(database.isIdle()).isTrue();

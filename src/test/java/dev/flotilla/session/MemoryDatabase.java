@@ -1,16 +1,19 @@
 package dev.flotilla.session;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 
 /** A database on the heap. Its backings check that they are called in a legal order. */
 final class MemoryDatabase {
+  private static final AtomicLong IDS = new AtomicLong();
+
   /** The rows written by each commit so far. */
   final List<Long> commits = new ArrayList<>();
 
@@ -19,11 +22,14 @@ final class MemoryDatabase {
   long sizeLimitBytes = Long.MAX_VALUE;
   boolean unreadable;
 
-  /** Runs once, just before the next request for the write lock. */
-  Runnable beforeNextWrite;
+  /** These may throw, as a brief turn's backing does. */
+  Runnable beforeRead = () -> {};
+
+  Runnable beforeProgress = () -> {};
 
   private List<byte[]> head = List.of();
-  private long headVersion;
+  private long headId = IDS.incrementAndGet();
+  private SchemaMemo headSchema = new SchemaMemo();
   boolean rationed;
   long account;
   private Backing writer;
@@ -41,29 +47,54 @@ final class MemoryDatabase {
     return writer == null && readers == 0;
   }
 
-  Backing newBacking() {
-    return new View();
+  View newBacking() {
+    View view = new View();
+    view.turnTo(this);
+    return view;
   }
 
-  private final class View implements Backing {
+  static final class View implements Backing {
+    private MemoryDatabase database;
+
+    void turnTo(MemoryDatabase other) {
+      database = other;
+    }
+
     @Override
     public boolean takeRation(long answerBytes) {
-      return !rationed;
+      return !database.rationed;
     }
 
     private List<byte[]> snapshot;
-    private long version;
+    private long contentId;
+    private SchemaMemo schema;
 
     @Override
     public void beginRead() {
-      readers += snapshot == null ? 1 : 0;
-      snapshot = head;
-      version = headVersion;
+      database.readers += snapshot == null ? 1 : 0;
+      snapshot = database.head;
+      contentId = database.headId;
+      schema = database.headSchema;
     }
 
     @Override
-    public long version() {
-      return version;
+    public long contentId() {
+      return contentId;
+    }
+
+    @Override
+    public SchemaMemo schema() {
+      return schema;
+    }
+
+    @Override
+    public void onProgress() {
+      database.beforeProgress.run();
+    }
+
+    @Override
+    public byte[] header() {
+      return snapshot.getFirst();
     }
 
     @Override
@@ -72,82 +103,80 @@ final class MemoryDatabase {
     }
 
     @Override
-    public void read(int page, MemorySegment into) {
-      if (unreadable && page > 1) {
+    public void read(int page, MemorySegment memory, long offset) {
+      database.beforeRead.run();
+      if (database.unreadable && page > 1) {
         throw new IllegalStateException("page " + page + " is damaged on purpose");
       }
-      into.copyFrom(MemorySegment.ofArray(snapshot.get(page - 1)));
+      MemorySegment.copy(snapshot.get(page - 1), 0, memory, JAVA_BYTE, offset, PAGE_BYTES);
     }
 
     @Override
     public void endRead() {
-      if (snapshot == null || writer == this) {
+      if (snapshot == null || database.writer == this) {
         throw new AssertionError("endRead with no snapshot, or before endWrite");
       }
-      readers--;
+      database.readers--;
       snapshot = null;
     }
 
     @Override
     public Lock beginWrite() {
-      if (beforeNextWrite != null) {
-        Runnable task = beforeNextWrite;
-        beforeNextWrite = null;
-        // Another connection runs only on another thread while this one is inside SQLite.
-        CompletableFuture.runAsync(task).join();
-      }
-      if (snapshot != head) {
+      if (snapshot != database.head) {
         return Lock.STALE;
       }
-      if (writer != null) {
+      if (database.writer != null) {
         return Lock.BUSY;
       }
-      writer = this;
+      database.writer = this;
       return Lock.GRANTED;
     }
 
     @Override
-    public void commit(SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten) {
-      checkState(writer == this);
-      List<byte[]> next = new ArrayList<>(head.subList(0, Math.min(pageCount, head.size())));
+    public void commit(
+        SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten, boolean schemaChanged) {
+      checkState(database.writer == this);
+      List<byte[]> next =
+          new ArrayList<>(database.head.subList(0, Math.min(pageCount, database.head.size())));
       while (next.size() < pageCount) {
         next.add(new byte[PAGE_BYTES]);
       }
       pages.forEach((number, page) -> next.set(number - 1, page));
       if (!pages.isEmpty()) {
-        head = next;
-        snapshot = next;
-        version = ++headVersion;
+        database.head = next;
+        database.headId = IDS.incrementAndGet();
+        database.headSchema = schemaChanged ? new SchemaMemo() : database.headSchema;
+        beginRead();
       }
-      commits.add(rowsWritten);
+      database.commits.add(rowsWritten);
     }
 
     @Override
     public void endWrite() {
-      checkState(writer == this);
-      writer = null;
+      checkState(database.writer == this);
+      database.writer = null;
     }
 
     @Override
     public long account() {
-      return account;
+      return database.account;
     }
 
     @Override
     public Restriction restriction() {
-      return overLimit
+      return database.overLimit
           ? new Restriction(Restriction.Kind.NO_GROWTH, "the account is over its storage limit")
           : null;
     }
 
     @Override
     public boolean areWritesBlocked() {
-      return writesBlocked;
+      return database.writesBlocked;
     }
 
     @Override
     public long sizeLimitBytes() {
-      return sizeLimitBytes;
+      return database.sizeLimitBytes;
     }
   }
 }

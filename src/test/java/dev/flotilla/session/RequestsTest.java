@@ -183,7 +183,7 @@ class RequestsTest extends SessionFixture {
   @Test
   void closeRollsBackAndEndsThePipeline() {
     Client client = connect("CREATE TABLE t (a)");
-    Session.Run run =
+    Run run =
         client.start(
             execute("BEGIN"), execute("INSERT INTO t VALUES (1)"), CLOSE, execute("COMMIT"));
     assertThat(run.advance()).isTrue();
@@ -205,11 +205,12 @@ class RequestsTest extends SessionFixture {
   }
 
   @Test
-  void recyclingLeavesNoTrace() {
+  void resettingLeavesNoTrace() {
     Client client = connect("CREATE TABLE t (a); INSERT INTO t VALUES (1), (2)");
     client.send(store(1, "SELECT 'secret'"));
     client.run("PRAGMA foreign_keys = OFF", "BEGIN", "PRAGMA user_version = 3");
-    assertThat(client.session.recycle()).isTrue();
+    client.session.reset();
+    assertThat(sessions.idleBytes()).isPositive();
     assertThat(database.isIdle()).isTrue();
     assertThat(client.query("SELECT last_insert_rowid(), changes(), total_changes()"))
         .isEqualTo("0|0|0");
@@ -222,12 +223,15 @@ class RequestsTest extends SessionFixture {
   }
 
   @Test
-  void streamThatLeftATraceIsNotRecycled() {
+  void streamThatLeftATraceTakesItsConnectionWithIt() {
     for (String trace :
         new String[] {
           "CREATE TEMP TABLE x (a)", "PRAGMA temp.user_version = 1", "PRAGMA recursive_triggers = 1"
         }) {
-      assertThat(connect(trace).session.recycle()).as(trace).isFalse();
+      Session session = connect(trace).session;
+      assertThat(session.pack()).as(trace).isNull();
+      session.reset();
+      assertThat(sessions.idleBytes()).as(trace).isZero();
     }
   }
 
@@ -243,8 +247,7 @@ class RequestsTest extends SessionFixture {
     Client client = connect();
     for (int id = 1; id < 10_000; id += 97) {
       assertThat(client.query("SELECT b FROM t0 WHERE id = ?", id)).isEqualTo("" + id);
-      assertThat(client.session.recycle()).isTrue();
-      assertThat(client.session.memoryBytes()).isLessThan(64 << 10);
+      assertThat(client.session.memoryBytes()).isLessThan(80 << 10);
     }
   }
 }

@@ -28,7 +28,7 @@ abstract class SessionFixture {
   long nanosPerClockReading;
 
   private final List<Client> clients = new ArrayList<>();
-  private Sessions sessions;
+  Sessions sessions;
 
   Client connect() {
     if (sessions == null) {
@@ -53,6 +53,10 @@ abstract class SessionFixture {
       client.session.close();
       assertThat(client.session.memoryBytes()).isEqualTo(1024);
     }
+    if (sessions != null) {
+      sessions.closeIdle();
+      assertThat(sessions.idleBytes()).isZero();
+    }
     assertThat(database.isIdle()).isTrue();
     assertThat(tempDir).isEmptyDirectory();
   }
@@ -62,12 +66,12 @@ abstract class SessionFixture {
     final Session session = sessions.open(backing);
     boolean readOnly;
 
-    Session.Run start(StreamRequest... requests) {
-      return session.start(List.of(requests), readOnly, nowNanos + REQUEST_NANOS);
+    Run start(StreamRequest... requests) {
+      return new Run(session, readOnly, nowNanos + REQUEST_NANOS, requests);
     }
 
     StreamResult send(StreamRequest request) {
-      Session.Run run = start(request);
+      Run run = start(request);
       assertThat(run.advance()).as("finished without waiting").isTrue();
       run.release();
       return run.results().getFirst();

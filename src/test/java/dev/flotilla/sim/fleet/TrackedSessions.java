@@ -1,12 +1,11 @@
 package dev.flotilla.sim.fleet;
 
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.session.Backing;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
-import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.move.StreamState;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -22,11 +21,21 @@ final class TrackedSessions implements AutoCloseable {
   Session open(Sessions factory, Backing backing) {
     factories.add(factory);
     Session session = factory.open(backing);
-    open.add(session);
     return new Session() {
       @Override
-      public Run start(List<StreamRequest> requests, boolean readOnly, long deadlineNanos) {
-        return session.start(requests, readOnly, deadlineNanos);
+      public void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos) {
+        open.add(session);
+        session.start(requests, answer, readOnly, deadlineNanos);
+      }
+
+      @Override
+      public Progress advance(boolean brief) {
+        return session.advance(brief);
+      }
+
+      @Override
+      public boolean closedStream() {
+        return session.closedStream();
       }
 
       @Override
@@ -35,8 +44,8 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
-      public boolean recycle() {
-        return session.recycle();
+      public long rowsRead() {
+        return session.rowsRead();
       }
 
       @Override
@@ -50,14 +59,24 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
-      public long memoryBytes() {
-        return SESSION_BYTES;
+      public void reset() {
+        open.remove(session);
+        session.reset();
       }
 
       @Override
-      public void retire() {
-        open.remove(session);
-        session.retire();
+      public void interrupt() {
+        session.interrupt();
+      }
+
+      @Override
+      public void abandon() {
+        session.abandon();
+      }
+
+      @Override
+      public void release() {
+        session.release();
       }
 
       @Override
@@ -65,12 +84,17 @@ final class TrackedSessions implements AutoCloseable {
         open.remove(session);
         session.close();
       }
+
+      @Override
+      public long memoryBytes() {
+        return SESSION_BYTES;
+      }
     };
   }
 
   @Override
   public void close() {
     open.forEach(Session::close);
-    factories.forEach(Sessions::closeSpares);
+    factories.forEach(Sessions::closeIdle);
   }
 }

@@ -1,0 +1,33 @@
+package dev.flotilla.session;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has been worked out about a database's schema. All snapshots of an awake database between
+ * two changes of its schema share one, so a warm request reads and hashes nothing to find a
+ * connection. Thread-safe.
+ */
+public final class SchemaMemo {
+  private volatile ConnectionPool.@Nullable Bucket bucket;
+  private volatile boolean indexesMayBeStale;
+
+  /** {@code backing} must hold a snapshot that has this memo. */
+  ConnectionPool.Bucket bucket(Backing backing, Sessions.Shared shared) {
+    ConnectionPool.Bucket known = bucket;
+    if (known == null) {
+      indexesMayBeStale = OlderSqliteException.check(backing, shared.library().versionNumber());
+      known = shared.connections().bucket(backing.account(), SchemaReader.read(backing));
+      bucket = known;
+    }
+    return known;
+  }
+
+  /** Whether an {@link IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
+  boolean indexesMayBeStale() {
+    return indexesMayBeStale;
+  }
+
+  void onNoIndexToUpgrade() {
+    indexesMayBeStale = false;
+  }
+}
