@@ -71,8 +71,13 @@ final class Dial implements Connection.Owner {
   }
 
   private void onConnected(ChannelFuture connecting, long startNanos) {
+    boolean abandonedBefore = abandoned;
     if (!connecting.isSuccess()) {
-      onClosed(Connection.explain(connecting.cause()));
+      String reason = Connection.explain(connecting.cause());
+      onClosed(reason);
+      if (!abandonedBefore && reason.contains("Connection refused")) {
+        link.onRefused();
+      }
     } else if (abandoned) {
       connecting.channel().close();
     } else {

@@ -18,7 +18,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** What this node serves and listens to, by method number. */
 final class Handlers {
@@ -58,6 +61,7 @@ final class Handlers {
     }
   }
 
+  final List<Consumer<String>> goneListeners = new ArrayList<>();
   private final String self;
   private final MeterRegistry metrics;
   private final IntObjectMap<Served> served = new IntObjectHashMap<>();

@@ -186,6 +186,10 @@ final class Link {
     close(reason);
   }
 
+  void onRefused() {
+    peer.onRefused();
+  }
+
   /** Drops the connection, and fails all that waited on it. */
   void close(String reason) {
     hangUp();

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The production network: TCP on the node's loop. A node's calls to itself are never encoded. */
 public final class NettyNetwork implements Network {
@@ -150,6 +151,11 @@ public final class NettyNetwork implements Network {
   @Override
   public <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener) {
     handlers.listen(method, listener);
+  }
+
+  @Override
+  public void onPeerGone(Consumer<String> listener) {
+    handlers.goneListeners.add(listener);
   }
 
   private <A> void answerOwn(long tag, CompletableFuture<A> handled, CompletableFuture<A> result) {

@@ -5,6 +5,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Authenticated messages between nodes, by node name. Use it on the loop only.
@@ -56,4 +57,11 @@ public interface Network extends Caller {
       Method<Q, A> method, Handler<Q, A> handler);
 
   <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener);
+
+  /**
+   * Names each node that this one had reached, once its connections have ended and its port refuses
+   * new ones. Its process has then very likely died. But a firewall can look the same, so no safety
+   * argument may rest on it.
+   */
+  void onPeerGone(Consumer<String> listener);
 }

@@ -31,6 +31,9 @@ final class Peer {
   /** Why the peer is taken to be down, or null if it is not. */
   private @Nullable String trouble;
 
+  /** It has been reached since it was last said to be gone. */
+  private boolean known;
+
   private long ticks;
 
   Peer(Endpoint endpoint, String name, InetSocketAddress address) {
@@ -89,8 +92,8 @@ final class Peer {
   }
 
   void tick(long nowNanos, int idleTicks) {
-    if (++ticks % REDIAL_TICKS == 0 && isDown()) {
-      link(Lane.URGENT).dial();
+    if (++ticks % REDIAL_TICKS == 0) {
+      redial();
     }
     for (Link link : links.values()) {
       link.tick(nowNanos, idleTicks);
@@ -105,10 +108,19 @@ final class Peer {
       LOG.warn("Cannot reach node {}: {}", name, reason);
       trouble = reason;
       links.values().stream().filter(link -> link != failed).forEach(link -> link.close(reason));
+      endpoint.loop().execute(this::redial);
+    }
+  }
+
+  void onRefused() {
+    if (known && isDown()) {
+      known = false;
+      endpoint.handlers().goneListeners.forEach(listener -> listener.accept(name));
     }
   }
 
   void onReached() {
+    known = true;
     if (isDown()) {
       LOG.info("Node {} is within reach", name);
       trouble = null;
@@ -125,6 +137,12 @@ final class Peer {
       // An attempt from before the peer came back may yet fail, and would then condemn it again.
       link(Lane.URGENT).close("it is being dialled again");
       onReached();
+    }
+  }
+
+  private void redial() {
+    if (isDown()) {
+      link(Lane.URGENT).dial();
     }
   }
 

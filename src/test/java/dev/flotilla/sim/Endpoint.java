@@ -19,10 +19,13 @@ import dev.flotilla.wire.catalog.NodeRecord.State;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One process's end of the simulated network. Messages are immutable, so they are not copied. */
 final class Endpoint implements Network {
@@ -31,6 +34,7 @@ final class Endpoint implements Network {
   private final SimLoop loop;
   private final Map<Integer, Handler<?, ?>> handlers = new HashMap<>();
   private final Map<Integer, Listener<?>> listeners = new HashMap<>();
+  private final List<Consumer<String>> goneListeners = new ArrayList<>();
 
   Endpoint(SimNetwork network, Machine machine, SimLoop loop) {
     this.network = network;
@@ -155,6 +159,15 @@ final class Endpoint implements Network {
   @Override
   public <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener) {
     checkState(listeners.put(method.number(), listener) == null, "%s is served", method.name());
+  }
+
+  @Override
+  public void onPeerGone(Consumer<String> listener) {
+    goneListeners.add(listener);
+  }
+
+  void tellGone(String node) {
+    goneListeners.forEach(listener -> loop.execute(() -> listener.accept(node)));
   }
 
   /** As in the real handshake, each of two nodes must know the other as one of the fleet. */

@@ -100,6 +100,9 @@ final class Link {
               if (!works) {
                 breakConnections();
               }
+              if (isRefused() && from.isUp()) {
+                from.endpoint().tellGone(to.name());
+              }
             }
           });
     }
@@ -119,10 +122,13 @@ final class Link {
     if (works) {
       return world.random().nextLong(MAX_RECONNECT_NANOS);
     }
-    boolean closed = !to.isUp() && to.isPowered() && !isCut(to, from);
-    return closed
+    return isRefused()
         ? world.network().drawLatencyNanos(from.node(), to.node())
         : SimNetwork.SILENCE.toNanos();
+  }
+
+  private boolean isRefused() {
+    return !to.isUp() && to.isPowered() && !isCut(to, from);
   }
 
   private void breakConnections() {

@@ -19,8 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -153,6 +155,23 @@ class NettyNetworkTest {
     assertThat(failure(a.call("b", ECHO, HELLO)).code()).isEqualTo(Code.UNREACHABLE);
     startB(b.address.getPort());
     awaitEcho();
+  }
+
+  @Test
+  void aDeadPeerIsSaidToBeGoneOnceAndAPausedOneIsNot() throws InterruptedException {
+    BlockingQueue<String> gone = new LinkedBlockingQueue<>();
+    a.loop.execute(() -> a.network.onPeerGone(gone::add));
+    a.call("b", ECHO, HELLO).join();
+    b.pause();
+    assertThat(failure(a.call("b", ECHO, HELLO))).hasMessageContaining("silent");
+    b.resume();
+    awaitEcho();
+    assertThat(gone).isEmpty();
+
+    b.close();
+    assertThat(gone.take()).isEqualTo("b");
+    Thread.sleep(NettyNetwork.TICK.multipliedBy(6));
+    assertThat(gone).isEmpty();
   }
 
   @Test
