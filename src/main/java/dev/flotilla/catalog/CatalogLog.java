@@ -11,13 +11,17 @@ import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.feed.Inventory;
 import dev.flotilla.wire.feed.LogHeader;
 import dev.flotilla.wire.feed.Position;
-import java.nio.ByteBuffer;
+import dev.flotilla.wire.feed.Pruning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * that publishes it. The heap holds only the tail and one tally for each shard.
  */
 public final class CatalogLog {
-  private static final int FORMAT = 1;
+  /** Format 1 had no {@code LastEntries}, repeats or pruning, and is read as it is. */
+  private static final int FORMAT = 2;
+
   private static final byte[] NOTHING = {};
 
   /** Tallies are stored only this seldom. A start counts the entries since then again. */
@@ -54,7 +60,8 @@ public final class CatalogLog {
     this.space = space;
     LogHeader stored = Records.get(store, space, Keys.HEADER, LogHeader.parser());
     this.header = stored == null ? LogHeader.newBuilder().setFormat(FORMAT) : stored.toBuilder();
-    checkState(header.getFormat() == FORMAT, "the catalog on disk is from a later release");
+    checkState(header.getFormat() <= FORMAT, "the catalog on disk is from a later release");
+    header.setFormat(FORMAT);
     this.tallies = new Tallies(store, space);
     this.map = new CatalogMap(context, space, tail);
     this.publishedAtNanos = loop.nanoTime();
@@ -162,8 +169,7 @@ public final class CatalogLog {
     try (View.Scan scan =
         store.scan(space, Keys.inShard(shard, after + 1), Keys.inShard(shard, last + 1))) {
       while (entries.size() < limit && scan.next()) {
-        byte[] key = scan.key();
-        Entry entry = entry(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+        Entry entry = entry(Keys.sequenceOf(scan.key()));
         checkState(entry != null, "shard %s lists an entry that the log lacks", shard);
         long named = entry.getPreviousInShard();
         boolean trimmed = named > previous && named <= horizon().getTrimmed();
@@ -240,6 +246,78 @@ public final class CatalogLog {
     tallies.clear();
     map.clear();
     write(new Batch().deleteRange(space, Keys.FIRST, Keys.END));
+  }
+
+  /** How far the log has been pruned, if that is under way. */
+  public OptionalLong pruned() {
+    return header.hasPruning()
+        ? OptionalLong.of(header.getPruning().getThrough())
+        : OptionalLong.empty();
+  }
+
+  /** Takes a horizon that is beyond the log's end, in order to go on from a log that has it. */
+  void beginPruning(Horizon horizon) {
+    checkState(
+        Positions.covers(horizon, horizon())
+            && !Positions.isPast(horizon, published().getSequence()),
+        "pruning must lead into a copy");
+    Horizon from = header.hasPruning() ? header.getPruning().getFrom() : horizon();
+    header
+        .setFloor(Positions.later(header.getFloor(), last()))
+        .setHorizon(horizon)
+        .setPruning(Pruning.newBuilder().setFrom(from));
+    dropTail();
+  }
+
+  /**
+   * Leaves of the next entries, up to {@code through}, what a copy of a log that holds only the
+   * {@code kept} would have.
+   */
+  void prune(long through, LongPredicate kept) {
+    Batch batch = new Batch();
+    Pruning.Builder pruning = header.getPruningBuilder();
+    for (Entry entry : scan(pruning.getThrough(), through, Integer.MAX_VALUE)) {
+      long sequence = entry.getSequence();
+      if (!kept.test(sequence)) {
+        batch
+            .delete(space, Keys.entry(sequence))
+            .delete(space, Keys.inShard(entry.getShard(), sequence));
+        map.remove(entry, batch);
+        tallies.uncount(entry);
+        continue;
+      }
+      for (Sweep sweep : Sweep.values()) {
+        if (sweep.cursor(pruning.getFrom()) < sequence && sequence <= sweep.cursor(horizon())) {
+          map.forget(sweep, entry, batch);
+        }
+      }
+    }
+    pruning.setThrough(through);
+    if (through == published().getSequence()) {
+      header.clearPruning();
+    }
+    saveTallies(batch);
+    write(batch);
+  }
+
+  /**
+   * What the log holds of a stretch. It reads a snapshot, so the result is for any thread to get.
+   */
+  Supplier<Inventory> inventory(long after, long through, int limit) {
+    Store.Snapshot snapshot = store.snapshot();
+    return () -> {
+      Inventory.Builder inventory = Inventory.newBuilder();
+      long last = after;
+      try (snapshot;
+          View.Scan scan = snapshot.scan(space, Keys.entry(after + 1), Keys.entry(through + 1))) {
+        while (inventory.getStepsCount() < limit && scan.next()) {
+          long sequence = Keys.sequenceOf(scan.key());
+          inventory.addSteps(sequence - last);
+          last = sequence;
+        }
+      }
+      return inventory.setThrough(inventory.getStepsCount() == limit ? last : through).build();
+    };
   }
 
   /** Moves a pass on to {@code through}, over these entries. They must have been delivered. */

@@ -37,6 +37,7 @@ public final class CatalogMap {
   private final FleetMap fleet;
   private long placementsVersion;
   private long delivered;
+  private long trimmable;
 
   CatalogMap(NodeContext context, Space space, Tail tail) {
     this.context = context;
@@ -123,6 +124,10 @@ public final class CatalogMap {
     return subjects.latest(Keys.CHECKPOINT);
   }
 
+  public @Nullable Entry lastEntries(int block) {
+    return subjects.latest(Keys.lastEntries(block));
+  }
+
   /** The last published entry about the numbers of shards. */
   public @Nullable Entry shardNumbers() {
     return subjects.stored(Keys.SHARD_NUMBERS);
@@ -147,6 +152,11 @@ public final class CatalogMap {
     return delivered;
   }
 
+  /** By the same checkpoint, trimming may go this far. */
+  public long trimmable() {
+    return trimmable;
+  }
+
   /** Folds in a published entry. One behind the horizon leaves what sweeping it would have. */
   void apply(Entry entry, Horizon horizon, Batch batch) {
     byte[] value = entry.toByteArray();
@@ -166,17 +176,23 @@ public final class CatalogMap {
 
   /** Drops the subjects of a trimmed delete, and the request key of an expired entry. */
   void forget(Sweep sweep, Entry entry, Batch batch) {
-    List<byte[]> keys = List.of();
     if (sweep == Sweep.TRIM && Changes.leavesNothing(entry)) {
-      keys = Keys.subjects(entry);
+      Keys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
     } else if (sweep == Sweep.EXPIRE && !entry.getRequestKey().isEmpty()) {
-      keys = List.of(Keys.request(entry.getRequestKey()));
+      drop(Keys.request(entry.getRequestKey()), entry, batch);
     }
-    for (byte[] subject : keys) {
-      Entry stored = subjects.stored(subject);
-      if (stored != null && stored.getSequence() == entry.getSequence()) {
-        batch.delete(space, subject);
-      }
+  }
+
+  /** Drops whatever still shows an entry that has left the log. */
+  void remove(Entry entry, Batch batch) {
+    Keys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
+    forget(Sweep.EXPIRE, entry, batch);
+  }
+
+  private void drop(byte[] subject, Entry entry, Batch batch) {
+    Entry stored = subjects.stored(subject);
+    if (stored != null && stored.getSequence() == entry.getSequence()) {
+      batch.delete(space, subject);
     }
   }
 
@@ -189,6 +205,7 @@ public final class CatalogMap {
     placementsVersion = 0;
     fleet.clear();
     delivered = 0;
+    trimmable = 0;
   }
 
   private void remember(Entry entry) {
@@ -198,6 +215,7 @@ public final class CatalogMap {
       placementsVersion = Math.max(placementsVersion, entry.getSequence());
     } else if (entry.hasCheckpoint()) {
       delivered = entry.getCheckpoint().getDelivered();
+      trimmable = Math.max(delivered, entry.getCheckpoint().getTrimmable());
     }
   }
 }

@@ -41,7 +41,7 @@ public final class Changes {
   /** The route that an entry takes from its shard, if any. */
   public static @Nullable Route leaving(Entry entry) {
     return switch (entry.getChangeCase()) {
-      case DATABASE_DELETED -> entry.getDatabaseDeleted().getRoute();
+      case DATABASE_DELETED -> entry.getRepeat() ? null : entry.getDatabaseDeleted().getRoute();
       case MOVE_ENDED -> entry.getMoveEnded().getVacated();
       default -> null;
     };

@@ -3,6 +3,7 @@ package dev.flotilla.catalog;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
@@ -14,6 +15,7 @@ import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Standing;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +45,16 @@ public final class FeedReader {
   /** A long read waits this long for offers, since the first to come need not be the nearest. */
   private static final Duration CHOOSING = Duration.ofSeconds(2);
 
-  /** Another source has other gaps, so a copy that turned to it would begin again. */
+  /** Another source has other gaps, so a copy that turned to it would have to prune. */
   private static final int RETRIES_IN_COPY = 4;
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+  /** How long a copy waits for a source that has trimmed less. It outlasts that one's hold. */
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** Pruning looks at the entries of this many sequence numbers in one turn of the loop. */
+  private static final int PRUNING_SLICE = 400;
 
   private record Source(Node node, Method<Read, Segment> method) {}
 
@@ -55,6 +63,7 @@ public final class FeedReader {
   private final SharedRun<Void> passes;
   private final Map<Source, Standing> offers = new LinkedHashMap<>();
   private boolean closed;
+  private long progressNanos;
 
   /** What the sources that are being read have published, or 0. */
   private long target;
@@ -62,6 +71,7 @@ public final class FeedReader {
   public FeedReader(NodeContext context, CatalogLog log) {
     this.context = context;
     this.log = log;
+    this.progressNanos = context.loop().nanoTime();
     this.passes = new SharedRun<>(context.loop(), Duration.ZERO, this::pass);
   }
 
@@ -143,17 +153,20 @@ public final class FeedReader {
   }
 
   private void readPage(Source source, int failures, CompletableFuture<Void> done) {
-    Read read =
+    Read.Builder next =
         Read.newBuilder()
             .setCursor(log.published())
             .setHorizon(log.horizon())
             .setDistant(context.self().isFarFrom(source.node()))
-            .build();
+            .setPatient(
+                !log.isWhole() && context.loop().nanoTime() - progressNanos < PATIENCE.toNanos());
+    log.pruned().ifPresent(next::setPruned);
+    Read read = next.build();
     Duration timeout = read.getDistant() && isFarBehind() ? DISTANT_TIMEOUT : TIMEOUT;
     Futures.on(
         context.loop(),
         context.network().call(source.node().name(), source.method(), read, timeout),
-        segment -> onPage(source, read.getCursor(), segment, done),
+        segment -> onPage(source, read, segment, done),
         _ -> {
           if (!closed && !log.isWhole() && failures < RETRIES_IN_COPY) {
             context.loop().schedule(RETRY_PAUSE, () -> readPage(source, failures + 1, done));
@@ -163,10 +176,29 @@ public final class FeedReader {
         });
   }
 
-  private void onPage(
-      Source source, Position cursor, Segment segment, CompletableFuture<Void> done) {
-    if (closed || (segment.hasRestart() && !cursor.equals(log.published()))) {
+  private void onPage(Source source, Read read, Segment segment, CompletableFuture<Void> done) {
+    Position cursor = read.getCursor();
+    boolean hasMoved = !cursor.equals(log.published()) || !read.getHorizon().equals(log.horizon());
+    if (closed || (hasMoved && (segment.hasRestart() || segment.hasPruneTo()))) {
       done.complete(null);
+      return;
+    }
+    progressNanos = context.loop().nanoTime();
+    if (segment.hasPruneTo()) {
+      LOG.info(
+          "Going on from entry {} of the catalog, with the gaps of {}",
+          cursor.getSequence(),
+          source.node().name());
+      log.beginPruning(segment.getPruneTo());
+      readPage(source, 0, done);
+      return;
+    }
+    if (segment.hasInventory()) {
+      long[] held = Longs.toArray(segment.getInventory().getStepsList());
+      for (int i = 0; i < held.length; i++) {
+        held[i] += i == 0 ? read.getPruned() : held[i - 1];
+      }
+      prune(source, held, segment.getInventory().getThrough(), done);
       return;
     }
     if (segment.hasRestart()) {
@@ -180,6 +212,26 @@ public final class FeedReader {
     } else {
       takeLastPage(previous, segment);
       done.complete(null);
+    }
+  }
+
+  /** A slice goes on to the next entry that the log holds, so that gaps cost no turns. */
+  private void prune(Source source, long[] held, long through, CompletableFuture<Void> done) {
+    long pruned = log.pruned().orElse(through);
+    if (closed) {
+      done.complete(null);
+    } else if (pruned >= through) {
+      readPage(source, 0, done);
+    } else {
+      long next =
+          log.entries(pruned, through, 1).stream()
+              .mapToLong(Entry::getSequence)
+              .findFirst()
+              .orElse(through);
+      log.prune(
+          Math.min(through, next + PRUNING_SLICE),
+          sequence -> Arrays.binarySearch(held, sequence) >= 0);
+      context.loop().schedule(Duration.ZERO, () -> prune(source, held, through, done));
     }
   }
 

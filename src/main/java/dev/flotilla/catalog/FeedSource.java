@@ -2,8 +2,8 @@ package dev.flotilla.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
@@ -20,18 +20,23 @@ public final class FeedSource {
   /** A distant reader must gain on the feed, though it can ask only once in each round trip. */
   private static final int DISTANT_ANSWER_BYTES = 4 << 20;
 
-  private final Loop loop;
+  private static final int INVENTORY_ENTRIES = 100_000;
+
+  private final NodeContext context;
   private final CatalogLog log;
   private final Trimmer trimmer;
 
-  public FeedSource(Loop loop, CatalogLog log, Trimmer trimmer) {
-    this.loop = loop;
+  public FeedSource(NodeContext context, CatalogLog log, Trimmer trimmer) {
+    this.context = context;
     this.log = log;
     this.trimmer = trimmer;
   }
 
   /** The last page also holds the whole tail, so that a reader can swap tails in one step. */
   public CompletableFuture<Segment> readWithTail(Read read) {
+    if (callsForPruning(read)) {
+      return guidePruning(read);
+    }
     return read.getDistant()
         ? extend(read, read(read, DISTANT_PAGE_ENTRIES, true))
         : completedFuture(read(read, PAGE_ENTRIES, true));
@@ -49,7 +54,7 @@ public final class FeedSource {
             .build();
     return CompletableFuture.supplyAsync(
             () -> read(next, DISTANT_PAGE_ENTRIES, false),
-            task -> loop.schedule(Duration.ZERO, task))
+            task -> context.loop().schedule(Duration.ZERO, task))
         .thenCompose(page ->
             page.getMore() && !page.hasRestart()
                 ? extend(first, pages.toBuilder().mergeFrom(page).build())
@@ -57,8 +62,36 @@ public final class FeedSource {
   }
 
   /** For a sequencer, whose loop has no time for large pages. */
-  public Segment readPublished(Read read) {
-    return read(read, PAGE_ENTRIES, false);
+  public CompletableFuture<Segment> readPublished(Read read) {
+    return callsForPruning(read)
+        ? guidePruning(read)
+        : completedFuture(read(read, PAGE_ENTRIES, false));
+  }
+
+  /** Whether the reader cannot go on as it is, but need not start from nothing. */
+  private boolean callsForPruning(Read read) {
+    return log.isWhole()
+        && read.getCursor().getSequence() > 0
+        && !canContinue(read)
+        && (read.getPatient() || Positions.covers(log.horizon(), read.getHorizon()));
+  }
+
+  private boolean canContinue(Read read) {
+    return !read.hasPruned()
+        && Positions.canContinue(read.getCursor().getSequence(), read.getHorizon(), log.horizon());
+  }
+
+  private CompletableFuture<Segment> guidePruning(Read read) {
+    if (!Positions.covers(log.horizon(), read.getHorizon())) {
+      throw Code.UNAVAILABLE.because("the source has not trimmed as far as the reader yet");
+    }
+    trimmer.hold();
+    if (!log.horizon().equals(read.getHorizon())) {
+      return completedFuture(Segment.newBuilder().setPruneTo(log.horizon()).build());
+    }
+    return context
+        .offload(log.inventory(read.getPruned(), read.getCursor().getSequence(), INVENTORY_ENTRIES))
+        .thenApply(inventory -> Segment.newBuilder().setInventory(inventory).build());
   }
 
   private Segment read(Read read, int limit, boolean withTail) {
@@ -67,10 +100,10 @@ public final class FeedSource {
     }
     Segment.Builder segment = Segment.newBuilder();
     Position cursor = read.getCursor();
-    if (!Positions.canContinue(cursor.getSequence(), read.getHorizon(), log.horizon())) {
+    if (!canContinue(read)) {
       segment.setRestart(log.horizon());
       cursor = Positions.START;
-    } else if (!log.holds(cursor)) {
+    } else if (Positions.isPast(log.horizon(), cursor.getSequence()) && !log.holds(cursor)) {
       return segment.build();
     }
     long published = log.published().getSequence();

@@ -6,6 +6,7 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -45,6 +46,11 @@ final class Keys {
     return new Key().tag('s').int32(shard).int64(sequence).bytes();
   }
 
+  /** Of the key of an entry, or of its place in its shard. */
+  static long sequenceOf(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+
   static byte[] tally(int shard) {
     return new Key().tag('t').int32(shard).bytes();
   }
@@ -74,6 +80,10 @@ final class Keys {
     return new Key().tag('p').int32(shard).bytes();
   }
 
+  static byte[] lastEntries(int block) {
+    return new Key().tag('l').int32(block).bytes();
+  }
+
   static byte[] node(String name) {
     return new Key().tag('f').text(name).bytes();
   }
@@ -95,6 +105,7 @@ final class Keys {
       case NODE -> List.of(node(entry.getNode().getName()));
       case VOTERS -> List.of(VOTERS);
       case CHECKPOINT -> List.of(CHECKPOINT);
+      case LAST_ENTRIES -> List.of(lastEntries(entry.getLastEntries().getBlock()));
       case SHARD_NUMBERS -> List.of(SHARD_NUMBERS);
       case OPENING, OBJECT_RESTORED, OBJECT_REMOVED -> List.of();
       case CHANGE_NOT_SET ->

@@ -34,6 +34,11 @@ public final class Positions {
     return horizon.getTrimmed() == 0 || sequence > horizon.getTrimmed();
   }
 
+  /** Whether a log with this horizon has every gap that one with {@code other} has. */
+  public static boolean covers(Horizon horizon, Horizon other) {
+    return horizon.getTrimmed() >= other.getTrimmed() && horizon.getExpired() >= other.getExpired();
+  }
+
   /**
    * Whether a reader can go on from {@code cursor} at a source. One that went on across gaps other
    * than its own could keep a create whose delete it never sees.

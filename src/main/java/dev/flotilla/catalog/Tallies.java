@@ -4,11 +4,11 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
-import dev.flotilla.wire.catalog.Checkpoint;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.ShardTally;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,7 +44,11 @@ public final class Tallies {
 
   void count(Entry entry) {
     if (entry.hasCheckpoint()) {
-      restoreLastEntries(entry.getCheckpoint());
+      restoreLastEntries(
+          entry.getCheckpoint().getShardsList(), entry.getCheckpoint().getLastInShardList());
+    } else if (entry.hasLastEntries()) {
+      restoreLastEntries(
+          entry.getLastEntries().getShardsList(), entry.getLastEntries().getLastInShardList());
     } else if (entry.getShard() != 0) {
       ShardTally before = of(entry.getShard());
       set(
@@ -57,12 +61,24 @@ public final class Tallies {
   }
 
   /** A copy of a compacted log never sees a shard's last entry if that was a trimmed delete. */
-  private void restoreLastEntries(Checkpoint checkpoint) {
-    for (int i = 0; i < checkpoint.getShardsCount(); i++) {
-      int shard = checkpoint.getShards(i);
-      if (checkpoint.getLastInShard(i) > of(shard).getLast()) {
-        set(shard, of(shard).toBuilder().setLast(checkpoint.getLastInShard(i)));
+  private void restoreLastEntries(List<Integer> shards, List<Long> lasts) {
+    for (int i = 0; i < shards.size(); i++) {
+      ShardTally tally = of(shards.get(i));
+      if (lasts.get(i) > tally.getLast()) {
+        set(shards.get(i), tally.toBuilder().setLast(lasts.get(i)));
       }
+    }
+  }
+
+  /** Undoes {@link #count}, but for the shard's last entry. */
+  void uncount(Entry entry) {
+    if (entry.getShard() != 0) {
+      ShardTally before = of(entry.getShard());
+      set(
+          entry.getShard(),
+          before.toBuilder()
+              .setDigest(before.getDigest() ^ Changes.digestChange(entry))
+              .setDatabases(before.getDatabases() - Changes.countChange(entry)));
     }
   }
 

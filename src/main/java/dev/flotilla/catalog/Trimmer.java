@@ -47,7 +47,7 @@ public final class Trimmer {
       return horizon.getTrimmed();
     }
     long worthKeeping = log.tallies().databases() / 2;
-    return Math.min(log.map().delivered(), log.published().getSequence() - worthKeeping);
+    return Math.min(log.map().trimmable(), log.published().getSequence() - worthKeeping);
   }
 
   /** How long until an entry is old enough for a pass. Zero or less if it is. */

@@ -115,10 +115,8 @@ public final class Control {
         ApiTokenName::getAccount,
         office -> office.accounts::revokeToken);
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
-    FeedSource source = new FeedSource(context.loop(), log, trimmer);
-    context
-        .network()
-        .serve(FeedCalls.READ_SEQUENCER, (_, read) -> completedFuture(source.readPublished(read)));
+    FeedSource source = new FeedSource(context, log, trimmer);
+    context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));
     context.network().serve(FeedCalls.RENEW, (_, inquiry) -> renew(inquiry.getFence()));
     context.network().serve(FeedCalls.SUCCEED, (predecessor, _) -> succeed(predecessor));
     trimmer.start();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.routing.MapDirectory;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers published entries to their shards, and knows which shards answer. */
@@ -75,12 +77,19 @@ final class Courier {
     return delivery(entry.getShard()).committing(entry.getSequence());
   }
 
-  /** Every entry up to this one is published, and committed by its shard. */
-  long delivered() {
-    return deliveries.values().stream()
-        .filter(Delivery::isBehind)
-        .mapToLong(Delivery::committed)
+  /** Every entry of these shards up to this one is published, and committed by its shard. */
+  long delivered(IntPredicate shards) {
+    return deliveries.entrySet().stream()
+        .filter(each -> each.getValue().isBehind() && shards.test(each.getKey()))
+        .mapToLong(each -> each.getValue().committed())
         .reduce(term.log.published().getSequence(), Math::min);
+  }
+
+  /** The shards that lack entries and do not answer, each with the last that it has committed. */
+  Map<Integer, Long> stuck() {
+    return Maps.transformValues(
+        Maps.filterValues(new TreeMap<>(deliveries), it -> it.isBehind() && it.isSilentFor(STUCK)),
+        Delivery::committed);
   }
 
   boolean isSlow(int shard) {
@@ -92,14 +101,11 @@ final class Courier {
   }
 
   void describe(NodeStatus.Builder status) {
-    deliveries.forEach((shard, delivery) -> {
-      if (delivery.isBehind() && isStuck(shard)) {
-        status.addStuck(
-            ("shard %d has not committed its catalog entries after %d, so they stay"
-                    + " unacknowledged and the feed is not trimmed")
-                .formatted(shard, delivery.committed()));
-      }
-    });
+    stuck()
+        .forEach((shard, committed) ->
+            status.addStuck(
+                "shard %d has not committed its catalog entries after %d, so they stay unacknowledged"
+                    .formatted(shard, committed)));
   }
 
   private Delivery delivery(int shard) {

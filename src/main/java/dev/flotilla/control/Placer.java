@@ -63,7 +63,7 @@ final class Placer {
 
   /** Whether it has work, and so needs frequent roll calls. */
   boolean isBusy() {
-    return !underWay(numbers()).isEmpty() || (room() > 0 && !wanted().isEmpty());
+    return !underWay(numbers()).isEmpty() || !wanted().isEmpty();
   }
 
   /** The founders of the shards that are not placed yet. */
@@ -76,9 +76,7 @@ final class Placer {
   void describe(NodeStatus.Builder status) {
     int missing = wanted().size();
     if (missing > 0) {
-      String reason =
-          room() > 0 ? "which needs all their hosts up" : "as the fleet has as many as it can hold";
-      status.addStuck(missing + " shards are not founded yet, " + reason);
+      status.addStuck(missing + " shards are not founded yet, which needs all their hosts up");
     }
   }
 
@@ -86,7 +84,7 @@ final class Placer {
   CompletableFuture<Void> step() {
     ShardNumbers numbers = numbers();
     List<Founding> underWay = underWay(numbers);
-    List<Wanted> wanted = underWay.isEmpty() && room() > 0 ? wanted() : List.of();
+    List<Wanted> wanted = underWay.isEmpty() ? wanted() : List.of();
     ShardNumbers next = wanted.isEmpty() ? giveUpHopeless(numbers) : plan(numbers, wanted);
     if (next.equals(numbers)) {
       return found(underWay);
@@ -106,10 +104,6 @@ final class Placer {
     return census.tooManyAreSilent()
         ? active
         : active.stream().filter(host -> !census.isLost(host.name())).toList();
-  }
-
-  private int room() {
-    return Shortage.MAX_SHARDS - term.log.map().placementEntries().size();
   }
 
   private ShardNumbers numbers() {
@@ -139,7 +133,7 @@ final class Placer {
 
     ShardNumbers.Builder next = numbers.toBuilder().clearFoundings();
     for (Wanted each : wanted) {
-      if (next.getFoundingsCount() < Math.min(MAX_FOUNDINGS, room())
+      if (next.getFoundingsCount() < MAX_FOUNDINGS
           && census.isPresent(each.leader().name())
           && (!each.ledger() || Shards.isLedger(next.getNextLedger()))) {
         members(each.leader(), spread, ideal)

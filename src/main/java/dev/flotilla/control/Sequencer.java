@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.catalog.Checkpoint;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Opening;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * moment that it is appended, so the next decision need not wait for any of them.
  */
 final class Sequencer {
-  private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(2);
 
   private final Term term;
   private final CatalogLog log;
@@ -59,7 +56,7 @@ final class Sequencer {
     term.after(
         settling(append(Entry.newBuilder().setOpening(opening))),
         _ -> {
-          term.every(CHECKPOINT_PERIOD, this::checkpoint);
+          new Checkpoints(term, this).start();
           onOpen.run();
         });
   }
@@ -93,7 +90,7 @@ final class Sequencer {
     if (shard != 0) {
       lastInShard.put(shard, sequence);
     }
-    if (!entry.hasCheckpoint()) {
+    if (!entry.hasCheckpoint() && !entry.hasLastEntries()) {
       lastChange = sequence;
     }
     log.append(entry);
@@ -106,6 +103,11 @@ final class Sequencer {
     return earlier == null
         ? Entry.newBuilder()
         : Entry.newBuilder().addReplaces(earlier.getSequence());
+  }
+
+  /** The last entry of this term that is not about the log itself. */
+  long lastChange() {
+    return lastChange;
   }
 
   long nextSequence() {
@@ -146,20 +148,5 @@ final class Sequencer {
     courier.onPublished(entries);
     published.raise(log.published().getSequence());
     writer.wake();
-  }
-
-  private void checkpoint() {
-    Entry previous = log.map().checkpoint();
-    long before = previous == null ? 0 : previous.getCheckpoint().getDelivered();
-    long delivered = courier.delivered();
-    if (before >= lastChange || before >= delivered) {
-      return;
-    }
-    Checkpoint.Builder checkpoint =
-        Checkpoint.newBuilder().setDelivered(delivered).setPublished(published.level());
-    log.tallies()
-        .all()
-        .forEach((shard, tally) -> checkpoint.addShards(shard).addLastInShard(tally.getLast()));
-    append(replacing(previous).setCheckpoint(checkpoint));
   }
 }

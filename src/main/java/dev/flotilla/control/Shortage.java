@@ -21,9 +21,6 @@ final class Shortage {
   private static final int DATA_SHARDS_PER_HOST = 4;
   private static final int MAX_LEDGER_SHARDS = 8;
 
-  /** A checkpoint lists every shard, and must fit in one write to the store. */
-  static final int MAX_SHARDS = 6_000;
-
   record Wanted(Node leader, boolean ledger) {}
 
   private final Census census;

@@ -122,7 +122,9 @@ final class Takeover {
 
   private void readHead(Position bestAtSites) {
     reader.close();
-    if (!log.isWhole() || Positions.isAfter(bestAtSites, log.last())) {
+    // If the sites have nothing, a copy that was cut short goes on from the store.
+    boolean cutShort = !log.isWhole() && !bestAtSites.equals(Positions.START);
+    if (cutShort || Positions.isAfter(bestAtSites, log.last())) {
       term.end(Code.UNAVAILABLE.because("the best log at the sites could not be read"));
     } else if (isFenced(basis.standings())) {
       term.after(term.store.call(1, CatalogStore::head), this::reconcile);
@@ -138,11 +140,14 @@ final class Takeover {
     } else if (Positions.isAfter(stored, log.last())
         && Positions.isPast(head.horizon(), stored.getSequence())) {
       log.dropTail();
-      if (!Positions.canContinue(log.published().getSequence(), log.horizon(), head.horizon())) {
+      if (log.pruned().isPresent()
+          || !Positions.canContinue(log.published().getSequence(), log.horizon(), head.horizon())) {
         LOG.warn("Copying the whole catalog from the central store");
         log.restart(head.horizon());
       }
       readStore(head);
+    } else if (!log.isWhole()) {
+      term.end(Code.UNAVAILABLE.because("no whole copy of the catalog is within reach"));
     } else if (stored.equals(log.last())) {
       finish(head.horizon());
     } else if (log.holds(stored)

@@ -135,6 +135,15 @@ final class DataShard extends Shard implements ShardState.Listener {
           batch);
       return;
     }
+    if (entry.getRepeat()) {
+      // The entries about the database that this shard has missed may have been trimmed.
+      Database gone =
+          entry.hasObjectRemoved() ? entry.getObjectRemoved() : entry.getDatabaseDeleted();
+      endArrival(gone.getRoute(), batch);
+      if (entry.hasObjectRemoved()) {
+        state.records.noteVacated(gone.getRoute().getSequence(), batch);
+      }
+    }
     switch (entry.getChangeCase()) {
       case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
       case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);

@@ -68,7 +68,8 @@ final class Heartbeats {
     long cursor = tally.getLast();
     long digest = tally.getDigest();
     for (Entry entry : missed.reversed()) {
-      if (entry.getSequence() != cursor) {
+      // What a repeat stands for may have been trimmed, so it cannot be undone.
+      if (entry.getSequence() != cursor || entry.getRepeat()) {
         return OptionalLong.empty();
       }
       cursor = entry.getPreviousInShard();

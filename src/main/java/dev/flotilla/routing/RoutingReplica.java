@@ -102,7 +102,7 @@ public final class RoutingReplica {
   }
 
   private void serveFeed() {
-    FeedSource source = new FeedSource(context.loop(), log, trimmer);
+    FeedSource source = new FeedSource(context, log, trimmer);
     Network network = context.network();
     network.serve(FeedCalls.INQUIRE, voter::inquire);
     network.serve(FeedCalls.APPEND, voter::append);

@@ -57,14 +57,19 @@ final class FeedInvariants {
   private void onPublished(List<Entry> entries) {
     for (Entry entry : entries) {
       Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
-      ONE_FEED.require(first.equals(entry), "shards were given both %s and %s", first, entry);
+      ONE_FEED.require(isSame(first, entry), "shards were given both %s and %s", first, entry);
       switch (entry.getChangeCase()) {
         case DATABASE_CREATED -> created.add(entry.getDatabaseCreated().getRoute());
         case DATABASE_DELETED -> deleted.add(entry.getDatabaseDeleted().getRoute());
         case OBJECT_RESTORED, OBJECT_REMOVED ->
-            NO_FALSE_ALARM.require(false, "a repair: %s", entry);
+            NO_FALSE_ALARM.require(entry.getRepeat(), "a repair: %s", entry);
         default -> {}
       }
     }
+  }
+
+  /** A copy that has trimmed a shard's previous entry names an earlier one. */
+  private static boolean isSame(Entry one, Entry other) {
+    return one.toBuilder().setPreviousInShard(other.getPreviousInShard()).build().equals(other);
   }
 }

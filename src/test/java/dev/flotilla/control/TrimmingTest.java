@@ -1,0 +1,191 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.feed.LogHeader;
+import dev.flotilla.wire.feed.Segment;
+import dev.flotilla.wire.move.ShardLoad;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What must not hold trimming back, and what trimming must not set back. */
+class TrimmingTest {
+  private static final String COPIER = "site-3-a";
+  private static final int DATABASES = 2_400;
+
+  @Test
+  void aShardWithNoLeaderHoldsNothingBackAndMissesNoDelete() {
+    CatalogRig rig = CatalogRig.started();
+    Database doomed = rig.create("doomed");
+    rig.shards.of(doomed).leaderless = true;
+    assertThat(rig.world.awaitFailure(rig.send(rig.deleting("doomed"))).code())
+        .isEqualTo(Code.OUTCOME_UNKNOWN);
+
+    for (int i = 0; i < 8; i++) {
+      rig.runSeconds(45);
+      rig.churn(150);
+      rig.world.machine(rig.sequencer()).restart();
+      rig.runSeconds(5);
+    }
+
+    assertThat(rig.store.copy().rows())
+        .hasSizeLessThan(1_000)
+        .doesNotContainKey(doomed.getRoute().getSequence());
+    assertThat(rig.lookUp("site-2-a", "doomed").getDatabasesList()).containsExactly(doomed);
+    assertThat(rig.world.awaitFailure(rig.send(rig.creating("doomed"))).code())
+        .isEqualTo(Code.UNAVAILABLE);
+
+    rig.shards.of(doomed).leaderless = false;
+    Database again = rig.create("doomed");
+    rig.runSeconds(10);
+    assertThat(rig.shards.objects()).containsExactly(again);
+    assertThat(rig.stuck()).isEmpty();
+  }
+
+  @Test
+  void aFleetGrowsPastSixThousandShards() {
+    List<Node> nodes = new ArrayList<>(Topologies.fleet(3, 1, 1).nodes());
+    for (int i = 0; i < 97; i++) {
+      nodes.add(new Node("host-" + i, "site-" + (1 + i % 3), "region-1", Set.of(Role.HOST)));
+    }
+    CatalogRig rig = new CatalogRig(1, new Topology(nodes), 3_000).withAccount();
+    rig.shards.load =
+        shard ->
+            ShardLoad.newBuilder()
+                .setShard(shard)
+                .setBytes(shard < 7_100 ? CatalogRig.POLICY.fullBytes() : 0)
+                .build();
+    while (rig.shards.shards.size() <= 6_100) {
+      int before = rig.shards.shards.size();
+      rig.runSeconds(5);
+      assertThat(rig.shards.shards.size()).isGreaterThan(before);
+    }
+    rig.runSeconds(5);
+
+    Database late = rig.create("late");
+    assertThat(late.getRoute().getShard()).isGreaterThanOrEqualTo(7_100);
+    rig.churn(50);
+    rig.runSeconds(45);
+    restartEmpty(rig, "central-a");
+    rig.churn(50);
+    assertThat(rig.shards.objects()).containsExactly(late);
+  }
+
+  @Test
+  void aCopyGoesOnFromAnotherSourceThatHasTrimmedMore() {
+    CatalogRig rig = CatalogRig.started();
+    forEach(
+        rig,
+        0,
+        DATABASES,
+        name -> rig.send(rig.creating(name).setIdempotencyKey(name.endsWith("7") ? "key" : "")));
+    advanceHorizon(rig);
+    restartEmpty(rig, COPIER);
+    rig.world.runUntil(() -> rig.status(COPIER).getFeedSequence() > 1_500);
+
+    long reached = rig.status(COPIER).getFeedSequence();
+    rig.world.network().isolate(COPIER);
+    forEach(rig, 500, 1_200, name -> rig.send(rig.deleting(name)));
+    advanceHorizon(rig);
+
+    LongSummaryStatistics sent = new LongSummaryStatistics();
+    rig.world
+        .network()
+        .observe(message -> {
+          if (message.to().equals(COPIER) && message.body() instanceof Segment page) {
+            page.getEntriesList().forEach(entry -> sent.accept(entry.getSequence()));
+          }
+        });
+    rig.world.network().heal();
+    rig.world.runUntil(() -> isPruning(rig));
+    rig.world.await(rig.world.context(COPIER).store().sync());
+    rig.world.machine(COPIER).restart();
+    rig.awaitHealth();
+    rig.runSeconds(60);
+
+    assertThat(sent.getMin()).isGreaterThan(reached);
+    assertThat(catalogOn(rig, COPIER)).isEqualTo(catalogOn(rig, "site-1-a"));
+    assertThat(rig.stuck()).isEmpty();
+  }
+
+  @Test
+  void aCopyFromTheStoreGoesOnAfterARestart() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 1, 1), 3_000).withAccount();
+    forEach(rig, 0, DATABASES, name -> rig.send(rig.creating(name)));
+    advanceHorizon(rig);
+    rig.replicas.forEach(replica -> rig.world.machine(replica).crash());
+    restartEmpty(rig, "central-a");
+    rig.replicas.forEach(replica -> restartEmpty(rig, replica));
+    long before = rig.store.operations();
+    rig.world.runUntil(() -> rig.store.operations() > before + 18);
+    rig.world.await(rig.world.context("central-a").store().sync());
+
+    rig.world.machine("central-a").restart();
+
+    rig.awaitHealth();
+    assertThat(rig.list("site-2-a")).hasSize(DATABASES);
+  }
+
+  private static void advanceHorizon(CatalogRig rig) {
+    forEach(rig, DATABASES, DATABASES + 800, name -> rig.send(rig.creating(name)));
+    forEach(rig, DATABASES, DATABASES + 800, name -> rig.send(rig.deleting(name)));
+    rig.runSeconds(60);
+  }
+
+  private static void forEach(
+      CatalogRig rig, int from, int until, Function<String, CompletableFuture<Database>> call) {
+    for (List<Integer> some : Lists.partition(IntStream.range(from, until).boxed().toList(), 500)) {
+      some.stream().map(i -> call.apply("db-" + i)).toList().forEach(rig.world::await);
+    }
+  }
+
+  private static boolean isPruning(CatalogRig rig) {
+    LogHeader header =
+        Records.get(
+            rig.world.context(COPIER).store(), Space.ROUTING, new byte[] {'h'}, LogHeader.parser());
+    return header.getPruning().getThrough() > 1_000;
+  }
+
+  /** Every record, and the tallies, which are stored only now and then. */
+  private static Map<String, Object> catalogOn(CatalogRig rig, String node) {
+    NodeContext context = rig.world.context(node);
+    Map<String, Object> all =
+        new TreeMap<>(Map.of("tallies", new CatalogLog(context, Space.ROUTING).tallies().all()));
+    try (View.Scan scan = context.store().scan(Space.ROUTING, new byte[] {'a'}, new byte[] {'{'})) {
+      while (scan.next()) {
+        if (scan.key()[0] != 'h' && scan.key()[0] != 't') {
+          all.put(HexFormat.of().formatHex(scan.key()), ByteString.copyFrom(scan.value()));
+        }
+      }
+    }
+    return all;
+  }
+
+  private static void restartEmpty(CatalogRig rig, String node) {
+    rig.world.machine(node).crash();
+    rig.world.machine(node).disk().wipe();
+    rig.world.machine(node).restart();
+  }
+}
