@@ -28,3 +28,5 @@ queries/s at 184 µs of CPU, and workerd with a Durable Object each did 7,396 at
 ## Decisions since
 
 Each of the other files here is named for its topic.
+
+[comparison.md](comparison.md) says how Flotilla is measured beside other systems, and has the figures of f6cb6e1 that later work starts from.

@@ -103,8 +103,12 @@ final class Trial {
     Measured measured =
         OpenLoop.run(meter(), threads, perSecond, Duration.ofSeconds(plan.seconds), query);
     String work = "open " + new DecimalFormat("0.##").format(rate);
-    table.print(active, work + " reads" + variant, 0, measured, measured.reads());
-    table.print(active, work + " writes" + variant, 0, measured, measured.writes());
+    if (writes < 1) {
+      table.print(active, work + " reads" + variant, 0, measured, measured.reads());
+    }
+    if (writes > 0) {
+      table.print(active, work + " writes" + variant, 0, measured, measured.writes());
+    }
   }
 
   private void warmUp(int clients, Supplier<Sent> query) throws IOException {
