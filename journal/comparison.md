@@ -33,7 +33,7 @@ connections. These are single runs, of two measures each, with 10,000 databases 
 | 8 | 1 | Pipeline | 40 to 46 | 45 to 50 |
 
 So PostgreSQL's cost is anything from 40 to 157 µs, and the harness chooses. The obvious fix, a connection for each query in flight, is among the dearest,
-and would have nearly met the target with no change to Flotilla. The first guess was that pipelining made the cheap rows cheap, but 16 connections are nearly
+and would have put Flotilla well ahead with no change to it. The first guess was that pipelining made the cheap rows cheap, but 16 connections are nearly
 as cheap without it. It is mostly the number of backends.
 
 Two are kept. `postgresql` has 256 connections, as many as Flotilla has clients, and costs what the old harness measured. `pg-tuned` has 16, which gave the most
