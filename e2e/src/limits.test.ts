@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { Cluster } from "./support/cluster.js";
+import type { StmtResult } from "./support/hrana.js";
 import { ok } from "./support/http.js";
 import { eventually, isWaiting, sleep, times } from "./support/wait.js";
 

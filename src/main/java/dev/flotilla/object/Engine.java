@@ -269,8 +269,9 @@ final class Engine {
       return new Turn.Finished(run.results(), after, session.rowsRead(), session.memoryBytes());
     }
     long rowsRead = session.rowsRead();
+    long connectionBytes = session.memoryBytes();
     release(stream);
-    return new Turn.Finished(run.results(), After.CLOSED, rowsRead, 0);
+    return new Turn.Finished(run.results(), After.CLOSED, rowsRead, connectionBytes);
   }
 
   private void release(Stream stream) {

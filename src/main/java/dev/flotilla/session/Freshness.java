@@ -32,7 +32,8 @@ final class Freshness {
   /** Whether it may have loaded some other schema than its bucket's. */
   private boolean strayed;
 
-  private boolean undone;
+  /** Whether what it remembers besides a plain schema may be wrong. */
+  private boolean doubtful;
 
   // What the open transaction has done.
   private boolean wrote;
@@ -51,38 +52,39 @@ final class Freshness {
 
   /** Starts a stream. The connection was in this bucket, or among its blanks. */
   void attach(Bucket wanted) {
-    if (bucket != wanted) {
-      bucket = wanted;
-    }
+    bucket = wanted;
   }
 
   void beforeStatement() {
     strayed |= file.takeStrayed();
-    // A virtual table that has been written holds changes in memory until the commit.
-    if (!file.isSchemaAsSeen()) {
-      Bucket current = file.seeSchema();
-      if (wrote) {
-        statements.clear();
-        connection.checkSchema();
-        strayed = true;
-      } else if (strayed || current != bucket) {
-        forget();
-        bucket = current;
+    boolean changed = !file.isSchemaAsSeen();
+    if (!wrote) {
+      if (changed || doubtful) {
+        reloadIfNeeded();
       }
+    } else if (changed) {
+      // A virtual table that has been written holds changes in memory, so SQLite must decide.
+      var _ = file.seeSchema();
+      statements.clear();
+      connection.checkSchema();
+      strayed = true;
     }
-    if (undone && !wrote) {
-      if (strayed || !bucket.schema.isPlain()) {
-        Bucket current = file.seeSchema();
-        forget();
-        bucket = current;
-      }
-      undone = false;
+  }
+
+  private void reloadIfNeeded() {
+    Bucket current = file.seeSchema();
+    if (strayed || current != bucket || (doubtful && !bucket.schema.isPlain())) {
+      forget();
+      bucket = current;
     }
+    doubtful = false;
   }
 
   void afterStatement(Prepared statement) {
     boolean defines = statement.kind() == Kind.DEFINE || statement.kind() == Kind.DROP;
     wrote |= statement.writes() && statement.kind() != Kind.BEGIN;
+    // SQLite lays new statistics over the old, some of which then show through.
+    doubtful |= statement.traits().analyzes();
     if (defines) {
       defined = true;
       statements.clear();
@@ -91,7 +93,7 @@ final class Freshness {
 
   /** Call it after any kind of rollback, or a statement that failed. */
   void onUndone() {
-    undone |= wrote;
+    doubtful |= wrote;
     if (defined) {
       statements.clear();
     }
@@ -99,7 +101,7 @@ final class Freshness {
 
   /** A callback cut SQLite short, perhaps while it was loading something. */
   void onCutShort() {
-    undone = true;
+    doubtful = true;
   }
 
   /**
@@ -122,11 +124,11 @@ final class Freshness {
   Bucket detach() {
     endTransaction();
     strayed |= file.takeStrayed();
-    if (strayed || (undone && !bucket.schema.isPlain())) {
+    if (strayed || (doubtful && !bucket.schema.isPlain())) {
       forget();
       bucket = bucket.blanks;
     }
-    undone = false;
+    doubtful = false;
     return bucket;
   }
 

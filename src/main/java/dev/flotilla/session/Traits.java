@@ -46,6 +46,7 @@ final class Traits {
   private boolean readsTable;
   private boolean writesMain;
   private boolean writesTemporary;
+  private boolean analyzes;
   private boolean mayInsert;
   private boolean mayUpdate;
   private boolean namesNewTable;
@@ -71,6 +72,10 @@ final class Traits {
       case DELETE -> observeWrite(Kind.DELETE, subject, schema);
       case DROP -> decide(Kind.DROP);
       case CREATE_TEMPORARY, MAINTAIN -> decide(Kind.DEFINE);
+      case ANALYZE -> {
+        decide(Kind.DEFINE);
+        analyzes = true;
+      }
       case CREATE_TABLE -> {
         decide(Kind.DEFINE);
         namesNewTable |= schema.equals("main");
@@ -142,6 +147,10 @@ final class Traits {
   /** The savepoint that the statement names, in lower case. */
   String savepoint() {
     return savepoint;
+  }
+
+  boolean analyzes() {
+    return analyzes;
   }
 
   boolean readsTable() {

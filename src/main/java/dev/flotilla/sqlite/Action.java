@@ -9,8 +9,9 @@ public enum Action {
   CREATE_TABLE(2, 29),
   /** Anything temporary. */
   CREATE_TEMPORARY(3, 4, 5, 6),
-  /** Any other change of the schema or its statistics. */
-  MAINTAIN(7, 8, 26, 27, 28),
+  /** Any other change of the schema. */
+  MAINTAIN(7, 8, 26, 27),
+  ANALYZE(28),
   DROP(10, 11, 12, 13, 14, 15, 16, 17, 30),
   INSERT(18),
   UPDATE(23),

@@ -47,6 +47,26 @@ final class MemoryDatabase {
     return writer == null && readers == 0;
   }
 
+  /** As when it sleeps and wakes: the same pages, under new names. */
+  void sleep() {
+    headId = IDS.incrementAndGet();
+    headSchema = new SchemaMemo();
+  }
+
+  /** Gives what throws away the commits that are made from now on. */
+  Runnable checkpoint() {
+    List<byte[]> pages = head;
+    long id = headId;
+    SchemaMemo schema = headSchema;
+    int count = commits.size();
+    return () -> {
+      head = pages;
+      headId = id;
+      headSchema = schema;
+      commits.subList(count, commits.size()).clear();
+    };
+  }
+
   View newBacking() {
     View view = new View();
     view.turnTo(this);

@@ -49,6 +49,35 @@ class RequestsTest extends SessionFixture {
   }
 
   @Test
+  void textThatIsNotUtf8IsRepaired() {
+    assertThat(connect().execute("SELECT CAST(x'61ff62' AS TEXT)").getRows(0).getValues(0))
+        .isEqualTo(value("a\ufffdb"));
+  }
+
+  @Test
+  void packedStreamGoesOnInAnotherSession() {
+    Client first =
+        connect("CREATE TABLE t (a); PRAGMA foreign_keys = OFF; INSERT INTO t VALUES (1), (2)");
+    first.send(store(1, "SELECT last_insert_rowid(), changes(), * FROM pragma_foreign_keys"));
+    Client second = connect();
+    second.session.unpack(first.session.pack());
+    first.session.reset();
+    Client third = connect();
+    third.session.unpack(second.session.pack());
+    assertThat(
+            text(
+                third
+                    .send(execute(Stmt.newBuilder().setSqlId(1)))
+                    .getOk()
+                    .getExecute()
+                    .getResult()))
+        .isEqualTo("2|2|0");
+    third.run("PRAGMA foreign_keys = ON", "BEGIN");
+    assertThat(third.query("PRAGMA foreign_keys")).isEqualTo("1");
+    assertThat(third.session.pack()).isNull();
+  }
+
+  @Test
   void resultsCarryColumnsAndCounts() {
     Client client = connect("CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT)");
     StmtResult insert = client.execute("INSERT INTO t VALUES (4, 'a'), (9, 'b'), (7, 'c')");

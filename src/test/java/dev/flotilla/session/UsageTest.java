@@ -36,6 +36,20 @@ class UsageTest extends SessionFixture {
   }
 
   @Test
+  void rowsReadAreThoseVisitedWhateverIsReturned() {
+    Client client =
+        connect(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a);"
+                + NUMBERS.formatted(1000)
+                + "INSERT INTO t SELECT i, i, -i FROM n");
+    assertThat(client.execute("SELECT sum(b) FROM t WHERE a > 400").getRowsRead()).isEqualTo(600);
+    assertThat(client.execute("SELECT sum(b) FROM t WHERE id > 900").getRowsRead()).isEqualTo(100);
+    assertThat(client.execute("SELECT sum(b) FROM t").getRowsRead()).isEqualTo(1000);
+    assertThat(client.execute("SELECT * FROM t ORDER BY b").getRowsRead()).isEqualTo(1000);
+    assertThat(client.execute("SELECT b FROM t WHERE id = 7").getRowsRead()).isEqualTo(1);
+  }
+
+  @Test
   void whatChangesNothingIsNoWrite() {
     Client client = connect(SCHEMA);
     client.run("BEGIN", "DELETE FROM t", "ROLLBACK");
