@@ -4,6 +4,7 @@ import "./api/tokens.js";
 import "./api/api-tokens.js";
 import "./api/clients.js";
 import "./api/protocol.js";
+import "./api/older-clients.js";
 import "./api/sockets.js";
 import "./api/branches.js";
 import "./api/foreign-dumps.js";

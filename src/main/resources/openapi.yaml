@@ -1247,6 +1247,52 @@ paths:
         "200": { description: Done. }
         default: { $ref: "#/components/responses/Failure" }
 
+  /db/{org}/{name}/v1/execute:
+    post:
+      operationId: executeV1
+      summary: Run one statement, in Hrana 1
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+            example: { stmt: { sql: SELECT 1 } }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/v1/batch:
+    post:
+      operationId: batchV1
+      summary: Run one batch, in Hrana 1
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+            example: { batch: { steps: [{ stmt: { sql: SELECT 1 } }] } }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json: { schema: { type: object } }
+        default: { $ref: "#/components/responses/Failure" }
+
   /db/{org}/{name}/v3/pipeline:
     post:
       operationId: pipelineV3

@@ -1,14 +1,11 @@
 package dev.flotilla.edge;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.NumberedTable;
+import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.Attempt;
-import dev.flotilla.wire.shard.Attempts;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What an edge's {@link Delivery}s share. It numbers their attempts, and speaks for those that are
  * under way when a host asks about them.
  */
-final class Deliveries {
+final class Deliveries implements EdgeInquiries.Edge {
   /** Added to a request's running time, for finding a leader and for replication. */
   private static final Duration SLACK = Duration.ofSeconds(4);
 
@@ -46,10 +43,7 @@ final class Deliveries {
     this.timeoutNanos = SLACK.plusMillis(context.limits().requestMillis()).toNanos();
     this.settlements = context.metrics().counter("flotilla.edge.settlements");
     this.edge = context.random().nextLong();
-    context.network().serve(EdgeCalls.AWAITED, (_, asked) -> completedFuture(awaited(asked)));
-    context
-        .network()
-        .listen(EdgeCalls.HEAVY, (_, told) -> told.getAttemptsList().forEach(this::onHeavy));
+    port.inquiries().answerFor(this);
   }
 
   long nextNumber() {
@@ -79,18 +73,14 @@ final class Deliveries {
     sweepLater();
   }
 
-  private Attempts awaited(Attempts asked) {
-    Attempts.Builder awaited = Attempts.newBuilder();
-    for (Attempt attempt : asked.getAttemptsList()) {
-      Delivery delivery = deliveryOf(attempt);
-      if (delivery != null && delivery.isAwaited()) {
-        awaited.addAttempts(attempt);
-      }
-    }
-    return awaited.build();
+  @Override
+  public boolean awaits(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    return delivery != null && delivery.isAwaited();
   }
 
-  private void onHeavy(Attempt attempt) {
+  @Override
+  public void onHeavy(Attempt attempt) {
     Delivery delivery = deliveryOf(attempt);
     if (delivery != null) {
       delivery.markHeavy();

@@ -11,12 +11,14 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.Detours;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.LeaderSearch;
 import dev.flotilla.shard.QueryCodec;
 import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import java.time.Duration;
@@ -77,10 +79,15 @@ final class Delivery extends QueryCall implements Call {
     this.edge = deliveries.edge;
     this.edgeNode = deliveries.context.name();
     this.search =
-        new LeaderSearch(deliveries.shards) {
+        new LeaderSearch(deliveries.shards, ShardCalls.QUERY) {
           @Override
           protected void send(String node, long leftNanos) {
             sendTo(node, leftNanos);
+          }
+
+          @Override
+          protected void sendByDetour(String follower, Detour.Builder detour, long leftNanos) {
+            sendThrough(follower, detour, leftNanos);
           }
 
           @Override
@@ -150,6 +157,19 @@ final class Delivery extends QueryCall implements Call {
       deliveries.add(attempt, this);
       deliveries.context.network().call(node, this);
     }
+  }
+
+  private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {
+    holder = Holder.NETWORK;
+    deliveries.add(attempt, this);
+    Buffer request = new Buffer();
+    writeRequest(request);
+    detour.setEdge(edge).setRequest(request.toByteString());
+    Futures.on(
+        loop,
+        Detours.call(deliveries.context.network(), follower, detour, leftNanos),
+        answer -> succeed(Buffer.wrap(answer.toByteArray())),
+        this::fail);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.flotilla.hrana;
 
+import dev.flotilla.runtime.Failure;
+
 /** What a client says over a WebSocket. The client chooses every id. */
 public sealed interface ClientMessage {
   /** Presents a token, or replaces the last. */
@@ -7,4 +9,7 @@ public sealed interface ClientMessage {
 
   /** Gets exactly one response, which has the same id. */
   record Request(int id, Operation operation) implements ClientMessage {}
+
+  /** A request whose text cannot be stored, such as half an emoji. It fails alone. */
+  record Unusable(int id, Failure reason) implements ClientMessage {}
 }

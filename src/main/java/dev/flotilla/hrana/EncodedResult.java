@@ -1,10 +1,15 @@
 package dev.flotilla.hrana;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A {@code StreamResult} where it lies, in an answer that nobody may change meanwhile. */
 public record EncodedResult(byte[] answer, int from, int until) {
@@ -25,6 +30,15 @@ public record EncodedResult(byte[] answer, int from, int until) {
 
   public int sizeBytes() {
     return until - from;
+  }
+
+  Optional<SqlError> error() {
+    WireReader at = open(new WireReader());
+    return at.next(StreamResult.ERROR_FIELD_NUMBER)
+        ? Optional.of(
+            Records.parse(
+                SqlError.parser(), ByteString.copyFrom(answer, at.from(), at.until() - at.from())))
+        : Optional.empty();
   }
 
   WireReader open(WireReader reader) {

@@ -21,6 +21,9 @@ final class JsonInput implements AutoCloseable {
   static final int ROOT = 0;
   static final int ABSENT = -1;
 
+  /** The hint of a failure that an app's data causes, and not its client library. */
+  static final String BAD_TEXT = "bad text";
+
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_BYTES = 6;
   private static final int MAX_NUMBER_CHARS = 1_000;
@@ -85,6 +88,11 @@ final class JsonInput implements AutoCloseable {
     return array + 1 < tape.after(array) ? array + 1 : ABSENT;
   }
 
+  /** An object's first name. Its value is the next number, and {@link #next} goes on from that. */
+  int firstName(int object) {
+    return object + 1 < tape.after(object) ? object + 1 : ABSENT;
+  }
+
   int next(int array, int element) {
     int next = tape.after(element);
     return next < tape.after(array) ? next : ABSENT;
@@ -98,6 +106,15 @@ final class JsonInput implements AutoCloseable {
           && Arrays.equals(tape.text(), from, until, word.bytes, 0, word.bytes.length);
     }
     return string(string).equals(word.text);
+  }
+
+  Kind kind(int value) {
+    return tape.kind(value);
+  }
+
+  /** Whether a number has neither a fraction nor an exponent. */
+  boolean isWhole(int number) {
+    return digits(number).chars().noneMatch(each -> each == '.' || each == 'e' || each == 'E');
   }
 
   boolean isNumber(int value) {
@@ -185,7 +202,9 @@ final class JsonInput implements AutoCloseable {
     if (Character.isSurrogate(first)) {
       boolean goesOn = text[end] == '\\' && text[end + 1] == 'u';
       if (!goesOn || !Character.isSurrogatePair(first, charAt(end))) {
-        throw invalid(value, "the string has an unpaired surrogate, which UTF-8 cannot hold");
+        Failure invalid =
+            invalid(value, "the string has an unpaired surrogate, which UTF-8 cannot hold");
+        throw new Failure(invalid.code(), invalid.getMessage(), BAD_TEXT);
       }
       codePoint = Character.toCodePoint(first, charAt(end));
       end += UNICODE_ESCAPE_BYTES;

@@ -7,6 +7,7 @@ import static dev.flotilla.hrana.JsonOutput.raw;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.hrana.JsonInput.Word;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.hrana.SocketWire.CursorPage;
 import dev.flotilla.wire.hrana.SqlError;
@@ -40,9 +41,7 @@ final class JsonMessages {
         int token = in.field(ROOT, JWT);
         yield new ClientMessage.Hello(token == ABSENT ? "" : in.string(token));
       }
-      case "request" ->
-          new ClientMessage.Request(
-              id(in, ROOT, REQUEST_ID), operation(in, requests, in.required(ROOT, REQUEST)));
+      case "request" -> request(in, requests);
       default -> throw in.unknownType(type);
     };
   }
@@ -77,6 +76,18 @@ final class JsonMessages {
       }
     }
     out.put('}');
+  }
+
+  private static ClientMessage request(JsonInput in, JsonRequests requests) {
+    int id = id(in, ROOT, REQUEST_ID);
+    try {
+      return new ClientMessage.Request(id, operation(in, requests, in.required(ROOT, REQUEST)));
+    } catch (Failure failure) {
+      if (failure.hint().equals(JsonInput.BAD_TEXT)) {
+        return new ClientMessage.Unusable(id, failure);
+      }
+      throw failure;
+    }
   }
 
   private static Operation operation(JsonInput in, JsonRequests requests, int request) {

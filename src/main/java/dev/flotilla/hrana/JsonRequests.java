@@ -79,9 +79,7 @@ final class JsonRequests {
   void request(int request, Buffer out) {
     int type = in.required(request, TYPE);
     if (in.is(type, EXECUTE)) {
-      int execute = begin(out, StreamRequest.EXECUTE_FIELD_NUMBER);
-      statement(in.required(request, STMT), out, Execute.STMT_FIELD_NUMBER);
-      end(out, execute);
+      executeOf(request, out);
     } else if (in.is(type, CLOSE)) {
       header(out, StreamRequest.CLOSE_FIELD_NUMBER, 0);
     } else if (in.is(type, BATCH)) {
@@ -102,6 +100,13 @@ final class JsonRequests {
     } else {
       throw in.unknownType(type);
     }
+  }
+
+  /** Adds the fields of a {@link StreamRequest} that runs the object's {@code stmt}. */
+  void executeOf(int object, Buffer out) {
+    int execute = begin(out, StreamRequest.EXECUTE_FIELD_NUMBER);
+    statement(in.required(object, STMT), out, Execute.STMT_FIELD_NUMBER);
+    end(out, execute);
   }
 
   /** Adds the fields of a {@link StreamRequest} that runs the object's {@code batch}. */
@@ -229,7 +234,7 @@ final class JsonRequests {
     WireWriter.real(out, Value.FLOAT_FIELD_NUMBER, in.real(number));
   }
 
-  private void blob(int base64, Buffer out) {
+  void blob(int base64, Buffer out) {
     Buffer text = in.utf8(base64);
     try {
       ByteBuffer blob = Base64.getDecoder().decode(ByteBuffer.wrap(text.array(), 0, text.size()));
@@ -239,7 +244,7 @@ final class JsonRequests {
     }
   }
 
-  private void string(int string, Buffer out, int field) {
+  void string(int string, Buffer out, int field) {
     int start = begin(out, field);
     in.copyString(string, out);
     end(out, start);

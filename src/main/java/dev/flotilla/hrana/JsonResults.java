@@ -28,7 +28,8 @@ import dev.flotilla.wire.hrana.Value;
  */
 final class JsonResults {
   private static final byte[] EXECUTED = raw("{'type':'execute','result':");
-  private static final byte[] BATCH = raw("{'type':'batch','result':{'step_results':[");
+  private static final byte[] BATCH = raw("{'type':'batch','result':");
+  private static final byte[] STEP_RESULTS = raw("{'step_results':[");
   private static final byte[] STEP_ERRORS = raw("],'step_errors':[");
   private static final byte[] DESCRIBED = raw("{'type':'describe','result':{'params':[");
   private static final byte[] IS_EXPLAIN = raw(",'is_explain':");
@@ -87,8 +88,10 @@ final class JsonResults {
         out.put(EXECUTED);
         statement(body.require(Executed.RESULT_FIELD_NUMBER));
       }
-      case StreamResponse.BATCH_FIELD_NUMBER ->
-          batch(body.require(BatchRan.RESULT_FIELD_NUMBER), stepCount);
+      case StreamResponse.BATCH_FIELD_NUMBER -> {
+        out.put(BATCH);
+        batch(body.require(BatchRan.RESULT_FIELD_NUMBER), stepCount);
+      }
       case StreamResponse.DESCRIBE_FIELD_NUMBER ->
           description(body.require(Described.RESULT_FIELD_NUMBER));
       case StreamResponse.GET_AUTOCOMMIT_FIELD_NUMBER ->
@@ -156,8 +159,8 @@ final class JsonResults {
     out.put(CODE).stringOrNull(item, SqlError.CODE_FIELD_NUMBER).put('}');
   }
 
-  private void batch(WireReader at, int stepCount) {
-    out.put(BATCH);
+  void batch(WireReader at, int stepCount) {
+    out.put(STEP_RESULTS);
     steps.open(at, BatchResult.STEP_RESULTS_FIELD_NUMBER);
     for (int step = 0; step < stepCount; step++) {
       out.element(step);
@@ -194,7 +197,7 @@ final class JsonResults {
     out.put('}');
   }
 
-  private void statement(WireReader at) {
+  void statement(WireReader at) {
     result.enter(at);
     out.put('{');
     columns(StmtResult.COLS_FIELD_NUMBER);

@@ -1,5 +1,6 @@
 package dev.flotilla.protocol;
 
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
@@ -8,6 +9,7 @@ import dev.flotilla.wire.routing.Recall;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Cursor;
+import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.FindByName;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Found;
@@ -53,6 +55,10 @@ public final class ShardCalls {
   /** Bars an attempt at a query from starting, and says what became of it. It can be repeated. */
   public static final Method<Settle, Settlement> SETTLE =
       new Method<>(320, "shard.settle", Lane.REQUEST, Settle.parser(), Settlement.parser());
+
+  /** Any member answers it, with the leader's encoded answer or its failure. */
+  public static final Method<Detour, BytesValue> DETOUR =
+      new Method<>(321, "shard.detour", Lane.REQUEST, Detour.parser(), BytesValue.parser());
 
   /** For a routing replica that is looking into a digest that differs from the catalog's. */
   public static final Method<ListObjects, ObjectPage> LIST_OBJECTS =

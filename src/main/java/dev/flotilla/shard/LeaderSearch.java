@@ -3,7 +3,9 @@ package dev.flotilla.shard;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.shard.Detour;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -18,7 +20,11 @@ public abstract class LeaderSearch {
   /** A member that took this long to turn a call away was leading, so the search starts anew. */
   private static final long HELD_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Members that still name a leader which has been out of reach for this long can reach it. */
+  private static final long DETOUR_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private final NodeContext context;
+  private final Method<?, ?> method;
   private final Leaders leaders;
   private final ShardClient.Directory directory;
 
@@ -32,7 +38,14 @@ public abstract class LeaderSearch {
   private String node = "";
   private long sentNanos;
 
-  protected LeaderSearch(ShardClient client) {
+  /** The follower that it went through, or empty. */
+  private String through = "";
+
+  /** The last member that could not be reached. */
+  private String unreachable = "";
+
+  protected LeaderSearch(ShardClient client, Method<?, ?> method) {
+    this.method = method;
     this.context = client.context;
     this.leaders = client.leaders;
     this.directory = client.directory();
@@ -41,11 +54,15 @@ public abstract class LeaderSearch {
   /** Sends the call, which leads to {@link #onAnswered} or {@link #onFailed}. */
   protected abstract void send(String node, long leftNanos);
 
+  /** The same, by {@link Detours#call}, once it has added the request. */
+  protected abstract void sendByDetour(String follower, Detour.Builder detour, long leftNanos);
+
   /** Ends the call with a failure of {@link ShardClient#call}. */
   protected abstract void giveUp(Failure failure);
 
   public final void start(int shard, long nowNanos, long deadlineNanos) {
     this.shard = shard;
+    this.unreachable = "";
     this.searchStartNanos = nowNanos;
     this.deadlineNanos = deadlineNanos;
     begin(nowNanos);
@@ -53,9 +70,16 @@ public abstract class LeaderSearch {
 
   public final void onAnswered() {
     leaders.onFound(shard, node);
+    if (!through.isEmpty()) {
+      leaders.onDetour(node, through);
+    }
   }
 
   public final void onFailed(Failure failure) {
+    boolean wasDirect = through.isEmpty();
+    if (!wasDirect && (failure.code() == Code.UNREACHABLE || failure.mayHaveApplied())) {
+      leaders.forgetDetour(node);
+    }
     if (failure.code() != Code.NOT_LEADER && failure.code() != Code.UNREACHABLE) {
       if (failure.mayHaveApplied()) {
         leaders.forget(shard, node);
@@ -65,14 +89,24 @@ public abstract class LeaderSearch {
       giveUp(failure);
       return;
     }
+    long now = context.loop().nanoTime();
+    if (failure.code() == Code.UNREACHABLE && wasDirect && Detours.allow(method)) {
+      unreachable = node;
+      String follower = leaders.detourTo(node);
+      if (follower != null && !isOutOfTime()) {
+        sendThrough(follower, now);
+        return;
+      }
+    }
     leaders.forget(shard, node);
     String hint = failure.hint();
-    long now = context.loop().nanoTime();
     if (failure.code() == Code.NOT_LEADER && now - sentNanos > HELD_NANOS) {
       searchStartNanos = now;
     }
     if (isOutOfTime()) {
       giveUp(noLeader());
+    } else if (wasDirect && now - searchStartNanos >= DETOUR_NANOS && isCutOff(hint)) {
+      sendThrough(node, now);
     } else if (!redirected && !hint.equals(node) && context.topology().isInService(hint)) {
       // One redirect at a time, because during an election two members can name each other.
       redirected = true;
@@ -123,8 +157,21 @@ public abstract class LeaderSearch {
 
   private void sendTo(String member, long nowNanos) {
     node = member;
+    through = "";
     sentNanos = nowNanos;
     send(member, deadlineNanos - nowNanos);
+  }
+
+  private boolean isCutOff(String leader) {
+    return !leader.isEmpty() && leader.equals(unreachable) && !node.equals(context.name());
+  }
+
+  private void sendThrough(String follower, long nowNanos) {
+    node = unreachable;
+    through = follower;
+    sentNanos = nowNanos;
+    Detour.Builder detour = Detour.newBuilder().setLeader(node).setMethod(method.number());
+    sendByDetour(follower, detour, deadlineNanos - nowNanos);
   }
 
   private void tryNextMember() {

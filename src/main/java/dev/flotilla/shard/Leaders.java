@@ -20,11 +20,21 @@ final class Leaders {
   /** The pause between passes over a shard's members. */
   static final Duration PAUSE = Duration.ofMillis(40);
 
+  /**
+   * How long a detour is taken at once after it last worked. A direct call is always tried first.
+   */
+  private static final long DETOUR_KEPT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private record Way(String follower, long workedNanos) {}
+
   private final Loop loop;
   private final IntObjectMap<String> byShard = new IntObjectHashMap<>();
 
   /** By shard, the calls that have asked every member in vain. */
   private final Map<Integer, Deque<LeaderSearch>> waiting = new HashMap<>();
+
+  /** By the leader that they lead to. */
+  private final Map<String, Way> detours = new HashMap<>();
 
   Leaders(Loop loop) {
     this.loop = loop;
@@ -46,6 +56,21 @@ final class Leaders {
     if (node.equals(byShard.get(shard))) {
       byShard.remove(shard);
     }
+  }
+
+  @Nullable String detourTo(String leader) {
+    Way way = detours.get(leader);
+    return way != null && loop.nanoTime() - way.workedNanos < DETOUR_KEPT_NANOS
+        ? way.follower
+        : null;
+  }
+
+  void onDetour(String leader, String follower) {
+    detours.put(leader, new Way(follower, loop.nanoTime()));
+  }
+
+  void forgetDetour(String leader) {
+    detours.remove(leader);
   }
 
   void await(int shard, LeaderSearch call) {

@@ -2,6 +2,7 @@ package dev.flotilla.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.BytesValue;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
@@ -11,7 +12,9 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Pool;
 import dev.flotilla.runtime.QueryScheduler;
 import dev.flotilla.transport.Network.Replies;
+import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryPort {
   private final NodeContext context;
   private final QueryScheduler scheduler;
+  private final EdgeInquiries inquiries;
   private final QueryCodec codec = new QueryCodec();
   private final Pool<Remote> pool = new Pool<>(Remote::new);
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
@@ -28,11 +32,17 @@ public final class QueryPort {
   public QueryPort(NodeContext context) {
     this.context = context;
     this.scheduler = new QueryScheduler(context.loop());
+    this.inquiries = new EdgeInquiries(context.network());
   }
 
   public void serve(QueryCall.Handler handler) {
     host = handler;
     context.network().serveFlat(ShardCalls.QUERY, this::onRemote);
+    context.network().serve(ShardCalls.DETOUR, this::onDetour);
+  }
+
+  public EdgeInquiries inquiries() {
+    return inquiries;
   }
 
   public QueryScheduler scheduler() {
@@ -42,6 +52,13 @@ public final class QueryPort {
   /** For this node's edge, once the query has had its turn. */
   public QueryCall.Handler host() {
     return host;
+  }
+
+  private CompletableFuture<BytesValue> onDetour(String from, Detour detour) {
+    if (detour.hasEdge()) {
+      inquiries.onDetour(detour.getEdge(), from);
+    }
+    return Detours.passOn(context.network(), detour, context.loop().nanoTime());
   }
 
   private void onRemote(String from, Buffer request, Replies replies, long tag) throws IOException {

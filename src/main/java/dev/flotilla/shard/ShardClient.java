@@ -4,12 +4,15 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.shard.Detour;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the leaders of shards. See {@link LeaderSearch}. Use it on the loop only. */
 public final class ShardClient {
@@ -50,19 +53,27 @@ public final class ShardClient {
       int shard, Method<Q, A> method, Q request, Duration timeout) {
     CompletableFuture<A> result = new CompletableFuture<>();
     long now = context.loop().nanoTime();
-    new LeaderSearch(this) {
+    new LeaderSearch(this, method) {
       @Override
       protected void send(String node, long leftNanos) {
-        caller
-            .call(node, method, request, Duration.ofNanos(leftNanos))
-            .whenComplete((answer, thrown) -> {
-              if (thrown == null) {
-                onAnswered();
-                result.complete(answer);
-              } else {
-                onFailed(Failure.of(thrown));
-              }
-            });
+        caller.call(node, method, request, Duration.ofNanos(leftNanos)).whenComplete(this::onEnded);
+      }
+
+      @Override
+      protected void sendByDetour(String follower, Detour.Builder detour, long leftNanos) {
+        Detours.call(
+                context.network(), follower, detour.setRequest(request.toByteString()), leftNanos)
+            .thenApply(answer -> Records.parse(method.answer(), answer))
+            .whenComplete(this::onEnded);
+      }
+
+      private void onEnded(A answer, @Nullable Throwable thrown) {
+        if (thrown == null) {
+          onAnswered();
+          result.complete(answer);
+        } else {
+          onFailed(Failure.of(thrown));
+        }
       }
 
       @Override

@@ -1,39 +1,66 @@
 package dev.flotilla.edge.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.Address;
 import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Head;
+import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.socket.SocketEndpoint;
-import dev.flotilla.hrana.Encoding;
+import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.JsonEncoding;
 import dev.flotilla.hrana.ProtobufEncoding;
+import dev.flotilla.hrana.StatementList;
+import dev.flotilla.hrana.VersionOne;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Hrana's URLs. A database's own opens a WebSocket. Below it, each version over HTTP has a probe, a
- * pipeline and a cursor.
- */
+/** A database's URL, which opens a WebSocket, and those below it that run SQL or probe for it. */
 final class HranaEndpoints {
   private static final byte[] PIPELINE = "/pipeline".getBytes(US_ASCII);
   private static final byte[] CURSOR = "/cursor".getBytes(US_ASCII);
 
-  private static final Encoding JSON = new JsonEncoding();
-  private static final Map<String, Encoding> VERSIONS =
-      Map.of("v2", JSON, "v3", JSON, "v3-protobuf", new ProtobufEncoding());
+  /** By the segments below the database's URL. The first that fits counts. */
+  private static final ImmutableMap<List<String>, BodyFormat> FORMATS =
+      ImmutableMap.of(
+          List.of("v2", "pipeline"), new BodyFormat.Pipeline(new JsonEncoding()),
+          List.of("v3", "pipeline"), new BodyFormat.Pipeline(new JsonEncoding()),
+          List.of("v3-protobuf", "pipeline"), new BodyFormat.Pipeline(new ProtobufEncoding()),
+          List.of("v2", "cursor"), new BodyFormat.Cursor(new JsonEncoding()),
+          List.of("v3", "cursor"), new BodyFormat.Cursor(new JsonEncoding()),
+          List.of("v3-protobuf", "cursor"), new BodyFormat.Cursor(new ProtobufEncoding()),
+          List.of("v1", "execute"), VersionOne.EXECUTE,
+          List.of("v1", "batch"), VersionOne.BATCH,
+          List.of(), new StatementList());
+
+  private static final String VERSION =
+      "flotilla "
+          + requireNonNullElse(HranaEndpoints.class.getPackage().getImplementationVersion(), "dev");
+
+  /** Clients send these with no token. They say nothing of the database. */
+  private static final ImmutableMap<String, Supplier<Response>> PROBES =
+      ImmutableMap.of(
+          "v1", () -> Response.empty(200),
+          "v2", () -> Response.empty(200),
+          "v3", () -> Response.empty(200),
+          "v3-protobuf", () -> Response.empty(200),
+          "health", () -> Response.json(Json.object("ok", true)),
+          "version", () -> Response.ok("text/plain", VERSION.getBytes(US_ASCII)));
+
+  private record Target(Address address, BodyFormat format) {}
 
   private final Front front;
   private final Urls urls;
@@ -69,12 +96,12 @@ final class HranaEndpoints {
   }
 
   private @Nullable Shortcut learn(Request request) {
-    Optional<Address> address = addressOfQuery(request);
-    if (address.isEmpty() || !request.method().equals("POST")) {
+    Target target = targetOf(request).orElse(null);
+    if (target == null || !request.method().equals("POST") || !QueryShortcut.takes(target.format)) {
       return null;
     }
     try {
-      QueryEndpoint endpoint = authorize(request, address.get());
+      QueryEndpoint endpoint = authorize(request, target);
       known.put(key, endpoint);
       return shortcut.to(endpoint);
     } catch (Failure refusal) {
@@ -82,50 +109,53 @@ final class HranaEndpoints {
     }
   }
 
-  /** Empty if the request is for no endpoint of Hrana's. */
+  /** Empty if the request is for none of these URLs. */
   Optional<Service.Handler> accept(Request request) {
     List<String> path = request.path();
     if (SocketEndpoint.isHandshake(request)) {
       return urls.parse(request, path)
           .map(address -> Service.Handler.of(sockets.accept(request, address)));
     }
-    if (!path.isEmpty() && VERSIONS.containsKey(path.getLast())) {
-      return urls.parse(request, path.subList(0, path.size() - 1)).map(_ -> probe(request));
+    // A database may bear a probe's name, so a query is looked for first.
+    return targetOf(request).map(target -> query(request, target)).or(() -> probe(request));
+  }
+
+  private Optional<Service.Handler> probe(Request request) {
+    List<String> path = request.path();
+    Supplier<Response> answer = path.isEmpty() ? null : PROBES.get(path.getLast());
+    if (answer == null || path.equals(List.of("health"))) { // That one is the edge's own.
+      return Optional.empty();
     }
-    return addressOfQuery(request).map(address -> query(request, address));
+    return urls.parse(request, path.subList(0, path.size() - 1))
+        .map(_ ->
+            request.method().equals("GET")
+                ? Service.Handler.of(answer.get())
+                : Routes.wrongMethod(request, "GET"));
   }
 
-  /** Clients send it with no token. */
-  private static Service.Handler probe(Request request) {
-    return request.method().equals("GET")
-        ? Service.Handler.of(Response.empty(200))
-        : Routes.wrongMethod(request, "GET");
-  }
-
-  /** Empty unless the path is that of a pipeline or a cursor. */
-  private Optional<Address> addressOfQuery(Request request) {
+  private Optional<Target> targetOf(Request request) {
     List<String> path = request.path();
-    int version = path.size() - 2;
-    return version >= 0
-            && VERSIONS.containsKey(path.get(version))
-            && List.of("pipeline", "cursor").contains(path.getLast())
-        ? urls.parse(request, path.subList(0, version))
-        : Optional.empty();
+    for (Map.Entry<List<String>, BodyFormat> each : FORMATS.entrySet()) {
+      int base = path.size() - each.getKey().size();
+      if (base >= 0
+          && path.subList(base, path.size()).equals(each.getKey())
+          && (base < path.size() || request.method().equals("POST"))) {
+        return urls.parse(request, path.subList(0, base))
+            .map(address -> new Target(address, each.getValue()));
+      }
+    }
+    return Optional.empty();
   }
 
-  private QueryEndpoint authorize(Request request, Address address) {
-    List<String> path = request.path();
-    return new QueryEndpoint(
-        front.authorize(request.bearerToken(), address),
-        requireNonNull(VERSIONS.get(path.get(path.size() - 2))),
-        path.getLast().equals("cursor"));
+  private QueryEndpoint authorize(Request request, Target target) {
+    return new QueryEndpoint(front.authorize(request.bearerToken(), target.address), target.format);
   }
 
-  private Service.Handler query(Request request, Address address) {
+  private Service.Handler query(Request request, Target target) {
     if (!request.method().equals("POST")) {
       return Routes.wrongMethod(request, "POST");
     }
-    QueryEndpoint endpoint = authorize(request, address);
+    QueryEndpoint endpoint = authorize(request, target);
     Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
     return Service.Handler.whole(
         front.budget(),

@@ -9,6 +9,7 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.hrana.Output;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.wire.hrana.SqlError;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -34,7 +35,8 @@ final class QueryBodies {
   CompletableFuture<Response> run(QueryEndpoint endpoint, Queries.Caller caller, ByteString body) {
     Buffer requests = new Buffer();
     return budget
-        .decode(body.size(), () -> endpoint.read(Buffer.wrap(body.toByteArray()), requests))
+        .decode(
+            body.size(), () -> endpoint.format().read(Buffer.wrap(body.toByteArray()), requests))
         .thenCompose(baton ->
             budget.holding(
                 requests.size(), () -> front.run(endpoint.access(), baton, requests, caller)))
@@ -50,17 +52,21 @@ final class QueryBodies {
   }
 
   private static Response encode(QueryEndpoint endpoint, Buffer requests, Buffer answer) {
+    SqlError error = endpoint.format().errorIn(answer).orElse(null);
+    if (error != null) {
+      return Response.error(400, error.getCode(), error.getMessage());
+    }
     Buffer body = new Buffer();
-    String contentType = endpoint.encoding().contentType();
+    String contentType = endpoint.format().contentType();
     if (isLarge(answer)) {
       return Response.large(
           contentType,
           out -> {
-            endpoint.write(requests, answer, new Output(body, piece -> drain(piece, out)));
+            endpoint.format().write(requests, answer, new Output(body, piece -> drain(piece, out)));
             drain(body, out);
           });
     }
-    endpoint.write(requests, answer, new Output(body));
+    endpoint.format().write(requests, answer, new Output(body));
     return Response.ok(contentType, Arrays.copyOf(body.array(), body.size()));
   }
 

@@ -9,6 +9,7 @@ import dev.flotilla.edge.QueryClient;
 import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.Output;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -37,6 +38,11 @@ final class QueryShortcut implements Shortcut {
     this.bodies = bodies;
   }
 
+  /** The older formats make HTTP errors of SQL's, which it has no code for. */
+  static boolean takes(BodyFormat format) {
+    return format instanceof BodyFormat.Pipeline || format instanceof BodyFormat.Cursor;
+  }
+
   /** For the request whose head has just been read. */
   Shortcut to(QueryEndpoint endpoint) {
     next = endpoint;
@@ -58,7 +64,7 @@ final class QueryShortcut implements Shortcut {
     private int heldBytes;
 
     void start(QueryEndpoint to, Head head, Buffer body, Responder from) {
-      String baton = to.read(body, requests.clear());
+      String baton = to.format().read(body, requests.clear());
       heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
       if (heldBytes > 0) {
         front.budget().checkRoom(body.size(), heldBytes);
@@ -92,12 +98,12 @@ final class QueryShortcut implements Shortcut {
     private void sendSmall(QueryEndpoint to, String databaseId, Buffer answer, Responder way) {
       try {
         spelled.clear();
-        to.write(requests, answer, output);
+        to.format().write(requests, answer, output);
       } catch (RuntimeException e) {
         way.send(Response.of(Failure.of(e)));
         return;
       }
-      putAscii(fields.clear().put(CONTENT_TYPE), to.encoding().contentType());
+      putAscii(fields.clear().put(CONTENT_TYPE), to.format().contentType());
       putAscii(fields.put(DATABASE_ID), databaseId);
       way.send(fields.put('\r').put('\n'), spelled);
     }

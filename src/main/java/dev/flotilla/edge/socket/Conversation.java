@@ -76,6 +76,12 @@ final class Conversation {
   CompletableFuture<ServerMessage> receive(ClientMessage message) {
     return switch (message) {
       case ClientMessage.Hello(String offered) -> completedFuture(greet(offered));
+      case ClientMessage.Unusable(int id, Failure reason) -> {
+        if (!isGreeted()) {
+          throw reason;
+        }
+        yield completedFuture(new ServerMessage.Failed(id, error(reason)));
+      }
       case ClientMessage.Request(int id, Operation operation) -> {
         if (!isGreeted()) {
           throw Code.BAD_REQUEST.because("the first message must be a hello");

@@ -63,6 +63,15 @@ class SocketTest {
   }
 
   @Test
+  void halfAnEmojiFailsOnlyItsOwnRequest() {
+    greet();
+    send(OPEN, execute("\\ud83d"), execute("b"));
+    assertThat(receive(3))
+        .extracting(reply -> reply.get("type").asText() + " " + reply.get("request_id"))
+        .containsExactly("response_ok 1", "response_error 2", "response_ok 3");
+  }
+
+  @Test
   void requestsThatArriveTogetherAreOnePipeline() {
     greet();
     send(OPEN, execute("a"), execute("b"), "{'type':'close_stream','stream_id':1}");

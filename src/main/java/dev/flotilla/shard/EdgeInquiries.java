@@ -1,0 +1,101 @@
+package dev.flotilla.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Attempts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes what hosts ask and tell about the attempts that came from this node: to its own edge, or to
+ * the edge whose attempt it has passed on as a {@link Detours detour}.
+ */
+public final class EdgeInquiries {
+  /** This node's edge. */
+  public interface Edge {
+    /** Whether the attempt's client still waits. */
+    boolean awaits(Attempt attempt);
+
+    /** The attempt has kept a worker for long. */
+    void onHeavy(Attempt attempt);
+  }
+
+  private static final int KNOWN_EDGES = 1_024;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final String HERE = "";
+
+  private final Network network;
+
+  /** By an edge's id, the node that it runs on. */
+  private final Cache<Long, String> senders = Caches.bounded(KNOWN_EDGES).build();
+
+  /** One at most. */
+  private final List<Edge> own = new ArrayList<>();
+
+  EdgeInquiries(Network network) {
+    this.network = network;
+    network.serve(EdgeCalls.AWAITED, (_, asked) -> awaited(asked));
+    network.listen(EdgeCalls.HEAVY, (_, told) -> byNode(told).forEach(this::tellHeavy));
+  }
+
+  public void answerFor(Edge edge) {
+    own.add(edge);
+  }
+
+  void onDetour(long edge, String node) {
+    senders.put(edge, node);
+  }
+
+  private CompletableFuture<Attempts> awaited(Attempts asked) {
+    Attempts.Builder awaited = Attempts.newBuilder();
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    byNode(asked)
+        .forEach((node, some) -> answers.add(ask(node, some).thenAccept(awaited::mergeFrom)));
+    return Futures.all(answers).thenApply(_ -> awaited.build());
+  }
+
+  /** An edge that does not answer could not pass a reply on either. */
+  private CompletableFuture<Attempts> ask(String node, List<Attempt> attempts) {
+    if (node.equals(HERE)) {
+      return completedFuture(
+          of(
+              attempts.stream()
+                  .filter(it -> own.stream().anyMatch(edge -> edge.awaits(it)))
+                  .toList()));
+    }
+    return network
+        .call(node, EdgeCalls.AWAITED, of(attempts), TIMEOUT)
+        .exceptionally(_ -> Attempts.getDefaultInstance());
+  }
+
+  private void tellHeavy(String node, List<Attempt> attempts) {
+    if (node.equals(HERE)) {
+      own.forEach(edge -> attempts.forEach(edge::onHeavy));
+    } else {
+      network.send(node, EdgeCalls.HEAVY, of(attempts));
+    }
+  }
+
+  private Map<String, List<Attempt>> byNode(Attempts attempts) {
+    return attempts.getAttemptsList().stream()
+        .collect(
+            groupingBy(
+                it -> senders.asMap().getOrDefault(it.getEdge(), HERE), TreeMap::new, toList()));
+  }
+
+  private static Attempts of(List<Attempt> attempts) {
+    return Attempts.newBuilder().addAllAttempts(attempts).build();
+  }
+}
