@@ -52,7 +52,8 @@ was recorded at tier 3 with no profiling, and profiles it only after 50,000 call
 | The release | Reasoned only. It fits one exact JDK build, which the archive does not carry. |
 | A node records its own traffic | Reasoned only. What it happens to get may miss most features, and writing the cache stops the JVM for seconds. |
 | A node rehearses before it listens | Reasoned only. It spends the same CPU sooner, and lengthens every recovery. |
-| A node runs a rehearsal in a second JVM, five minutes after a start without one | Chosen. Nothing waits for it, and short-lived clusters never pay. Only the first start after an upgrade has none. |
+| A node runs a rehearsal in a second JVM, five minutes after a start without one | Released in 0.1.0. Nothing waits for it, but it took 850 MiB and a core or two from a node that was serving, outside any budget. |
+| The systemd unit runs `flotilla warm` before the node | Chosen. The memory is free then, and the first start has a cache too. The node is down a minute longer, once for each upgrade, unless the operator has run it before. |
 
 The first rehearsal began before the shards had leaders. Its load failed at once, and it still wrote a cache, of a fleet that had never run a query.
 Now an exception fails it.

@@ -207,5 +207,8 @@ it("an upload and an export outlast the death of the leader", async () => {
   const second = await cluster.leaderOf(database);
   const exporting = await request(database, "export", {}, cluster.edgeAt(second) + 1);
   await second.kill();
-  assert.ok(bytes.equals(await readFile(await save(exporting, ".db"))));
+  const exported = await readFile(await save(exporting, ".db"));
+  // An upload is marked with the version of the SQLite that checked it.
+  exported.copy(bytes, 96, 96, 100);
+  assert.ok(bytes.equals(exported));
 });

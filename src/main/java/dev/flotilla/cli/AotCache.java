@@ -33,6 +33,13 @@ record AotCache(Path file) {
     return Optional.ofNullable(System.getProperty(PROPERTY)).map(Path::of).map(AotCache::new);
   }
 
+  /** Whether this JVM was given a cache, and found that it fits. */
+  static boolean isInUse() {
+    return System.getProperty("java.vm.info").contains("sharing")
+        && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .anyMatch(option -> option.startsWith("-XX:AOTCache="));
+  }
+
   /** The options of a JVM that uses the cache if it is there. */
   List<String> jvmOptions() {
     String property = "-D" + PROPERTY + "=" + file;
@@ -40,7 +47,7 @@ record AotCache(Path file) {
   }
 
   /** Makes the cache, unless it fits already. Returns whether it did. */
-  boolean renew(int niceness) throws IOException, InterruptedException {
+  boolean renew() throws IOException, InterruptedException {
     if (fits()) {
       return false;
     }
@@ -53,7 +60,7 @@ record AotCache(Path file) {
       Path work = Files.createDirectories(sibling(".work")).toAbsolutePath();
       MoreFiles.deleteDirectoryContents(work, RecursiveDeleteOption.ALLOW_INSECURE);
       try {
-        record(work, niceness);
+        record(work);
       } finally {
         MoreFiles.deleteRecursively(work, RecursiveDeleteOption.ALLOW_INSECURE);
       }
@@ -61,18 +68,17 @@ record AotCache(Path file) {
     }
   }
 
-  /** This JVM accepted it, or another node has written it since. */
+  /** This JVM accepted it, or another process has written it since. */
   private boolean fits() throws IOException {
     RuntimeMXBean jvm = ManagementFactory.getRuntimeMXBean();
     return Files.exists(file)
-        && (Files.getLastModifiedTime(file).toMillis() > jvm.getStartTime()
-            || System.getProperty("java.vm.info").contains("sharing"));
+        && (Files.getLastModifiedTime(file).toMillis() > jvm.getStartTime() || isInUse());
   }
 
-  private void record(Path work, int niceness) throws IOException, InterruptedException {
+  private void record(Path work) throws IOException, InterruptedException {
     Path next = sibling(".next");
     Path log = sibling(".log");
-    List<String> command = new ArrayList<>(List.of("nice", "-n", Integer.toString(niceness)));
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // The switches decide whether a cache fits. Options with a value could name files in use.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

@@ -60,12 +60,9 @@ record ClusterFolder(Path path) {
     }
   }
 
-  /**
-   * The program's own if it came with one. Otherwise the nodes make one, which outlasts the copy.
-   */
+  /** There is one if {@code flotilla warm} was run before the program was copied. */
   private AotCache cache() {
-    Path copied = program().resolve("node.aot");
-    return new AotCache(Files.exists(copied) ? copied : path.resolve("node.aot"));
+    return new AotCache(program().resolve("node.aot"));
   }
 
   private Path program() {

@@ -7,10 +7,8 @@ import dev.flotilla.node.Crashes;
 import dev.flotilla.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,9 +21,6 @@ import picocli.CommandLine.Option;
         "  flotilla node --fleet /etc/flotilla/fleet.json --name ams-a --dir /var/lib/flotilla")
 final class NodeCommand implements Callable<Integer> {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
-
-  /** Until then the node's own compilers need the spare CPU. */
-  private static final Duration SETTLING = Duration.ofMinutes(5);
 
   @Option(names = "--fleet", required = true, paramLabel = "FILE", description = "The fleet file.")
   private Path fleet;
@@ -55,21 +50,12 @@ final class NodeCommand implements Callable<Integer> {
     Crashes.watch();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
-    Thread.sleep(SETTLING);
-    AotCache.ofThisJvm().ifPresent(NodeCommand::renew);
+    if (AotCache.ofThisJvm().isPresent() && !AotCache.isInUse()) {
+      LoggerFactory.getLogger(Node.class)
+          .info("No AOT cache fits, so this start is slow; `flotilla warm` makes one");
+    }
     Thread.currentThread().join();
     return 0;
-  }
-
-  private static void renew(AotCache cache) {
-    Logger log = LoggerFactory.getLogger(AotCache.class);
-    try {
-      if (cache.renew(/* niceness= */ 10)) {
-        log.info("Wrote {}, for the next start", cache.file());
-      }
-    } catch (IOException | InterruptedException e) {
-      log.warn("Cannot write {}, so the next start will be slow: {}", cache.file(), e.toString());
-    }
   }
 
   private void startLog() throws JoranException {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
     name = "warm",
     description = {
       "Make the cache with which nodes start sooner, unless it is up to date.",
-      "A node that has none makes it by itself, in time for its next start."
+      "It takes about a minute and 1 GiB. The systemd unit runs it before a node starts."
     },
     footerHeading = Main.EXAMPLES,
     footer = "  flotilla warm")
@@ -17,8 +17,7 @@ final class WarmCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     AotCache cache =
         AotCache.ofThisJvm().orElseThrow(() -> new IOException("run it through bin/flotilla"));
-    System.out.println(
-        cache.renew(/* niceness= */ 0) ? "Wrote " + cache.file() : cache.file() + " is up to date");
+    System.out.println(cache.renew() ? "Wrote " + cache.file() : cache.file() + " is up to date");
     return 0;
   }
 }

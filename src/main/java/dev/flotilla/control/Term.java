@@ -66,7 +66,7 @@ final class Term {
 
   void every(Duration period, Runnable task) {
     after(
-        period,
+        context.loop().untilTick(period),
         () -> {
           task.run();
           every(period, task);

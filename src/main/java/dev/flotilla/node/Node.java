@@ -247,9 +247,10 @@ public final class Node {
 
   /** Measures how late the loop's timers run, which is how long every heartbeat and query waits. */
   private void probeLag(Timer lag) {
-    long dueNanos = loop.nanoTime() + LAG_PROBE.toNanos();
+    Duration delay = loop.untilTick(LAG_PROBE);
+    long dueNanos = loop.nanoTime() + delay.toNanos();
     loop.schedule(
-        LAG_PROBE,
+        delay,
         () -> {
           Duration late = Duration.ofNanos(loop.nanoTime() - dueNanos);
           lag.record(late);

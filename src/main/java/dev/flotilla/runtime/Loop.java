@@ -30,13 +30,18 @@ public interface Loop extends Executor {
     task.run();
   }
 
-  /** Runs {@code task} after {@code firstDelay}, and again {@code period} after each run. */
+  /** About {@code period}: the delay for periodic work, so that it shares the loop's wake-ups. */
+  default Duration untilTick(Duration period) {
+    return period;
+  }
+
+  /** Runs {@code task} after {@code firstDelay}, and again about {@code period} after each run. */
   default void repeat(Duration firstDelay, Duration period, Runnable task) {
     schedule(
         firstDelay,
         () -> {
           task.run();
-          repeat(period, period, task);
+          repeat(untilTick(period), period, task);
         });
   }
 }

@@ -159,6 +159,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return () -> scheduled.cancel(false);
   }
 
+  @Override
+  public Duration untilTick(Duration period) {
+    return Ticks.until(nanoTime(), period);
+  }
+
   /** Runs {@code task} after the rest of this turn's work, so that it can act on all of it. */
   public void atEndOfTurn(Runnable task) {
     eventLoop.executeAfterEventLoopIteration(() -> runOrHalt(task));

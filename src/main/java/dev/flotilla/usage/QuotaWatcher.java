@@ -112,7 +112,8 @@ public final class QuotaWatcher implements Quotas {
     relays
         .call(RelayCalls.QUOTAS, known.build())
         .thenAccept(news -> hear(news, askedNanos))
-        .whenComplete((_, _) -> context.loop().schedule(PERIOD, this::askRelay));
+        .whenComplete(
+            (_, _) -> context.loop().schedule(context.loop().untilTick(PERIOD), this::askRelay));
   }
 
   private void hear(QuotaNews news, long askedNanos) {

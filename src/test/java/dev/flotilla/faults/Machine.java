@@ -8,6 +8,7 @@ import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
 import dev.flotilla.runtime.MemoryBudget;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 
 /** One node's process, disk and clock. */
 final class Machine {
+  private static final int START_AGAIN = 75;
   private static final Duration START_TIME = Duration.ofMinutes(1);
 
   /** Held by the one fault that may stop or start this machine. */
@@ -98,12 +100,25 @@ final class Machine {
     return log;
   }
 
-  boolean isRunning() {
-    return process != null && process.isAlive();
+  /** As systemd would, it starts a node again that has exited in order to be. */
+  synchronized boolean isRunning() {
+    if (process == null || process.isAlive()) {
+      return process != null;
+    }
+    if (process.exitValue() != START_AGAIN) {
+      return false;
+    }
+    try {
+      launch();
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  void launch() throws IOException {
+  synchronized void launch() throws IOException {
     process = launcher.start();
+    process.onExit().thenRun(this::isRunning);
   }
 
   /** Returns false if the node exits instead. Its metrics port is the last that it opens. */
@@ -145,11 +160,17 @@ final class Machine {
 
   /** Returns whether the process ended in time. */
   boolean awaitExit(Duration limit) throws InterruptedException {
-    return process.waitFor(limit);
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (isRunning()) {
+      if (!process.waitFor(Duration.ofNanos(deadline - System.nanoTime()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void kill() throws InterruptedException {
-    if (process != null) {
+    while (isRunning()) {
       process.destroyForcibly().waitFor();
     }
   }
