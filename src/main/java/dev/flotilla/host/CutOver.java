@@ -109,7 +109,7 @@ final class CutOver {
     if (idle.isEmpty()) {
       return completedFuture(TIED);
     }
-    Depart.Builder freeze = depart.toBuilder().setRowsRead(leadership.reads.unflushed(sequence));
+    Depart.Builder freeze = depart.toBuilder().setRowsRead(leadership.unloggedRowsRead(sequence));
     freeze.getDepartureBuilder().setStage(Stage.FROZEN);
     return shard
         .propose(DataCommand.newBuilder().setDepart(freeze))

@@ -66,7 +66,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     context
         .loop()
         .schedule(
-            Farewell.HAND_OVER.multipliedBy(2),
+            StreamHandoff.HAND_OVER.multipliedBy(2),
             () -> bequest = bequest.equals(offered) ? Bequest.getDefaultInstance() : bequest);
   }
 
@@ -194,7 +194,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public CompletableFuture<Void> prepareHandOver(String successor) {
-    return leadership().farewell.prepare(successor);
+    return leadership().handoff.prepare(successor);
   }
 
   @Override

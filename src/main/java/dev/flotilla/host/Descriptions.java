@@ -8,9 +8,10 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /** What a leader says of a database to those who manage it. No object wakes for that. */
-record Descriptions(String leader, DataShard shard, ReadTally reads) {
+record Descriptions(String leader, DataShard shard, LongUnaryOperator unloggedRowsRead) {
   CompletableFuture<ObjectInfo> at(Route route) {
     return shard.readLatest(() -> info(shard.state.records.require(route)));
   }
@@ -26,7 +27,8 @@ record Descriptions(String leader, DataShard shard, ReadTally reads) {
             Usage.newBuilder()
                 .setWrites(record.getWrites())
                 .setRowsWritten(record.getRowsWritten())
-                .setRowsRead(record.getRowsRead() + reads.unflushed(sequenceOf(record)))
+                .setRowsRead(
+                    record.getRowsRead() + unloggedRowsRead.applyAsLong(sequenceOf(record)))
                 .setStorageBytes(ShardState.storageBytes(record.getVolume()))
                 .setHistoryBytes(History.bytes(record.getVolume()))
                 .setDatabases(1))

@@ -9,10 +9,8 @@ final class Grants {
   private Grants() {}
 
   static void checkRead(Grant grant, Database database) {
-    boolean inGroup =
-        grant.getGroup().equals(database.getGroup())
-            && grant.getGroupId().equals(database.getGroupId());
-    if (grant.getAccount() != database.getAccount() || (grant.hasGroup() && !inGroup)) {
+    if (grant.getAccount() != database.getAccount()
+        || (grant.hasGroup() && !isOfGroup(grant, database))) {
       throw Code.FORBIDDEN.because("the token is for another group or account");
     }
     if (grant.hasTokenGeneration() && grant.getTokenGeneration() != database.getTokenGeneration()) {
@@ -32,5 +30,10 @@ final class Grants {
     if (database.getConfiguration().getBlockWrites()) {
       throw Code.BLOCKED.because("the database's configuration has block_writes set");
     }
+  }
+
+  private static boolean isOfGroup(Grant grant, Database database) {
+    return grant.getGroup().equals(database.getGroup())
+        && grant.getGroupId().equals(database.getGroupId());
   }
 }

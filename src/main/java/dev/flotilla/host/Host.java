@@ -10,12 +10,13 @@ import dev.flotilla.consensus.StateMachine;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.object.Residents;
+import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.Workers;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.session.Session;
@@ -28,16 +29,14 @@ import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.placer.HostSummary;
-import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
-import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -52,10 +51,11 @@ public final class Host {
   private static final long HEAP_PER_CACHED_RECORD = 2_048;
 
   private final NodeContext context;
-  private final Map<Integer, Shard> shards = new TreeMap<>();
+  private final IntObjectMap<Shard> shards = new IntObjectHashMap<>();
   private final Services services;
   private final Replicas replicas;
   private final Heartbeats heartbeats;
+  private final QueryGates gates;
   private int phase;
 
   public Host(
@@ -69,11 +69,11 @@ public final class Host {
       Meter meter,
       Quotas quotas) {
     this.context = context;
-    Residents residents = new Residents(context, sessions, sqlWorkers, objectMemoryBytes);
+    AwakeDatabases awake = new AwakeDatabases(context, sessions, sqlWorkers, objectMemoryBytes);
     this.services =
         new Services(
             context,
-            residents,
+            awake,
             routing,
             shardClient,
             quotas,
@@ -85,6 +85,7 @@ public final class Host {
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
+    this.gates = new QueryGates(context.loop(), services.quarantine(), this::leader);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
 
@@ -101,6 +102,16 @@ public final class Host {
 
   public Replicas replicas() {
     return replicas;
+  }
+
+  /** What takes this node's queries. */
+  public QueryCall.Handler queries() {
+    return gates;
+  }
+
+  /** For one thread that is not the loop. */
+  public QueryCall.Reader newReader() {
+    return services.awake().newReader(gates::admitsRead);
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -157,7 +168,7 @@ public final class Host {
         (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
     network.serve(
         ShardCalls.SETTLE,
-        (_, settle) -> leader(settle.getRoute().getShard()).repeats.settle(settle));
+        (_, settle) -> leader(settle.getRoute().getShard()).deduplicator.settle(settle));
     network.serve(
         ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.descriptions.at(route)));
     network.serve(
@@ -187,18 +198,6 @@ public final class Host {
         (_, pull) -> leader(pull.getSource().getShard()).moves.departures.pull(pull));
     network.serve(
         MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.departures.depart(bar));
-  }
-
-  public CompletableFuture<Answer> query(Query query) {
-    Route route = query.getRoute();
-    Leadership leader = leader(route.getShard());
-    if (leader.moves.holds(query)) {
-      return leader.moves.turnstile.await(route.getSequence()).thenCompose(_ -> query(query));
-    }
-    leader.load.onRequest(route.getSequence());
-    return Farewell.concerns(query)
-        ? leader.farewell.admit(query, leader::query, this::query)
-        : leader.query(query);
   }
 
   /** Makes a call once its database is not in the middle of a cut-over. */

@@ -4,9 +4,9 @@ import static dev.flotilla.host.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
-import dev.flotilla.object.Home;
-import dev.flotilla.object.Proposal;
+import dev.flotilla.object.ShardPort;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.FileCommit;
@@ -23,22 +23,21 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.Bequest;
 import dev.flotilla.wire.routing.EntriesQuery;
-import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.Query;
-import dev.flotilla.wire.shard.Receipt;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A data shard's leader, for one term: it wakes the objects, and judges the routes to them. */
-final class Leadership implements Home {
+final class Leadership implements ShardPort {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(20);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
@@ -48,21 +47,22 @@ final class Leadership implements Home {
   final Reclaimer reclaimer;
   final Snapshots snapshots;
   final Templates templates;
-  final Repeats repeats;
+  final Deduplicator deduplicator;
   final Uploads uploads;
-  final ReadTally reads;
   final Descriptions descriptions;
   final Moves moves;
   final LoadMeter load;
-  final Farewell farewell;
+  final StreamHandoff handoff;
 
   private final Services services;
+  private final ReadTally reads;
   private final DataShard shard;
   private final SharedRun<Long> catchUp;
 
   /** By the sequence number of the create. */
-  private final Map<Long, DatabaseObject> awake = new HashMap<>();
+  private final LongObjectMap<DatabaseObject> awake = new LongObjectHashMap<>();
 
+  private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
   private String outdated = "";
   private boolean ended;
 
@@ -72,24 +72,26 @@ final class Leadership implements Home {
     this.restrictions = new Restrictions(services, shard.replica());
     this.snapshots = new Snapshots(services.context(), shard, this);
     this.templates = new Templates(services, shard, this);
-    this.repeats = new Repeats(services.context().loop(), shard, this);
+    this.deduplicator = new Deduplicator(services.context().loop(), shard, this);
     this.uploads = new Uploads(services, shard, this);
     this.reads = new ReadTally(shard::propose);
-    this.descriptions = new Descriptions(services.context().name(), shard, reads);
+    this.descriptions = new Descriptions(services.context().name(), shard, this::unloggedRowsRead);
     this.moves = new Moves(services, shard, this);
-    this.farewell = new Farewell(services.context(), shard.replica().shard(), awake);
+    this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context().loop(), shard.state);
     this.reclaimer = new Reclaimer(services, shard, this);
     this.totals = new TotalReports(services.context().loop(), services.meter(), reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 
-  CompletableFuture<Answer> query(Query query) {
-    if (query.getRoute().getSequence() <= shard.cursor()) {
-      return serve(query);
-    }
-    // The shard may be deposed meanwhile, so the query goes to whatever leads it afterward.
-    return catchUp.join().handle((_, _) -> query).thenCompose(it -> shard.leadership().serve(it));
+  /** Whether the feed has an entry with this number that the shard has not had. */
+  boolean isBehind(long sequence) {
+    return sequence > shard.cursor();
+  }
+
+  /** Tries to fetch the entries that the shard has missed. It never fails. */
+  CompletableFuture<?> catchUp() {
+    return catchUp.join().handle((_, _) -> true);
   }
 
   /** A leader that has been deposed may not know the database, so a refusal is confirmed first. */
@@ -103,7 +105,7 @@ final class Leadership implements Home {
     return services
         .context()
         .offload(() -> commit.next(pages, now))
-        .thenCompose(part -> replicate(new Proposal(part, null)));
+        .thenCompose(part -> replicate(part.command()));
   }
 
   /** Stops the database's object, if it is awake. False while it still has commits in the log. */
@@ -157,13 +159,14 @@ final class Leadership implements Home {
 
   /** Does the leader's periodic work. */
   void tick() {
+    gatherActivity();
     reads.flush();
     restrictions.tick();
     reclaimer.tick();
     snapshots.tick();
     templates.tick();
     uploads.tick();
-    repeats.tick();
+    deduplicator.tick();
     moves.tick();
     load.tick();
   }
@@ -175,7 +178,7 @@ final class Leadership implements Home {
     awake.clear();
     objects.forEach(object -> object.stop(cause));
     moves.stop();
-    farewell.stop();
+    handoff.stop();
   }
 
   /** Takes up the idle streams of the last leader. */
@@ -215,14 +218,8 @@ final class Leadership implements Home {
   }
 
   @Override
-  public CompletableFuture<Void> replicate(Proposal proposal) {
-    CommitEntry commit = proposal.commit();
-    Receipt receipt = proposal.receipt();
-    return ended
-        ? failedFuture(shard.replica().notLeader())
-        : shard
-            .replica()
-            .propose(receipt == null ? commit.command() : Receipts.attach(receipt, commit));
+  public CompletableFuture<Void> replicate(ByteString entry) {
+    return ended ? failedFuture(shard.replica().notLeader()) : shard.replica().propose(entry);
   }
 
   @Override
@@ -236,8 +233,30 @@ final class Leadership implements Home {
   }
 
   @Override
-  public void countRowsRead(Database database, long rows) {
-    reads.add(database, rows);
+  public boolean hasLease() {
+    return shard.replica().hasLease();
+  }
+
+  @Override
+  public void onActive(Activity activity) {
+    active.add(activity);
+  }
+
+  /** The rows that this leader has read of a database, and not logged. */
+  long unloggedRowsRead(long sequence) {
+    gatherActivity();
+    return reads.unflushed(sequence);
+  }
+
+  private void gatherActivity() {
+    for (int left = active.size(); left > 0; left--) {
+      active.remove().moveTo(this::count);
+    }
+  }
+
+  private void count(Database database, long requests, long rowsRead) {
+    load.onRequests(database.getRoute().getSequence(), requests);
+    reads.add(database, rowsRead);
   }
 
   @Override
@@ -276,24 +295,12 @@ final class Leadership implements Home {
     awake.remove(object.database().getRoute().getSequence(), object);
   }
 
-  private CompletableFuture<Answer> serve(Query query) {
-    Route route = query.getRoute();
-    try {
-      DatabaseObject object = objectAt(route);
-      Grants.checkRead(query.getGrant(), object.database());
-      services.quarantine().check(route.getId());
-      return repeats.run(query, object);
-    } catch (Failure refusal) {
-      return refuse(refusal);
-    }
-  }
-
   DatabaseObject objectAt(Route route) {
     DatabaseObject object = awake.get(route.getSequence());
     if (object != null && object.database().getRoute().getId().equals(route.getId())) {
       return object;
     }
-    if (route.getSequence() > shard.cursor()) {
+    if (isBehind(route.getSequence())) {
       throw Code.UNAVAILABLE.because("the database's create has not reached its shard");
     }
     ObjectRecord record = shard.state.records.require(route);
@@ -308,7 +315,7 @@ final class Leadership implements Home {
     Volume volume = record.getVolume();
     var reader = shard.state.volumes.reader(sequence, volume);
     DatabaseObject object =
-        services.residents().wake(this, record.getDatabase(), reader, volume.getHead());
+        services.awake().wake(this, record.getDatabase(), reader, volume.getHead());
     awake.put(sequence, object);
     return object;
   }
@@ -333,6 +340,6 @@ final class Leadership implements Home {
   }
 
   private static Failure beingUploaded() {
-    return Code.UNAVAILABLE.because("a file is being uploaded to the database");
+    return Code.UNAVAILABLE.because("a file or a restore is being written to the database");
   }
 }

@@ -15,15 +15,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * How busy a shard is, and which databases make it so. The hottest are found from a sample of the
- * requests, and the largest by the sweep that looks for expired history.
+ * How busy a shard is, and which databases make it so. The largest are found by the sweep that
+ * looks for expired history.
  */
 final class LoadMeter {
   private static final int LISTED = 4;
   private static final Duration WINDOW = Duration.ofSeconds(4);
-
-  /** A prime, so that clients that take databases in turn are not always caught at the same one. */
-  private static final int SAMPLE_EVERY = 31;
 
   private final Loop clock;
   private final ShardState state;
@@ -32,7 +29,7 @@ final class LoadMeter {
   private long requests;
 
   /** By sequence number. */
-  private final Map<Long, Long> samples = new HashMap<>();
+  private final Map<Long, Long> byDatabase = new HashMap<>();
 
   private List<ObjectRecord> largest = List.of();
   private ShardLoad lastWindow = ShardLoad.getDefaultInstance();
@@ -43,10 +40,9 @@ final class LoadMeter {
     this.windowStartNanos = clock.nanoTime();
   }
 
-  void onRequest(long sequence) {
-    if (++requests % SAMPLE_EVERY == 0) {
-      samples.merge(sequence, 1L, Long::sum);
-    }
+  void onRequests(long sequence, long count) {
+    requests += count;
+    byDatabase.merge(sequence, count, Long::sum);
   }
 
   void onSwept(List<ObjectRecord> records) {
@@ -74,7 +70,7 @@ final class LoadMeter {
     double seconds = elapsedNanos / 1e9;
     List<ObjectRecord> hottest =
         movable(
-            samples.entrySet().stream()
+            byDatabase.entrySet().stream()
                 .collect(Comparators.greatest(LISTED, Map.Entry.comparingByValue()))
                 .stream()
                 .map(Map.Entry::getKey));
@@ -87,7 +83,7 @@ final class LoadMeter {
     lastWindow = load.build();
     windowStartNanos += elapsedNanos;
     requests = 0;
-    samples.clear();
+    byDatabase.clear();
   }
 
   private List<ObjectRecord> movable(Stream<Long> sequences) {
@@ -98,12 +94,12 @@ final class LoadMeter {
   }
 
   private DatabaseLoad loadOf(ObjectRecord record, double seconds) {
-    long sampled = samples.getOrDefault(sequenceOf(record), 0L);
+    long count = byDatabase.getOrDefault(sequenceOf(record), 0L);
     return DatabaseLoad.newBuilder()
         .setAccount(record.getDatabase().getAccount())
         .setName(record.getDatabase().getName())
         .setBytes(bytesOf(record))
-        .setRequestsPerSecond(Math.round(sampled * SAMPLE_EVERY / seconds))
+        .setRequestsPerSecond(Math.round(count / seconds))
         .build();
   }
 

@@ -1,6 +1,6 @@
 package dev.flotilla.host;
 
-import dev.flotilla.wire.shard.Query;
+import dev.flotilla.protocol.QueryCall;
 
 /** A leader's part in the moves to and from its shard. {@link MoveState} is what they log. */
 final class Moves {
@@ -18,10 +18,10 @@ final class Moves {
   }
 
   /** Whether a query must wait for a cut-over. One that a cut-over waits for does not. */
-  boolean holds(Query query) {
-    long sequence = query.getRoute().getSequence();
+  boolean holds(QueryCall call) {
+    long sequence = call.route.getSequence();
     return turnstile.isClosed(sequence)
-        && leadership.awake(sequence).filter(it -> it.isInTransaction(query.getBaton())).isEmpty();
+        && leadership.awake(sequence).filter(it -> it.isInTransaction(call.baton)).isEmpty();
   }
 
   void tick() {

@@ -15,8 +15,8 @@ import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.Suspect;
 import io.micrometer.core.instrument.Tags;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +34,7 @@ final class Quarantine {
   private final NodeContext context;
 
   /** By the database's id. */
-  private final Map<String, Suspect> suspects = new TreeMap<>();
+  private final Map<String, Suspect> suspects = new ConcurrentSkipListMap<>();
 
   Quarantine(NodeContext context) {
     this.context = context;
@@ -53,9 +53,9 @@ final class Quarantine {
     context.metrics().gaugeMapSize("flotilla.quarantined", Tags.empty(), suspects);
   }
 
-  /** Throws if the database's SQL may not run. */
+  /** Throws if the database's SQL may not run. For any thread. */
   void check(String id) {
-    if (suspects.containsKey(id)) {
+    if (!suspects.isEmpty() && suspects.containsKey(id)) {
       throw Code.BLOCKED.because(
           "the database is in quarantine, because its SQL crashed a host; its data is safe, and"
               + " the fleet's operator can release it");

@@ -62,8 +62,8 @@ final class Receipts {
     return Records.parse(Receipt.parser(), commit.receipt());
   }
 
-  boolean isFenced(Attempt attempt) {
-    return !fences.isEmpty() && attempt.getNumber() <= fences.getOrDefault(attempt.getEdge(), -1L);
+  boolean isFenced(long edge, long attempt) {
+    return !fences.isEmpty() && attempt <= fences.getOrDefault(edge, -1L);
   }
 
   Optional<Receipt> find(long sequence, String key) {

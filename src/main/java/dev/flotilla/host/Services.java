@@ -1,7 +1,7 @@
 package dev.flotilla.host;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.Residents;
+import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Meter;
@@ -17,7 +17,7 @@ import java.util.function.IntSupplier;
  */
 record Services(
     NodeContext context,
-    Residents residents,
+    AwakeDatabases awake,
     RoutingClient routing,
     ShardClient shards,
     Quotas quotas,

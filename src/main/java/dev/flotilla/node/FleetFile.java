@@ -13,6 +13,7 @@ import dev.flotilla.control.Policy;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.runtime.MemoryBudget;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
@@ -232,7 +233,8 @@ public record FleetFile(
 
   /** A fifth of it caches pages, which the budget counts as direct memory. */
   public long effectiveObjectMemoryBytes() {
-    return requireNonNullElse(objectMemoryBytes, MemoryBudget.CONNECTIONS.bytes() / 4 * 5);
+    return requireNonNullElse(
+        objectMemoryBytes, MemoryBudget.CONNECTIONS.bytes() / 5 * ObjectMemory.SHARES);
   }
 
   public Limits effectiveLimits() {

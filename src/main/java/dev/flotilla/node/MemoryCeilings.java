@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import com.google.common.base.Ascii;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.runtime.MemoryBudget;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,7 +40,8 @@ final class MemoryCeilings {
     return switch (part) {
       case HEAP -> jvmOption("MaxHeapSize");
       case DIRECT -> jvmOption("MaxDirectMemorySize");
-      case CONNECTIONS -> objectBytes - objectBytes / 5;
+      case CONNECTIONS ->
+          ObjectMemory.IDLE_CONNECTIONS.of(objectBytes) + ObjectMemory.IDLE_STREAMS.of(objectBytes);
       case STATEMENTS -> Math.max(part.bytes(), limits.queryMemoryBytes());
       case TRANSFERS -> Math.max(part.bytes(), limits.queryMemoryBytes() / 2);
       case STORE_CACHE, STORE_MEMTABLES, RUNTIME -> part.bytes();

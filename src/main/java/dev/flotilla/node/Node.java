@@ -14,8 +14,10 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
@@ -178,7 +180,11 @@ public final class Node {
 
   private Transfers transfers(Edge edge) {
     ThreadFactory factory =
-        Thread.ofPlatform().name("transfer-", 1).stackSize(Sqlite.STACK_BYTES).daemon().factory();
+        Thread.ofPlatform()
+            .name("transfer-", 1)
+            .stackSize(SqlThread.STACK_BYTES)
+            .daemon()
+            .factory();
     Executor threads =
         Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
     return new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
@@ -187,8 +193,14 @@ public final class Node {
   private Roles.Services services() {
     String embedded = "jdbc:sqlite:" + fleetPath.toAbsolutePath().resolveSibling("catalog.db");
     return new Roles.Services(
-        () -> new Sessions(loadSqlite(), context.limits(), loop::nanoTime, tempDir),
-        new SqlWorkers(loop, SQL_THREADS, Sqlite.STACK_BYTES).measuredBy(metrics),
+        () ->
+            new Sessions(
+                loadSqlite(),
+                context.limits(),
+                loop::nanoTime,
+                tempDir,
+                ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes())),
+        new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),
         Tuning.DEFAULT,
         () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded), fleet.id()),

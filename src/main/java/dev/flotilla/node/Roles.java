@@ -139,7 +139,7 @@ public final class Roles {
               reporter,
               quotas);
       host.start();
-      port.serve(new TypedHost(host));
+      port.serve(host.queries());
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
       describers.add(directory::describeMissingReplicas);

@@ -1,144 +1,237 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.pages.Header;
+import dev.flotilla.pages.Page;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.session.Backing;
+import dev.flotilla.session.NeedsWorker;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.session.Session;
-import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
-/** A SQLite session and its view of the working copy. Streams take turns to use one. */
+/**
+ * A session and its view of a database. It serves one request after another, of any database,
+ * unless a stream keeps it for a transaction.
+ *
+ * <p>It runs in <em>turns</em>, and belongs to the thread that has the turn. A turn sees one
+ * version, under its own commits. Nobody else sees those until the loop publishes them, so a turn
+ * can be thrown away whole.
+ */
 final class Connection implements Backing {
+  static final long NO_SNAPSHOT = Long.MAX_VALUE;
+
   final Session session;
+  final Buffer answer = new Buffer();
 
-  private final Engine engine;
-  private final WorkingCopy pages;
-  private Revision snapshot;
-  private long contentId;
-  private SchemaMemo schema;
-  private @Nullable Stream stream;
+  /** What the turn has committed, in order. */
+  final List<Commit> commits = new ArrayList<>(1);
 
-  Connection(Engine engine, WorkingCopy pages, Session.Factory sessions) {
-    this.engine = engine;
-    this.pages = pages;
-    this.snapshot = pages.head();
-    this.schema = pages.schema();
+  private final Loop clock;
+  private final PageLoader loader = new PageLoader();
+  private OpenDatabase database;
+
+  // What SQLite holds. A transaction keeps them from turn to turn.
+  private Version snapshot;
+  private boolean reading;
+  private boolean writing;
+
+  // The turn.
+  private Version base;
+  private Version latest;
+  private Workers.Pace pace = Workers.Pace.FREE;
+  private boolean mayWait;
+  private boolean mayWrite;
+  private long seenVersion;
+  private long committedBytes;
+  private @Nullable DamagedPageException damage;
+
+  Connection(Session.Factory sessions, Loop clock, OpenDatabase database) {
+    this.clock = clock;
+    this.database = database;
+    this.base = database.pages.stored();
+    this.latest = base;
+    this.snapshot = base;
     this.session = sessions.open(this);
   }
 
-  /** Says whose statements the session runs from now on. */
-  void serve(@Nullable Stream stream) {
-    this.stream = stream;
+  /** Its session must have been reset. */
+  void moveTo(OpenDatabase other) {
+    database = other;
+  }
+
+  void beginTurn(Version version, boolean mayWrite) {
+    this.mayWrite = mayWrite;
+    base = version;
+    latest = version;
+    seenVersion = 0;
+    committedBytes = 0;
+  }
+
+  /** {@code mayWait} is false on the loop, which must not wait for a disk. */
+  void runUnder(Workers.Pace pace, boolean mayWait) {
+    this.pace = pace;
+    this.mayWait = mayWait;
+  }
+
+  /** Lets go of the turn's commits, whether or not they have been published. */
+  void endTurn() {
+    commits.clear();
+    loader.clear();
+    latest = base;
+    snapshot = reading ? snapshot : base;
+  }
+
+  /** The newest version that the turn's answer can depend on. */
+  long seenVersion() {
+    return seenVersion;
+  }
+
+  /** The version that an open transaction reads. Ask it between turns. */
+  long heldVersion() {
+    return reading ? snapshot.number : NO_SNAPSHOT;
+  }
+
+  /** Whether an open transaction has written. Ask it between turns. */
+  boolean isWriting() {
+    return writing;
+  }
+
+  /** The damaged page that the connection has met, after which it is good only for closing. */
+  @Nullable DamagedPageException damage() {
+    return damage;
   }
 
   @Override
   public void beginRead() {
-    snapshot = pages.head();
-    contentId = pages.contentId();
-    schema = pages.schema();
-    pin(snapshot.getVersion());
+    snapshot = latest;
+    seenVersion = latest.number;
+    reading = true;
+  }
+
+  @Override
+  public void endRead() {
+    reading = false;
   }
 
   @Override
   public long contentId() {
-    return contentId;
+    return snapshot.contentId;
   }
 
   @Override
   public SchemaMemo schema() {
-    return schema;
+    return snapshot.schema;
   }
 
   @Override
   public int pageCount() {
-    return snapshot.getPageCount();
+    return snapshot.pageCount;
   }
 
   @Override
   public void read(int page, MemorySegment memory, long offset) {
-    try {
-      pages.read(page, snapshot.getVersion(), memory.asSlice(offset, PAGE_BYTES));
-    } catch (DamagedPageException damage) {
-      throw engine.noteDamage(damage);
+    if (!database.pages.copy(snapshot, page, memory, offset)) {
+      WorkingCopy.copy(load(page), memory, offset);
+    }
+    if (page == 1) {
+      Header.addToCounters(memory, offset, snapshot.number);
     }
   }
 
   @Override
   public byte[] header() {
-    byte[] known = pages.knownHeader(snapshot.getVersion());
-    return known.length > 0 ? known : read(1);
-  }
-
-  @Override
-  public void endRead() {
-    pin(Stream.NO_SNAPSHOT);
+    byte[] header = snapshot.header;
+    if (header == null) {
+      header = Arrays.copyOf(read(1), Header.END);
+      snapshot.header = header;
+    }
+    return header;
   }
 
   @Override
   public Lock beginWrite() {
-    if (snapshot.getVersion() != pages.head().getVersion()) {
+    seenVersion = latest.number;
+    if (snapshot != latest) {
       return Lock.STALE;
     }
-    return engine.tryLock(this) ? Lock.GRANTED : Lock.BUSY;
+    writing =
+        mayWrite && database.lock.hasRoomAfter(committedBytes) && database.lock.tryTake(this, base);
+    return writing ? Lock.GRANTED : Lock.BUSY;
   }
 
   @Override
   public void commit(
       SortedMap<Integer, byte[]> written, int pageCount, long rowsWritten, boolean schemaChanged) {
-    try {
-      engine.commit(written, pageCount, rowsWritten);
-    } catch (DamagedPageException damage) {
-      throw engine.noteDamage(damage);
-    }
-    if (schemaChanged) {
-      pages.onSchemaChanged();
-    }
+    SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
+    Commit commit =
+        new CommitBuilder(database.pages, latest, this::stored)
+            .build(written, pageCount, rowsWritten, schema, clock.wallMillis());
+    commits.add(commit);
+    committedBytes += commit.version().weightBytes();
+    latest = commit.version();
     beginRead();
   }
 
   @Override
   public void endWrite() {
-    engine.unlock(this);
+    writing = false;
   }
 
   @Override
   public void onProgress() {
-    engine.onProgress();
+    pace.onProgress();
   }
 
   @Override
   public boolean takeRation(long answerBytes) {
-    return engine.takeRation(answerBytes);
+    return pace.takeRation(answerBytes);
   }
 
   @Override
   public @Nullable Restriction restriction() {
-    return engine.restriction();
+    return database.shard.restriction(database.account);
   }
 
   @Override
   public boolean areWritesBlocked() {
-    return engine.configuration().getBlockWrites();
+    return database.record.getConfiguration().getBlockWrites();
   }
 
   @Override
   public long sizeLimitBytes() {
-    long limit = engine.configuration().getSizeLimitBytes();
+    long limit = database.record.getConfiguration().getSizeLimitBytes();
     return limit > 0 ? limit : Long.MAX_VALUE;
   }
 
   @Override
   public long account() {
-    return engine.account();
+    return database.account;
   }
 
-  private void pin(long version) {
-    if (stream != null) {
-      stream.snapshotVersion = version;
+  /** A page of the snapshot as the store keeps it. Its bytes may be {@code scratch}. */
+  private Page stored(int number, byte[] scratch) {
+    Page page = database.pages.find(snapshot, number, scratch);
+    return page != null ? page : load(number);
+  }
+
+  private Page load(int number) {
+    if (!mayWait) {
+      throw NeedsWorker.INSTANCE;
+    }
+    try {
+      return loader.load(database.pages, snapshot, number);
+    } catch (DamagedPageException found) {
+      damage = found;
+      throw Failure.Code.UNAVAILABLE.because("a page is damaged");
     }
   }
 }

@@ -1,156 +1,154 @@
 package dev.flotilla.object;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.flotilla.object.Turn.After;
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.runtime.FairShares;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.session.OlderSqliteException;
-import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.Query;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A database that is awake on its shard's leader. It belongs to the loop.
  *
- * <p>The engine runs ahead of replication, but its commits reach the log only through here. So when
- * the object stops, it knows which requests can have changed nothing, and says so.
+ * <p>Its engine runs ahead of replication, but commits reach the log only through here. So when the
+ * object stops, it knows which requests can have changed nothing, and says so.
  */
-public final class DatabaseObject implements SqlThread.Subject {
+public final class DatabaseObject {
+  /** What all of a node's objects share. */
+  record Node(
+      Resources resources,
+      FairShares requests,
+      StreamShares streams,
+      Watchdog watchdog,
+      Consumer<DatabaseObject> onStopped) {}
+
   private static final int MAX_REQUESTS = 1_024;
+
+  /** A large request counts as several, so this bounds their bytes too. */
+  private static final int MAX_NODE_REQUESTS = 8_192;
+
+  private static final int BYTES_PER_WEIGHT = 32 << 10;
 
   /** Left for replicating a commit, and for the answer's way back. */
   private static final long REPLY_MILLIS = 2_000;
 
-  private final Residents node;
-  private final Home home;
-  private final OutputGate gate;
+  private final Node node;
+  private final ShardPort shard;
+  final OpenDatabase database;
   private final Engine engine;
-  private final IdleStreams idleStreams;
-  private final ParkedRequests parked;
+  private final OutputGate gate;
 
-  /** Admitted, and not yet answered. */
+  /** Those that are under way. A request that ends within its admission never gets here. */
   private final Set<Request> requests = new LinkedHashSet<>(2);
 
-  /** The engine reads it too. */
-  private volatile Database database;
-
-  private long spareBytes;
+  private int requestCount;
+  private @Nullable IdleStreams idleStreams;
   private @Nullable Failure stopped;
 
-  DatabaseObject(Residents node, Home home, Database database, PageReader reader, Revision head) {
+  DatabaseObject(Node node, ShardPort shard, Database record, PageReader reader, Revision head) {
+    WorkingCopy pages = new WorkingCopy(reader, head, node.resources.cache);
+    Events events = new Events();
     this.node = node;
-    this.home = home;
-    this.database = database;
-    UnstoredPages unstored = new UnstoredPages(head.getVersion());
-    this.gate = new OutputGate(home, unstored, node.backlogBytes);
-    this.engine =
-        new Engine(
-            node, this, new WorkingCopy(reader, head, node.cache, unstored), gate.progress());
-    this.parked = new ParkedRequests(node.context, engine);
-    this.idleStreams = new IdleStreams(node);
+    this.shard = shard;
+    this.database =
+        new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
+    this.engine = new Engine(node.resources, database, events);
+    this.gate = new OutputGate(database, events);
   }
 
   public Database database() {
-    return database;
-  }
-
-  /** For any thread. */
-  @Nullable Restriction restriction() {
-    return home.restriction(database.getAccount());
+    return database.record;
   }
 
   /** Takes the database's new configuration, from the next statement on. */
   public void reconfigure(Database changed) {
-    database = changed;
+    database.record = changed;
   }
 
-  /** Runs a pipeline. The caller has checked its grant. */
-  public CompletableFuture<Answer> query(Query query) {
-    if (stopped != null) {
-      return failedFuture(stopped);
-    }
+  /** Runs a pipeline, and ends its call. The caller has checked its grant. */
+  public void query(QueryCall call) {
+    database.used = true;
     // A stream that is already open may hold the lock that the others wait for, so it is let in.
-    boolean opensStream = query.getBaton().isEmpty();
-    if (opensStream && requests.size() >= MAX_REQUESTS) {
-      return failedFuture(
-          Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting"));
+    Failure refusal = stopped != null || !call.baton.isEmpty() ? stopped : overload();
+    Stream stream = refusal != null || call.baton.isEmpty() ? null : streams().resume(call.baton);
+    if (refusal != null || (stream == null && !call.baton.isEmpty())) {
+      call.fail(refusal != null ? refusal : streamExpired());
+      return;
     }
-    if (opensStream && !node.hasRoomFor(database.getAccount())) {
-      return failedFuture(
-          Code.OVERLOADED.because("the account has its share of requests on the database's host"));
-    }
-    Stream stream = opensStream ? new Stream(this) : idleStreams.resume(query.getBaton());
-    if (stream == null) {
-      return failedFuture(node.streamExpired());
-    }
-    long runningNanos = Duration.ofMillis(runningMillis(query)).toNanos();
-    Request request = new Request(query, stream, node.context.loop().nanoTime() + runningNanos);
-    requests.add(request);
-    node.onAdmitted(this, request);
+    Request request = newRequest(call, stream);
     engine.run(request);
-    return request.reply;
+    if (request.state != State.ENDED) {
+      keep(request);
+    }
   }
 
   /**
-   * The reply to a request that is under way here, if one matches. A stopped object's commits may
-   * still be in the log, so to any question it answers that the outcome is unknown.
+   * The encoded answer to a request that is under way here, if one matches. A stopped object's
+   * commits may still be in the log, so to any question it answers that the outcome is unknown.
    */
-  public Optional<CompletableFuture<Answer>> replyTo(Predicate<Query> matches) {
+  public Optional<CompletableFuture<ByteString>> replyTo(Predicate<QueryCall> matches) {
     if (stopped != null) {
       return Optional.of(failedFuture(unknown(stopped)));
     }
-    return requests.stream().filter(it -> matches.test(it.query)).findFirst().map(it -> it.reply);
+    return requests.stream().filter(it -> matches.test(it.call)).findFirst().map(Request::outcome);
   }
 
   /** Whether no request is under way, and no transaction is open. */
   public boolean isQuiet() {
-    return requests.isEmpty() && !idleStreams.hasTransaction();
+    return requestCount == 0 && (idleStreams == null || !idleStreams.hasTransaction());
   }
 
-  public boolean hasIdleTransaction() {
-    return idleStreams.hasTransaction();
+  /** Whether a transaction is open, or a request that uses or leaves a stream is under way. */
+  public boolean hasBusyStream() {
+    return (idleStreams != null && idleStreams.hasTransaction())
+        || requests.stream().anyMatch(it -> !it.call.baton.isEmpty() || !it.closesStream());
   }
 
   public boolean isInTransaction(String baton) {
-    return idleStreams.isInTransaction(baton);
+    return idleStreams != null && idleStreams.isInTransaction(baton);
   }
 
   /** The idle streams, to go on in another shard's object. Empty if one of them cannot. */
   public Optional<List<IdleStream>> packStreams() {
-    return idleStreams.pack();
+    return idleStreams == null ? Optional.of(List.of()) : idleStreams.pack();
   }
 
   /** Those of the idle streams that can go on under another leader. */
   public List<IdleStream> packPortableStreams() {
-    return idleStreams.packPortable();
+    return idleStreams == null ? List.of() : idleStreams.packPortable();
   }
 
   /** Takes over the streams that another shard's object, or another leader's, packed. */
-  public void adoptStreams(List<IdleStream> streams) {
-    node.onBusy(this);
-    streams.forEach(stream -> idleStreams.adopt(new Stream(this), stream));
+  public void adoptStreams(List<IdleStream> packed) {
+    packed.forEach(streams()::adopt);
   }
 
   /** The oldest version that any stream is reading, or a number above every version. */
   public long oldestSnapshot() {
-    long oldest = idleStreams.oldestSnapshot();
+    long oldest = idleStreams == null ? Connection.NO_SNAPSHOT : idleStreams.oldestSnapshot();
     for (Request request : requests) {
-      oldest = Math.min(oldest, request.stream.snapshotVersion);
+      oldest = Math.min(oldest, request.oldestSnapshot());
     }
     return oldest;
   }
@@ -170,159 +168,199 @@ public final class DatabaseObject implements SqlThread.Subject {
       return;
     }
     stopped = cause;
+    database.stopped = true;
     engine.stop();
-    idleStreams.clear();
-    parked.clear();
-    requests.forEach(request -> node.onAnswered(this, request));
-    node.onStopped(this, spareBytes);
-    gate.close(() -> home.forget(this));
-    List<Request> unanswered = List.copyOf(requests);
-    requests.clear();
-    for (Request request : unanswered) {
-      request.fail(request.firstCommit <= lastVersion ? unknown(cause) : cause);
+    if (idleStreams != null) {
+      idleStreams.clear();
+    }
+    node.onStopped.accept(this);
+    gate.close();
+    for (Request request : List.copyOf(requests)) {
+      fail(request, request.firstCommit <= lastVersion ? unknown(cause) : cause);
     }
   }
 
-  void sleep() {
-    stop(Code.UNAVAILABLE.because("the database is going to sleep"));
+  /** Sleeps, unless it is busy or has been used since it was last asked. */
+  boolean sleepIfUnused() {
+    boolean sleeps =
+        !database.used && requestCount == 0 && (idleStreams == null || idleStreams.isEmpty());
+    database.used = false;
+    if (sleeps) {
+      stop(Code.UNAVAILABLE.because("the database is going to sleep"));
+    }
+    return sleeps;
+  }
+
+  private @Nullable Failure overload() {
+    if (requestCount >= MAX_REQUESTS) {
+      return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
+    }
+    return node.requests.hasRoomFor(database.account, MAX_NODE_REQUESTS)
+        ? null
+        : Code.OVERLOADED.because("the account has its share of requests on the database's host");
+  }
+
+  private Request newRequest(QueryCall call, @Nullable Stream stream) {
+    // A request that was sent again ends before its edge gives up, or it could keep the lock.
+    long patience = call.patienceMillis - Math.min(REPLY_MILLIS, call.patienceMillis / 2);
+    long runningMillis = Math.min(node.resources.context.limits().requestMillis(), patience);
+    long deadlineNanos = node.resources.loop.nanoTime() + MILLISECONDS.toNanos(runningMillis);
+    if (stream != null && stream.connection != null) {
+      return new Request(call, stream.connection, deadlineNanos);
+    }
+    Request request = new Request(call, node.resources.connections.take(database), deadlineNanos);
+    request.restartable = true;
+    request.carried = stream == null ? null : stream.state;
+    return request;
+  }
+
+  private void keep(Request request) {
+    request.weight = 1 + request.requests.size() / BYTES_PER_WEIGHT;
+    requests.add(request);
+    requestCount++;
+    node.requests.add(database.account, request.weight);
+    if (stopped != null) {
+      fail(request, orUnknown(request, stopped));
+    } else if (request.state != State.HELD) {
+      node.watchdog.watch(request, engine, () -> abandon(request));
+    }
   }
 
   /** Leaves a worker that cannot be interrupted to itself. The next request wakes a new object. */
-  void abandon(Request overdue) {
-    if (stopped != null) {
-      return;
-    }
+  private void abandon(Request overdue) {
     fail(
         overdue,
-        Code.BAD_REQUEST.because(
-            ("out of time; the limit on a request's running time is %d ms, and since its statement"
-                    + " could not be interrupted, the request and its stream were dropped")
-                .formatted(node.context.limits().requestMillis())));
+        orUnknown(
+            overdue,
+            Code.BAD_REQUEST.because(
+                ("out of time; the limit on a request's running time is %d ms, and since its"
+                        + " statement could not be interrupted, the request and its stream were"
+                        + " dropped")
+                    .formatted(node.resources.context.limits().requestMillis()))));
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
-  }
-
-  @Override
-  public String id() {
-    return database.getRoute().getId();
-  }
-
-  @Override
-  public String name() {
-    return database.getName();
-  }
-
-  @Override
-  public List<String> replicas() {
-    return home.replicas();
-  }
-
-  void onTurn(Turn turn) {
-    if (turn.damage() != null && stopped == null) {
-      stop(home.reportDamage(turn.damage()));
-    }
-    if (stopped != null) {
-      return;
-    }
-    Request request = turn.request();
-    if (!turn.commits().isEmpty()) {
-      long first = turn.commits().getFirst().version();
-      request.firstCommit = Math.min(request.firstCommit, first);
-      gate.submit(Proposal.of(turn));
-    }
-    parked.remove(request);
-    switch (turn.outcome()) {
-      case Turn.Parked _ -> parked.add(request);
-      case Turn.Dropped(Failure cause) -> gate.hold(turn.headVersion(), () -> fail(request, cause));
-      case Turn.Finished finished -> gate.hold(turn.headVersion(), () -> confirm(turn, finished));
-    }
-  }
-
-  void onBroken(Throwable bug, @Nullable DamagedPageException damage) {
-    if (stopped != null) {
-      return;
-    }
-    if (damage != null) {
-      stop(home.reportDamage(damage));
-    } else {
-      stop(
-          bug instanceof OlderSqliteException older ? home.reportOutdated(older) : Failure.of(bug));
-    }
-  }
-
-  /** Ends an idle stream that has timed out, or whose memory is wanted. */
-  void expire(Stream stream) {
-    idleStreams.resume(stream.baton);
-    engine.close(stream);
-    sleepIfWanted();
   }
 
   /**
    * A turn that committed has shown that this node led until then. Any other turn may have read
    * after a new leader wrote, so the lease is checked now, after the read.
    */
-  private void confirm(Turn turn, Turn.Finished finished) {
-    Request request = turn.request();
-    if (!turn.commits().isEmpty()) {
-      answer(request, finished);
+  private void confirm(Request request) {
+    if (request.committedInLastTurn || shard.hasLease()) {
+      answer(request);
       return;
     }
-    home.confirmLeadership()
-        .whenComplete((_, thrown) -> {
-          if (stopped != null) {
-            return;
+    Futures.on(
+        node.resources.loop,
+        shard.confirmLeadership(),
+        _ -> {
+          if (request.state != State.ENDED) {
+            answer(request);
           }
-          if (thrown == null) {
-            answer(request, finished);
-            return;
+        },
+        failure -> {
+          if (request.state != State.ENDED) {
+            fail(request, orUnknown(request, failure));
           }
-          if (finished.after() != After.CLOSED) {
-            engine.close(request.stream);
-          }
-          fail(request, Failure.of(thrown));
         });
   }
 
-  private void answer(Request request, Turn.Finished finished) {
-    Answer.Builder answer = Answer.newBuilder().addAllResults(finished.results());
-    if (finished.after() == After.CLOSED) {
-      node.addObjectBytes(finished.sessionBytes() - spareBytes);
-      spareBytes = finished.sessionBytes();
-    } else {
-      boolean inTransaction = finished.after() == After.IN_TRANSACTION;
-      answer.setBaton(idleStreams.suspend(request.stream, inTransaction, finished.sessionBytes()));
+  private void answer(Request request) {
+    if (request.stream != null) {
+      WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, request.stream.baton);
+      streams().suspend(request.stream);
     }
-    home.countRowsRead(database, finished.rowsRead());
+    database.activity.onAnswer(request.rowsRead);
     retire(request);
-    request.succeed(answer.build());
+    request.succeed();
+    if (!request.keepsConnection()) {
+      node.resources.connections.recycle(request.connection);
+    }
   }
 
   private void fail(Request request, Failure cause) {
+    engine.abort(request, cause);
     retire(request);
-    request.fail(request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause));
+    request.fail(cause);
   }
 
   private void retire(Request request) {
-    requests.remove(request);
-    node.onAnswered(this, request);
-    sleepIfWanted();
-  }
-
-  /** A request that was sent again ends before its edge gives up, or it could keep the lock. */
-  private long runningMillis(Query query) {
-    long limit = node.context.limits().requestMillis();
-    long patience = query.getPatienceMillis();
-    return query.hasPatienceMillis()
-        ? Math.min(limit, patience - Math.min(REPLY_MILLIS, patience / 2))
-        : limit;
-  }
-
-  private void sleepIfWanted() {
-    if (requests.isEmpty() && idleStreams.isEmpty()) {
-      node.onQuiet(this);
+    if (request.weight > 0) {
+      requests.remove(request);
+      requestCount--;
+      node.requests.add(database.account, -request.weight);
     }
+  }
+
+  private IdleStreams streams() {
+    if (idleStreams == null) {
+      idleStreams = new IdleStreams(node.resources.context, database, node.streams, engine::close);
+    }
+    return idleStreams;
+  }
+
+  /** The answer to a baton that nothing here knows. What became of its stream is not known. */
+  private Failure streamExpired() {
+    Limits limits = node.resources.context.limits();
+    return Code.STREAM_EXPIRED.because(
+        ("the stream has expired, so this request was not run. If it repeats one whose answer was"
+                + " lost, the outcome of that one is unknown, and its COMMIT may have been applied."
+                + " A stream ends after %d ms idle in a transaction, after %d ms idle with other"
+                + " state, or with its leader, and each baton works once")
+            .formatted(limits.idleTransactionMillis(), limits.idleStreamMillis()));
+  }
+
+  private static Failure orUnknown(Request request, Failure cause) {
+    return request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause);
   }
 
   private static Failure unknown(Failure cause) {
     return Code.OUTCOME_UNKNOWN.because("a write may have been applied: " + cause.getMessage());
+  }
+
+  private final class Events implements Engine.Listener, OutputGate.Listener {
+    @Override
+    public void onTurnKept(Request request) {
+      if (request.stream != null) {
+        streams().issueBaton(request.stream);
+      }
+      if (!request.connection.commits.isEmpty()) {
+        gate.submit(request);
+      }
+    }
+
+    @Override
+    public void onOutcome(Request request) {
+      gate.hold(request);
+    }
+
+    @Override
+    public void onBroken(Throwable cause) {
+      stop(
+          switch (cause) {
+            case DamagedPageException damage -> shard.reportDamage(damage);
+            case OlderSqliteException older -> shard.reportOutdated(older);
+            default -> Failure.of(cause);
+          });
+    }
+
+    @Override
+    public void onReleased(Request request) {
+      Failure dropped = request.dropped;
+      if (dropped == null) {
+        confirm(request);
+      } else {
+        fail(request, orUnknown(request, dropped));
+      }
+    }
+
+    @Override
+    public void onStored() {
+      engine.grantIfFree();
+    }
+
+    @Override
+    public void onDrained() {
+      shard.forget(DatabaseObject.this);
+    }
   }
 }

@@ -1,288 +1,305 @@
 package dev.flotilla.object;
 
-import com.google.common.util.concurrent.MoreExecutors;
-import dev.flotilla.object.Turn.After;
-import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlThread;
-import dev.flotilla.session.Restriction;
-import dev.flotilla.session.Session;
-import dev.flotilla.wire.catalog.Configuration;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import dev.flotilla.session.Session.Progress;
+import dev.flotilla.wire.move.StreamState;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The half of an object that runs SQL. It never blocks a worker: a request that needs the write
- * lock is parked, and other streams go on.
+ * Gives a database's requests their turns. It belongs to the loop.
  *
- * <p>The methods in the first group are messages from the loop. They run in order on the workers,
- * and all the state here belongs to whichever worker has the current one.
+ * <p>A request that can be run afresh is first tried on the loop, where nearly all finish. If it
+ * takes long, misses a page or finds the lock taken, that turn is thrown away, and it starts again
+ * on a worker or when it has the lock. Workers run beside each other and beside the loop, and none
+ * ever waits for the lock.
  */
 final class Engine {
+  /** What becomes of a turn. */
+  interface Listener {
+    /** The turn stands, so its commits are to be published. */
+    void onTurnKept(Request request);
+
+    /** The request has its answer, or has been dropped. */
+    void onOutcome(Request request);
+
+    /** A page is damaged, or a turn has thrown. Nothing of that turn has been kept. */
+    void onBroken(Throwable cause);
+  }
+
   /** Well under the object's limit on requests, so that readers are let in while writers wait. */
   private static final int MAX_PARKED = 512;
 
-  private final Residents node;
-  private final DatabaseObject object;
+  /** A longer pipeline is not tried on the loop. */
+  private static final int MAX_BRIEF_BYTES = 16 << 10;
+
+  /** This long before its deadline, a parked request runs up to the statement that will fail. */
+  private static final long LAST_RUN_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Resources node;
+  private final OpenDatabase database;
   private final WorkingCopy pages;
-  private final OutputGate.Progress progress;
-  private final Executor mailbox;
-
-  private final Set<Connection> connections = new LinkedHashSet<>(2);
+  private final WriteLock lock;
+  private final Listener listener;
   private final LockQueue parked = new LockQueue();
+  private boolean stopped;
 
-  private @Nullable Connection writer;
-
-  /** The head at which the parked requests' snapshots were last looked at. */
-  private long checkedVersion;
-
-  // What the current turn has done.
-  private Workers.Pace pace = Workers.Pace.FREE;
-  private List<CommitEntry> commits = List.of();
-  private @Nullable DamagedPageException damage;
-
-  // The loop reads the first of these and writes the second.
-  private volatile @Nullable Run running;
-  private volatile boolean stopped;
-
-  Engine(Residents node, DatabaseObject object, WorkingCopy pages, OutputGate.Progress progress) {
+  Engine(Resources node, OpenDatabase database, Listener listener) {
     this.node = node;
-    this.object = object;
-    this.pages = pages;
-    this.progress = progress;
-    this.mailbox = MoreExecutors.newSequentialExecutor(node.workers.of(account()));
+    this.database = database;
+    this.pages = database.pages;
+    this.lock = database.lock;
+    this.listener = listener;
   }
 
-  // Messages from the loop.
+  /** False if the pipeline is long, or nothing of the database has been read since it woke. */
+  static boolean mayBeBrief(Buffer requests, WorkingCopy pages) {
+    return requests.size() <= MAX_BRIEF_BYTES && pages.stored().header != null;
+  }
 
+  /** Gives a request its next turn. */
   void run(Request request) {
-    post(() -> takeTurn(request, /* wasParked= */ false));
-  }
-
-  /** Rolls back the stream's transaction, and frees its connection. */
-  void close(Stream stream) {
-    post(() -> release(stream));
-  }
-
-  /** Gives up a request, if it is still parked. */
-  void drop(Request request, Failure cause) {
-    post(() -> {
-      if (parked.remove(request)) {
-        report(request, abandon(request, cause));
-      }
-    });
-  }
-
-  /** Looks at the parked requests again. */
-  void poke() {
-    post(() -> {
-      long now = node.context.loop().nanoTime();
-      resumeToFail(request -> now - request.deadlineNanos >= 0);
-    });
-  }
-
-  void stop() {
-    stopped = true;
-    Run run = running;
-    if (run != null) {
-      run.session.interrupt();
+    if (request.restartable && mayBeBrief(request.requests, pages)) {
+      runOnLoop(request);
+    } else {
+      runOnWorker(request);
     }
-    mailbox.execute(() -> connections.forEach(connection -> connection.session.reset()));
   }
 
-  // Calls from SQLite, through a connection.
-
-  void onProgress() {
-    pace.onProgress();
+  /** Gives up a request that has no outcome yet, and reports that once it has stopped running. */
+  void drop(Request request, Failure cause) {
+    boolean isRunning = request.state == State.ON_WORKER;
+    if (abort(request, cause) && !isRunning) {
+      reportDropped(request);
+    }
   }
 
-  boolean takeRation(long answerBytes) {
-    return pace.takeRation(answerBytes);
-  }
-
-  boolean tryLock(Connection connection) {
-    if (!mayWrite()) {
+  /**
+   * Takes a request's connection from it, now or at the end of its turn, and with it the stream and
+   * whatever is not published. False if that has been done before.
+   */
+  boolean abort(Request request, Failure cause) {
+    if (request.dropped != null) {
       return false;
     }
-    writer = connection;
+    request.dropped = cause;
+    if (request.state == State.ON_WORKER) {
+      request.connection.session.interrupt();
+    } else {
+      parked.remove(request);
+      close(request.connection);
+    }
     return true;
   }
 
-  void unlock(Connection connection) {
-    if (connection.equals(writer)) {
-      writer = null;
+  /** Rolls back what a connection has open, and closes it. No turn may be running. */
+  void close(Connection connection) {
+    connection.endTurn();
+    unlock(connection);
+    node.connections.close(connection);
+  }
+
+  /** Lets a parked request fail in time, with the error of the statement that wanted the lock. */
+  void checkDeadline(Request request, long nowNanos) {
+    long leftNanos = request.deadlineNanos - nowNanos;
+    if (leftNanos <= (request.restartable ? LAST_RUN_NANOS : 0) && parked.remove(request)) {
+      request.restartable = false;
+      runOnWorker(request);
     }
   }
 
-  void commit(SortedMap<Integer, byte[]> written, int pageCount, long rows) {
-    List<CommitEntry> parts =
-        pages.commit(written, pageCount, rows, node.context.loop().wallMillis());
-    if (commits.isEmpty()) {
-      commits = new ArrayList<>(parts.size());
-    }
-    commits.addAll(parts);
-    parts.forEach(progress::expect);
-  }
-
-  Configuration configuration() {
-    return object.database().getConfiguration();
-  }
-
-  @Nullable Restriction restriction() {
-    return object.restriction();
-  }
-
-  long account() {
-    return object.database().getAccount();
-  }
-
-  Failure noteDamage(DamagedPageException found) {
-    damage = found;
-    return Failure.Code.UNAVAILABLE.because("a page is damaged");
-  }
-
-  // The work itself.
-
-  private void post(Runnable task) {
-    mailbox.execute(() -> {
-      if (stopped) {
-        return;
-      }
-      try {
-
-        task.run();
-        resumeParked();
-        resumeStale();
-      } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
-        // The working copy can no longer be trusted, but the node's other objects can.
-        stopped = true;
-        DamagedPageException found = damage;
-        node.context.loop().execute(() -> object.onBroken(bug, found));
-      }
-    });
-  }
-
-  private void resumeParked() {
-    // Each gets at most one turn, because the log's backlog can park it again.
-    for (int left = parked.size(); left > 0 && mayWrite(); left--) {
-      takeTurn(parked.removeNext(), /* wasParked= */ true);
+  /** Call it when the log's backlog may have shrunk. */
+  void grantIfFree() {
+    if (parked.size() > 0 && lock.isFree() && lock.tryTake(this, pages.head())) {
+      unlock(this);
     }
   }
 
-  /** A write from a snapshot that is no longer the head can only fail, so it does so now. */
-  private void resumeStale() {
-    long head = pages.head().getVersion();
-    if (head != checkedVersion && parked.size() > 0) {
-      checkedVersion = head;
-      resumeToFail(request -> request.stream.snapshotVersion < head);
-    }
+  /** From now on the lock is given to nobody. */
+  void stop() {
+    stopped = true;
   }
 
-  /** Gives a turn, without the lock, to the parked requests that can no longer succeed. */
-  private void resumeToFail(Predicate<Request> doomed) {
-    parked.removeAll(doomed).forEach(request -> takeTurn(request, /* wasParked= */ true));
-  }
-
-  private boolean mayWrite() {
-    return writer == null && progress.hasRoom();
-  }
-
-  private void takeTurn(Request request, boolean wasParked) {
-    Run run = request.run != null ? request.run : start(request);
-    running = run;
-    if (stopped) {
+  private void runOnLoop(Request request) {
+    beginTurn(request);
+    request.connection.runUnder(node.briefPace.start(), /* mayWait= */ false);
+    Progress progress;
+    try {
+      progress = advance(request, node.loopThread(), /* brief= */ true);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
+      onTurnEnded(request, Progress.FINISHED, bug);
       return;
     }
-    boolean finished = advance(run);
-    running = null;
-
-    Turn.Outcome outcome;
-    if (finished) {
-      outcome = finish(request.stream, run);
-    } else if (parked.size() >= MAX_PARKED) {
-      outcome =
-          abandon(
-              request,
-              Failure.Code.OVERLOADED.because(
-                  "the database has " + MAX_PARKED + " writes waiting"));
-    } else {
-      outcome = new Turn.Parked();
-      if (wasParked && commits.isEmpty()) {
-        parked.addFirst(request);
-      } else {
-        parked.add(request);
-      }
+    if (progress == Progress.FINISHED) {
+      onTurnEnded(request, progress, null);
+      return;
     }
-    report(request, outcome);
+    request.rewind();
+    if (progress == Progress.NEEDS_LOCK) {
+      park(request);
+    } else {
+      node.overruns.increment();
+      runOnWorker(request);
+    }
   }
 
-  private boolean advance(Run run) {
-    SqlThread thread = SqlThread.current();
-    thread.enter(object);
-    try (Workers.Pace started = node.workers.pace()) {
-      pace = started;
-      return run.advance();
+  private void runOnWorker(Request request) {
+    if (request.requests == request.call.requests) {
+      request.requests = request.requests.share();
+    }
+    request.state = State.ON_WORKER;
+    request.pinnedVersion = Math.min(request.connection.heldVersion(), beginTurn(request));
+    node.workers.of(database.account).execute(() -> work(request));
+  }
+
+  /** The one method here that runs on a worker. */
+  private void work(Request request) {
+    request.worker = Thread.currentThread();
+    Runnable report;
+    try (Workers.Pace pace = node.workers.pace()) {
+      request.connection.runUnder(pace, /* mayWait= */ true);
+      Progress progress = advance(request, SqlThread.current(), /* brief= */ false);
+      report = () -> onTurnEnded(request, progress, null);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
+      report = () -> onTurnEnded(request, Progress.FINISHED, bug);
+    }
+    request.connection.runUnder(Workers.Pace.FREE, /* mayWait= */ true);
+    request.worker = null;
+    node.loop.execute(report);
+  }
+
+  private Progress advance(Request request, SqlThread thread, boolean brief) {
+    thread.enter(database);
+    try {
+      return request.advance(brief);
     } finally {
-      pace = Workers.Pace.FREE;
       thread.leave();
     }
   }
 
-  private Turn.Dropped abandon(Request request, Failure cause) {
-    release(request.stream);
-    return new Turn.Dropped(cause);
-  }
-
-  private void report(Request request, Turn.Outcome outcome) {
-    Turn turn = new Turn(request, commits, pages.head().getVersion(), outcome, damage);
-    commits = List.of();
-    damage = null;
-    node.context.loop().execute(() -> object.onTurn(turn));
-  }
-
-  private Run start(Request request) {
-    Connection connection = request.stream.connection;
-    if (connection == null) {
-      connection = new Connection(this, pages, node.sessions);
-      connections.add(connection);
-      request.stream.connection = connection;
-      if (request.stream.carried != null) {
-        connection.session.unpack(request.stream.carried);
-      }
+  /**
+   * A lone read sees the last stored version, and so waits for nobody's commit. That is
+   * linearizable, because no answer that saw a later one has left.
+   */
+  private long beginTurn(Request request) {
+    Version version = pages.head();
+    if (version != pages.stored()
+        && request.restartable
+        && !request.granted
+        && (request.readOnly || Pipelines.looksLikeRead(request.requests))) {
+      version = pages.stored();
     }
-    connection.serve(request.stream);
-    request.run = new Run(connection.session, request);
-    return request.run;
+    request.connection.beginTurn(version, /* mayWrite= */ true);
+    return Math.min(version.number, pages.stored().number);
   }
 
-  private Turn.Finished finish(Stream stream, Run run) {
-    Session session = run.session;
-    if (!session.closedStream()) {
-      After after = session.inTransaction() ? After.IN_TRANSACTION : After.IDLE;
-      return new Turn.Finished(run.results(), after, session.rowsRead(), session.memoryBytes());
+  private void onTurnEnded(Request request, Progress progress, @Nullable Throwable bug) {
+    Connection connection = request.connection;
+    request.state = request.state == State.ENDED ? State.ENDED : State.READY;
+    DamagedPageException damage = connection.damage();
+    Throwable broken = damage != null ? damage : bug;
+    if (request.dropped != null) {
+      close(connection);
+      reportDropped(request);
+    } else if (broken != null) {
+      // The listener stops the object, which drops this request with the rest.
+      listener.onBroken(broken);
+    } else if (progress == Progress.FINISHED) {
+      finish(request);
+    } else if (request.restartable && connection.commits.isEmpty()) {
+      request.rewind();
+      park(request);
+    } else {
+      request.restartable = false;
+      request.granted &= connection.commits.isEmpty();
+      listener.onTurnKept(request);
+      endTurn(connection);
+      park(request);
     }
-    long rowsRead = session.rowsRead();
-    long connectionBytes = session.memoryBytes();
-    release(stream);
-    return new Turn.Finished(run.results(), After.CLOSED, rowsRead, connectionBytes);
   }
 
-  private void release(Stream stream) {
-    Connection connection = stream.connection;
-    if (connection == null) {
-      // It came from another shard, and was never used here.
+  private void finish(Request request) {
+    Connection connection = request.connection;
+    request.state = State.HELD;
+    request.rowsRead = connection.session.rowsRead();
+    request.awaitedVersion = connection.seenVersion();
+    request.committedInLastTurn = !connection.commits.isEmpty();
+    if (!connection.session.closedStream()) {
+      StreamState state = connection.session.inTransaction() ? null : connection.session.pack();
+      request.stream = state == null ? new Stream(connection) : new Stream(database.account, state);
+    }
+    if (!request.keepsConnection()) {
+      connection.session.reset();
+    }
+    listener.onTurnKept(request);
+    endTurn(connection);
+    listener.onOutcome(request);
+  }
+
+  private void endTurn(Connection connection) {
+    boolean committed = !connection.commits.isEmpty();
+    connection.endTurn();
+    if (committed && parked.size() > 0) {
+      // A write from a snapshot that is no longer the head can only fail, so it does so now.
+      long head = pages.head().number;
+      List<Request> stale = parked.removeAll(it -> it.connection.heldVersion() < head);
+      stale.forEach(this::runOnWorker);
+    }
+    if (!connection.isWriting()) {
+      unlock(connection);
+    }
+  }
+
+  private void park(Request request) {
+    unlock(request.connection);
+    if (parked.size() >= MAX_PARKED) {
+      drop(request, Code.OVERLOADED.because("the database has " + MAX_PARKED + " writes waiting"));
       return;
     }
-    connection.session.reset();
-    connections.remove(connection);
-    connection.serve(null);
-    stream.connection = null;
+    request.state = State.PARKED;
+    if (request.connection.heldVersion() < pages.head().number) {
+      // The head moved during its turn.
+      runOnWorker(request);
+      return;
+    }
+    parked.add(request, /* first= */ request.granted);
+    request.granted = false;
+    grantIfFree();
+  }
+
+  /** If {@code holder} has the lock, passes it to the request that is next, or to nobody. */
+  private void unlock(Object holder) {
+    if (!lock.isHeldBy(holder)) {
+      return;
+    }
+    if (stopped || parked.size() == 0 || !lock.hasRoomAfter(0)) {
+      lock.passTo(null);
+      return;
+    }
+    Request next = parked.removeNext();
+    lock.passTo(next.connection);
+    next.granted = true;
+    next.state = State.READY;
+    // In a task of its own, or a long queue would hold the loop.
+    node.loop.execute(() -> {
+      if (next.dropped == null) {
+        run(next);
+      }
+    });
+  }
+
+  /** Its failure waits for what it has committed, so that a repeat finds the receipts. */
+  private void reportDropped(Request request) {
+    if (request.state != State.ENDED) {
+      request.state = State.HELD;
+      request.awaitedVersion = request.firstCommit == Request.NO_COMMIT ? 0 : pages.head().number;
+      listener.onOutcome(request);
+    }
   }
 }

@@ -1,66 +1,86 @@
 package dev.flotilla.object;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.StreamState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One object's streams between their requests, by baton. A baton is a random secret that works
- * once, and only here, so a forged or replayed one, or one from an earlier leader, finds nothing.
- */
+/** One object's streams between their requests, by baton. */
 final class IdleStreams {
-  private static final int BATON_BYTES = 18;
   private static final int MAX_PACKED_BYTES = 1 << 20;
 
-  private final Residents node;
+  private final NodeContext context;
+  private final long account;
+  private final StreamShares shares;
+  private final Batons batons;
+  private final Consumer<Connection> close;
   private final Map<String, Stream> streams = new HashMap<>(0);
 
-  IdleStreams(Residents node) {
-    this.node = node;
+  /** {@code close} takes the connection of a stream that has expired. */
+  IdleStreams(
+      NodeContext context, OpenDatabase database, StreamShares shares, Consumer<Connection> close) {
+    this.context = context;
+    this.account = database.account;
+    this.shares = shares;
+    this.batons = new Batons(context, database.id());
+    this.close = close;
   }
 
-  /** Keeps the stream until its next request or its time-out, and gives its new baton. */
-  String suspend(Stream stream, boolean inTransaction, long memoryBytes) {
-    byte[] secret = new byte[BATON_BYTES];
-    node.context.random().nextBytes(secret);
-    return keep(stream, Base64.getUrlEncoder().encodeToString(secret), inTransaction, memoryBytes);
+  void issueBaton(Stream stream) {
+    batons.issue(stream);
   }
 
-  void adopt(Stream stream, IdleStream packed) {
-    stream.carried = packed.getState();
-    keep(stream, packed.getBaton(), /* inTransaction= */ false, packed.getSerializedSize());
+  /** Keeps a stream that has its baton, until its next request or its time-out. */
+  void suspend(Stream stream) {
+    Limits limits = context.limits();
+    long idleMillis =
+        stream.inTransaction ? limits.idleTransactionMillis() : limits.idleStreamMillis();
+    stream.expire = () -> expire(stream);
+    stream.expiry = context.loop().schedule(Duration.ofMillis(idleMillis), stream.expire);
+    streams.put(stream.baton, stream);
+    shares.add(stream);
   }
 
-  /** Empty unless all of them can go on elsewhere. */
+  /** Null if the baton has been used, or its stream is lost. */
+  @Nullable Stream resume(String baton) {
+    Stream stream = streams.get(baton);
+    if (stream != null) {
+      remove(stream);
+      return stream;
+    }
+    StreamState state = batons.revive(baton);
+    return state == null ? null : new Stream(account, state);
+  }
+
+  void adopt(IdleStream packed) {
+    Stream stream = new Stream(account, packed.getState());
+    stream.baton = packed.getBaton();
+    stream.issuedNanos = context.loop().nanoTime();
+    if (!streams.containsKey(stream.baton)) {
+      suspend(stream);
+    }
+  }
+
+  /** Empty if one that is not in a transaction cannot go on elsewhere. */
   Optional<List<IdleStream>> pack() {
-    return Optional.of(pack(_ -> true)).filter(packed -> packed.size() == streams.size());
+    long wanted = streams.values().stream().filter(stream -> !stream.inTransaction).count();
+    return Optional.of(packPortable()).filter(packed -> packed.size() == wanted);
   }
 
-  /** A stream must not outlive its transaction, or the rest of that would commit by itself. */
   List<IdleStream> packPortable() {
-    return pack(stream -> !stream.inTransaction);
-  }
-
-  /** No worker touches an idle stream's session, so the loop may read it. */
-  private List<IdleStream> pack(Predicate<Stream> wanted) {
     List<IdleStream> packed = new ArrayList<>();
     long bytes = 0;
     for (Stream stream : streams.values()) {
-      StreamState state =
-          stream.connection == null ? stream.carried : stream.connection.session.pack();
-      if (state != null && wanted.test(stream) && bytes <= MAX_PACKED_BYTES) {
-        packed.add(IdleStream.newBuilder().setBaton(stream.baton).setState(state).build());
+      if (stream.connection == null && bytes <= MAX_PACKED_BYTES) {
+        packed.add(IdleStream.newBuilder().setBaton(stream.baton).setState(stream.state).build());
         bytes += packed.getLast().getSerializedSize();
       }
     }
@@ -76,36 +96,11 @@ final class IdleStreams {
     return streams.values().stream().anyMatch(stream -> stream.inTransaction);
   }
 
-  private String keep(Stream stream, String baton, boolean inTransaction, long memoryBytes) {
-    Limits limits = node.context.limits();
-    long idleMillis = inTransaction ? limits.idleTransactionMillis() : limits.idleStreamMillis();
-
-    stream.baton = baton;
-    stream.inTransaction = inTransaction;
-    stream.idleBytes = memoryBytes;
-    stream.expiry =
-        node.context
-            .loop()
-            .schedule(Duration.ofMillis(idleMillis), () -> stream.object.expire(stream));
-    streams.put(stream.baton, stream);
-    node.onSuspended(stream);
-    return stream.baton;
-  }
-
-  @Nullable Stream resume(String baton) {
-    Stream stream = streams.remove(baton);
-    if (stream != null) {
-      requireNonNull(stream.expiry).cancel();
-      node.onResumed(stream);
-    }
-    return stream;
-  }
-
   long oldestSnapshot() {
     return streams.values().stream()
-        .mapToLong(stream -> stream.snapshotVersion)
+        .mapToLong(Stream::heldVersion)
         .min()
-        .orElse(Stream.NO_SNAPSHOT);
+        .orElse(Connection.NO_SNAPSHOT);
   }
 
   boolean isEmpty() {
@@ -113,6 +108,20 @@ final class IdleStreams {
   }
 
   void clear() {
-    List.copyOf(streams.keySet()).forEach(this::resume);
+    List.copyOf(streams.values()).forEach(this::expire);
+  }
+
+  private void expire(Stream stream) {
+    remove(stream);
+    batons.onForgotten(stream);
+    if (stream.connection != null) {
+      close.accept(stream.connection);
+    }
+  }
+
+  private void remove(Stream stream) {
+    streams.remove(stream.baton);
+    stream.expiry.cancel();
+    shares.remove(stream);
   }
 }

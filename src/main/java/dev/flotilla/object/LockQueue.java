@@ -24,13 +24,13 @@ final class LockQueue {
     return requests.size();
   }
 
-  void add(Request request) {
-    requests.addLast(request);
-  }
-
-  /** Puts back a request whose turn came to nothing. */
-  void addFirst(Request request) {
-    requests.addFirst(request);
+  /** A request whose turn with the lock came to nothing goes {@code first}. */
+  void add(Request request, boolean first) {
+    if (first) {
+      requests.addFirst(request);
+    } else {
+      requests.addLast(request);
+    }
   }
 
   boolean remove(Request request) {

@@ -6,118 +6,152 @@ import dev.flotilla.pages.Page;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest versions of recently used pages, for all of a node's objects. Thread-safe.
+ * The newest stored versions of recently used pages, for all of a node's objects. Thread-safe.
  *
  * <p>Pages come and go too quickly for the heap, where the collector would copy each one several
  * times with the node stopped. So they live in native memory, in small sets that a page's name
- * picks, and no object is made to keep one.
+ * picks. A set evicts by the clock rule, so a page that is read twice outlasts those of a scan.
  */
 final class PageCache {
   private static final int WAYS = 8;
 
+  /** Few enough to stay in the processor's cache. */
+  private static final int LOCKS = 64;
+
+  /** Memory is taken this many slots at a time, as they are first filled. */
+  private static final int SLAB_SLOTS = 64;
+
+  // Each slot has three words. The third has the page's number above these.
+  private static final int WORDS = 3;
+  private static final int VERSION = 1;
+  private static final int FACTS = 2;
+  private static final int CHAIN_COST = 0xffff;
+  private static final long INHERITED = 1 << 16;
+  private static final long USED = 1 << 17;
+  private static final long AT_HAND = 1 << 18;
+
   private final Arena arena = Arena.ofAuto();
-  private final PageSet[] sets;
-  private final AtomicLong owners = new AtomicLong();
+  private final Object[] locks = Stream.generate(Object::new).limit(LOCKS).toArray();
+  private final AtomicLong names = new AtomicLong();
+  private final int sets;
+  private final long[] slots;
+  private final MemorySegment[] slabs;
 
   PageCache(long bytes) {
-    this.sets = new PageSet[(int) Math.max(1, bytes / Page.BYTES / WAYS)];
-    for (int i = 0; i < sets.length; i++) {
-      sets[i] = new PageSet();
-    }
+    this.sets = (int) Math.max(1, bytes / Page.BYTES / WAYS);
+    this.slots = new long[sets * WAYS * WORDS];
+    this.slabs = new MemorySegment[Math.ceilDiv(sets * WAYS, SLAB_SLOTS)];
   }
 
-  /** Each waking of an object is a new owner, so it never meets pages that were not committed. */
-  long newOwner() {
-    return owners.incrementAndGet();
-  }
-
-  @Nullable Page get(long owner, int number) {
-    return setOf(owner, number).get(owner, number);
+  /** A number that it has never given before. An owner that takes a new one has no pages. */
+  long newName() {
+    return names.incrementAndGet();
   }
 
   /** Copies the page out, unless it is missing or newer than {@code version}. */
-  boolean copy(long owner, int number, long version, MemorySegment into) {
-    return setOf(owner, number).copy(owner, number, version, into);
+  boolean copy(long owner, int number, long version, MemorySegment memory, long offset) {
+    int set = setOf(owner, number);
+    synchronized (lockOf(set)) {
+      int slot = use(set, owner, number, version);
+      if (slot >= 0) {
+        MemorySegment.copy(slabOf(slot), offsetOf(slot), memory, offset, Page.BYTES);
+      }
+      return slot >= 0;
+    }
+  }
+
+  /** The same, with what the next commit needs to know of it. Its bytes are {@code into}. */
+  @Nullable Page get(long owner, int number, long version, byte[] into) {
+    int set = setOf(owner, number);
+    synchronized (lockOf(set)) {
+      int slot = use(set, owner, number, version);
+      if (slot < 0) {
+        return null;
+      }
+      MemorySegment.copy(slabOf(slot), JAVA_BYTE, offsetOf(slot), into, 0, Page.BYTES);
+      long facts = slots[slot * WORDS + FACTS];
+      return new Page(
+          slots[slot * WORDS + VERSION], into, (int) facts & CHAIN_COST, (facts & INHERITED) != 0);
+    }
   }
 
   void put(long owner, int number, Page page) {
-    setOf(owner, number).put(owner, number, page);
+    int set = setOf(owner, number);
+    synchronized (lockOf(set)) {
+      int found = find(set, owner, number);
+      int slot = found >= 0 ? found : evict(set);
+      int at = slot * WORDS;
+      slots[at] = owner;
+      slots[at + VERSION] = page.version();
+      slots[at + FACTS] =
+          (long) number << Integer.SIZE
+              | (slots[at + FACTS] & (USED | AT_HAND))
+              | (page.inherited() ? INHERITED : 0)
+              | Math.min(page.chainCost(), CHAIN_COST);
+      if (slabOf(slot) == null) {
+        slabs[slot / SLAB_SLOTS] = arena.allocate((long) SLAB_SLOTS * Page.BYTES, Page.BYTES);
+      }
+      MemorySegment.copy(page.bytes(), 0, slabOf(slot), JAVA_BYTE, offsetOf(slot), Page.BYTES);
+    }
   }
 
-  private PageSet setOf(long owner, int number) {
-    long start = (owner * 0x9e3779b97f4a7c15L) >>> Integer.SIZE;
-    return sets[(int) ((start + number) % sets.length)];
-  }
-
-  /** Evicts by the clock rule, so a page that is read twice outlasts those of a scan. */
-  private final class PageSet {
-    private final long[] owners = new long[WAYS];
-    private final int[] numbers = new int[WAYS];
-    private final long[] versions = new long[WAYS];
-    private final int[] chainCosts = new int[WAYS];
-    private final boolean[] inherited = new boolean[WAYS];
-    private MemorySegment pages = MemorySegment.NULL;
-    private int usedWays;
-    private int hand;
-
-    synchronized @Nullable Page get(long owner, int number) {
-      int way = find(owner, number);
-      if (way < 0) {
-        return null;
-      }
-      usedWays |= 1 << way;
-      byte[] bytes = slot(way).toArray(JAVA_BYTE);
-      return new Page(versions[way], bytes, chainCosts[way], inherited[way]);
-    }
-
-    synchronized boolean copy(long owner, int number, long version, MemorySegment into) {
-      int way = find(owner, number);
-      if (way < 0 || versions[way] > version) {
-        return false;
-      }
-      usedWays |= 1 << way;
-      into.copyFrom(slot(way));
-      return true;
-    }
-
-    synchronized void put(long owner, int number, Page page) {
-      if (pages.byteSize() == 0) {
-        pages = arena.allocate((long) WAYS * Page.BYTES);
-      }
-      int found = find(owner, number);
-      int way = found >= 0 ? found : evict();
-      owners[way] = owner;
-      numbers[way] = number;
-      versions[way] = page.version();
-      chainCosts[way] = page.chainCost();
-      inherited[way] = page.inherited();
-      slot(way).copyFrom(MemorySegment.ofArray(page.bytes()));
-    }
-
-    private int find(long owner, int number) {
-      for (int way = 0; way < WAYS; way++) {
-        if (owners[way] == owner && numbers[way] == number) {
-          return way;
-        }
-      }
+  private int use(int set, long owner, int number, long version) {
+    int slot = find(set, owner, number);
+    if (slot < 0 || slots[slot * WORDS + VERSION] > version) {
       return -1;
     }
+    slots[slot * WORDS + FACTS] |= USED;
+    return slot;
+  }
 
-    private int evict() {
-      while (true) {
-        hand = (hand + 1) % WAYS;
-        if ((usedWays & 1 << hand) == 0) {
-          return hand;
-        }
-        usedWays &= ~(1 << hand);
+  private int find(int set, long owner, int number) {
+    for (int slot = set * WAYS; slot < (set + 1) * WAYS; slot++) {
+      if (slots[slot * WORDS] == owner && slots[slot * WORDS + FACTS] >>> Integer.SIZE == number) {
+        return slot;
       }
     }
+    return -1;
+  }
 
-    private MemorySegment slot(int way) {
-      return pages.asSlice((long) way * Page.BYTES, Page.BYTES);
+  /** The hand starts before the first way, and rests on the slot that was filled last. */
+  private int evict(int set) {
+    int way = WAYS - 1;
+    for (int each = 0; each < WAYS; each++) {
+      way = clear(set * WAYS + each, AT_HAND) ? each : way;
     }
+    do {
+      way = (way + 1) % WAYS;
+    } while (clear(set * WAYS + way, USED));
+    slots[(set * WAYS + way) * WORDS + FACTS] |= AT_HAND;
+    return set * WAYS + way;
+  }
+
+  /** Whether the flag was set. */
+  private boolean clear(int slot, long flag) {
+    long facts = slots[slot * WORDS + FACTS];
+    slots[slot * WORDS + FACTS] = facts & ~flag;
+    return (facts & flag) != 0;
+  }
+
+  private int setOf(long owner, int number) {
+    int start = (int) ((owner * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
+    return Integer.remainderUnsigned(start + number, sets);
+  }
+
+  /** The sets of a slab have one lock. */
+  private Object lockOf(int set) {
+    return locks[set * WAYS / SLAB_SLOTS % LOCKS];
+  }
+
+  private MemorySegment slabOf(int slot) {
+    return slabs[slot / SLAB_SLOTS];
+  }
+
+  private static long offsetOf(int slot) {
+    return (long) (slot % SLAB_SLOTS) * Page.BYTES;
   }
 }

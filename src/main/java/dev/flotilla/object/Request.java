@@ -1,58 +1,161 @@
 package dev.flotilla.object;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.Query;
+import dev.flotilla.session.Session;
+import dev.flotilla.wire.move.StreamState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One pipeline, from its admission to its reply. */
+/** One pipeline, from its admission to its reply. It belongs to the loop, but for its turns. */
 final class Request {
   static final long NO_COMMIT = Long.MAX_VALUE;
 
-  private static final int BYTES_PER_WEIGHT = 32 << 10;
+  enum State {
+    /** The loop has it in hand, or will in a moment. */
+    READY,
+    ON_WORKER,
+    /** It waits for the write lock. */
+    PARKED,
+    /** It has its outcome, which waits at the output gate or for the lease. */
+    HELD,
+    ENDED
+  }
 
-  final Query query;
+  /** The caller's, and so not to be looked at once the request has ended. */
+  final QueryCall call;
 
-  /** How many small requests it counts as. */
-  final int weight;
-
-  final Stream stream;
+  final Connection connection;
   final long deadlineNanos;
-  final CompletableFuture<Answer> reply = new CompletableFuture<>();
+  final boolean readOnly;
 
-  /** The loop's: the version of its first commit that was handed to the log. */
+  /** The call's, until a worker needs them: a request can end while its worker still runs. */
+  Buffer requests;
+
+  /** What its stream had, for a session that has none of it yet. */
+  @Nullable StreamState carried;
+
+  State state = State.READY;
+
+  /** How many small requests it counts as, once it has outlasted its admission. */
+  int weight;
+
+  /** Whether it came with no connection and has published nothing, so that it can run afresh. */
+  boolean restartable;
+
+  boolean started;
+
+  /** Whether it has been given the lock, and has committed nothing under it. */
+  boolean granted;
+
+  /** The version of its first commit that was handed to the log. */
   long firstCommit = NO_COMMIT;
 
-  /** The engine's, from when it starts the request. */
-  volatile @Nullable Run run;
+  /** The oldest version that its worker may be reading. */
+  long pinnedVersion = Connection.NO_SNAPSHOT;
 
-  Request(Query query, Stream stream, long deadlineNanos) {
-    this.query = query;
-    this.weight = 1 + query.getSerializedSize() / BYTES_PER_WEIGHT;
-    this.stream = stream;
+  /** Its answer may leave once this version is stored. */
+  long awaitedVersion;
+
+  boolean committedInLastTurn;
+  long rowsRead;
+
+  /** What it leaves for its stream's next request. */
+  @Nullable Stream stream;
+
+  /** Set if it is to fail, and by then has lost its connection or will at the end of its turn. */
+  volatile @Nullable Failure dropped;
+
+  /** The thread that is running its turn, unless that is the loop. */
+  volatile @Nullable Thread worker;
+
+  private @Nullable CompletableFuture<ByteString> outcome;
+
+  Request(QueryCall call, Connection connection, long deadlineNanos) {
+    this.call = call;
+    this.connection = connection;
     this.deadlineNanos = deadlineNanos;
+    this.readOnly = call.grant.getReadOnly();
+    this.requests = call.requests;
+  }
+
+  Session.Progress advance(boolean brief) {
+    Session session = connection.session;
+    if (!started) {
+      started = true;
+      if (carried != null) {
+        session.unpack(carried);
+      }
+      session.start(requests, connection.answer.clear(), readOnly, deadlineNanos);
+      if (dropped != null) {
+        session.interrupt();
+      }
+    }
+    return session.advance(brief);
+  }
+
+  /** Throws away all that it has done. */
+  void rewind() {
+    checkState(restartable, "the request has left a trace");
+    connection.session.reset();
+    connection.session.release();
+    connection.endTurn();
+    started = false;
+  }
+
+  /** Whether its stream needs the connection for its next request. */
+  boolean keepsConnection() {
+    return stream != null && stream.connection != null;
+  }
+
+  /** The oldest version that it may yet read. */
+  long oldestSnapshot() {
+    return state == State.ON_WORKER ? pinnedVersion : heldVersion();
+  }
+
+  private long heldVersion() {
+    return dropped == null ? connection.heldVersion() : Connection.NO_SNAPSHOT;
   }
 
   /** If so, it cannot keep the write lock past its turn. */
   boolean closesStream() {
-    return query.getRequestsCount() > 0 && query.getRequestsList().getLast().hasClose();
+    return Pipelines.closesStream(requests);
   }
 
-  void succeed(Answer answer) {
-    release();
-    reply.complete(answer);
+  /** Its encoded answer, for whoever else wants it. */
+  CompletableFuture<ByteString> outcome() {
+    if (outcome == null) {
+      outcome = new CompletableFuture<>();
+    }
+    return outcome;
+  }
+
+  void succeed() {
+    end();
+    ByteString copy = outcome == null ? ByteString.EMPTY : connection.answer.toByteString();
+    call.succeed(connection.answer);
+    connection.answer.clear();
+    connection.session.release();
+    if (outcome != null) {
+      outcome.complete(copy);
+    }
   }
 
   void fail(Failure cause) {
-    release();
-    reply.completeExceptionally(cause);
+    end();
+    connection.session.release();
+    call.fail(cause);
+    if (outcome != null) {
+      outcome.completeExceptionally(cause);
+    }
   }
 
-  private void release() {
-    Run started = run;
-    if (started != null) {
-      started.session.release();
-    }
+  private void end() {
+    checkState(state != State.ENDED, "a request ends once");
+    state = State.ENDED;
   }
 }

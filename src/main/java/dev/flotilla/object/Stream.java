@@ -4,29 +4,50 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.StreamState;
 import org.jspecify.annotations.Nullable;
 
-/** One client's connection to a database, which may last for many requests. */
+/**
+ * What a client's stream has between two of its requests. Most streams are a few numbers, and hold
+ * no connection.
+ */
 final class Stream {
-  static final long NO_SNAPSHOT = Long.MAX_VALUE;
+  private static final long OWN_BYTES = 512;
 
-  final DatabaseObject object;
+  final long account;
+  final StreamState state;
 
-  /** The loop's, while the stream is idle: the baton that resumes it, and what it holds. */
+  /** For a transaction, temporary tables or settings. The state then means nothing. */
+  final @Nullable Connection connection;
+
+  final boolean inTransaction;
+  final long memoryBytes;
+
+  // While it is idle.
   String baton = "";
+  long issuedNanos;
+  Runnable expire = () -> {};
+  Loop.Timer expiry = () -> {};
 
-  long idleBytes;
-  boolean inTransaction;
-  Loop.@Nullable Timer expiry;
+  Stream(long account, StreamState state) {
+    this.account = account;
+    this.state = state;
+    this.connection = null;
+    this.inTransaction = false;
+    this.memoryBytes = OWN_BYTES + state.getSerializedSize();
+  }
 
-  /** The engine's, from the stream's first request. */
-  @Nullable Connection connection;
+  Stream(Connection connection) {
+    this.account = connection.account();
+    this.state = StreamState.getDefaultInstance();
+    this.connection = connection;
+    this.inTransaction = connection.session.inTransaction();
+    this.memoryBytes = OWN_BYTES + connection.session.memoryBytes();
+  }
 
-  /** What it brought from another shard, until it has a connection here. */
-  @Nullable StreamState carried;
+  long heldVersion() {
+    return connection == null ? Connection.NO_SNAPSHOT : connection.heldVersion();
+  }
 
-  /** The version that it is reading, whose history must not expire. The engine writes it. */
-  volatile long snapshotVersion = NO_SNAPSHOT;
-
-  Stream(DatabaseObject object) {
-    this.object = object;
+  /** Whether it would lose nothing with its leader that its baton could not bring back. */
+  boolean fitsInBaton() {
+    return connection == null && state.getStoredSqlCount() == 0;
   }
 }

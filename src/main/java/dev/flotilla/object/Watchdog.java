@@ -1,22 +1,31 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.Request.State;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Watches the requests that keep a worker for long. It belongs to the loop, and counts its own
- * ticks, so a pause of the whole process is blamed on nobody.
+ * Watches the requests that wait for the write lock or keep a worker. It belongs to the loop, and
+ * counts its own ticks, so a pause of the whole process is blamed on nobody.
  *
  * <ul>
  *   <li>A heavy request's worker is demoted if it cannot be paced. Its edge is told, and will not
  *       send it again if this node is lost.
+ *   <li>The edges are asked which requests anyone still waits for, and the others are dropped if
+ *       they have committed nothing. A queued {@code BEGIN} whose client has gone would get the
+ *       lock, and hold it for the whole idle limit while more clients gave up behind it.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
  * </ul>
@@ -24,15 +33,26 @@ import java.util.List;
 final class Watchdog {
   private static final Duration TICK = Duration.ofMillis(20);
   private static final int HEAVY_TICKS = 2;
+  private static final int ASK_TICKS = 2;
   private static final int GRACE_TICKS = 50;
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final class Watched {
     final Request request;
+    final Engine engine;
+    final Runnable abandon;
+    int ticks;
     int runningTicks;
     int overdueTicks;
 
-    Watched(Request request) {
+    Watched(Request request, Engine engine, Runnable abandon) {
       this.request = request;
+      this.engine = engine;
+      this.abandon = abandon;
+    }
+
+    boolean isOver() {
+      return request.state == State.HELD || request.state == State.ENDED;
     }
   }
 
@@ -40,12 +60,10 @@ final class Watchdog {
   private final Workers workers;
   private final Counter heavy;
   private final Counter abandoned;
-
-  /** Admitted since the last tick. Nearly all are answered before the next. */
-  private final Deque<Request> recent = new ArrayDeque<>();
-
   private final List<Watched> watched = new ArrayList<>();
-  private boolean ticking;
+
+  /** The edges that have been asked, and have not answered. */
+  private final Set<String> asked = new HashSet<>();
 
   Watchdog(NodeContext context, Workers workers) {
     this.workers = workers;
@@ -54,56 +72,83 @@ final class Watchdog {
     this.abandoned = context.metrics().counter("flotilla.objects.abandoned.requests");
   }
 
-  void watch(Request request) {
-    while (!recent.isEmpty() && recent.getFirst().reply.isDone()) {
-      recent.removeFirst();
+  /** {@code abandon} answers the request without its worker. */
+  void watch(Request request, Engine engine, Runnable abandon) {
+    if (watched.isEmpty()) {
+      context.loop().schedule(TICK, this::tick);
     }
-    recent.addLast(request);
-    keepTicking();
+    watched.add(new Watched(request, engine, abandon));
   }
 
-  private void keepTicking() {
-    if (!ticking) {
-      ticking = true;
+  private void tick() {
+    long nowNanos = context.loop().nanoTime();
+    Map<String, List<Watched>> inDoubt = new TreeMap<>();
+    for (Watched it : List.copyOf(watched)) {
+      if (it.request.state == State.PARKED) {
+        it.engine.grantIfFree();
+        it.engine.checkDeadline(it.request, nowNanos);
+      } else if (it.request.state == State.ON_WORKER) {
+        inspectWorker(it, nowNanos);
+      }
+      if (!it.isOver() && ++it.ticks % ASK_TICKS == 0) {
+        inDoubt.computeIfAbsent(it.request.call.edgeNode, _ -> new ArrayList<>()).add(it);
+      }
+    }
+    inDoubt.forEach(this::ask);
+    watched.removeIf(Watched::isOver);
+    if (!watched.isEmpty()) {
       context.loop().schedule(TICK, this::tick);
     }
   }
 
-  private void tick() {
-    ticking = false;
-    recent.stream().filter(it -> !it.reply.isDone()).map(Watched::new).forEach(watched::add);
-    recent.clear();
-    watched.removeIf(it -> it.request.reply.isDone());
-    long nowNanos = context.loop().nanoTime();
-    watched.forEach(it -> inspect(it, nowNanos));
-    if (!watched.isEmpty()) {
-      keepTicking();
-    }
-  }
-
-  private void inspect(Watched it, long nowNanos) {
+  private void inspectWorker(Watched it, long nowNanos) {
     Request request = it.request;
-    Run run = request.run;
-    Thread worker = run == null ? null : run.worker();
-    if (run == null || worker == null) {
+    Thread worker = request.worker;
+    if (worker == null) {
       return;
     }
     if (++it.runningTicks == HEAVY_TICKS) {
       heavy.increment();
-      tellEdge(request);
+      Attempts attempt = Attempts.newBuilder().addAttempts(request.call.toAttempt()).build();
+      context.network().send(request.call.edgeNode, EdgeCalls.HEAVY, attempt);
     }
     workers.demoteIfSilent(worker);
     if (nowNanos - request.deadlineNanos >= 0 && ++it.overdueTicks == GRACE_TICKS) {
       abandoned.increment();
-      request.stream.object.abandon(request);
-      run.session.abandon();
+      it.abandon.run();
+      request.connection.session.abandon();
     }
   }
 
-  private void tellEdge(Request request) {
-    if (!request.query.getEdgeNode().isEmpty()) {
-      Attempts attempt = Attempts.newBuilder().addAttempts(request.query.getAttempt()).build();
-      context.network().send(request.query.getEdgeNode(), EdgeCalls.HEAVY, attempt);
+  /** An edge that does not answer could not pass a reply on either. */
+  private void ask(String edge, List<Watched> requests) {
+    requests.removeIf(Watched::isOver);
+    if (edge.isEmpty() || requests.isEmpty() || !asked.add(edge)) {
+      return;
+    }
+    Attempts.Builder question = Attempts.newBuilder();
+    requests.forEach(it -> question.addAttempts(it.request.call.toAttempt()));
+    context
+        .network()
+        .call(edge, EdgeCalls.AWAITED, question.build(), ASK_TIMEOUT)
+        .exceptionally(_ -> Attempts.getDefaultInstance())
+        .thenAcceptAsync(
+            answer -> {
+              asked.remove(edge);
+              dropAllBut(new HashSet<>(answer.getAttemptsList()), requests);
+            },
+            context.loop());
+  }
+
+  private static void dropAllBut(Set<Attempt> awaited, List<Watched> requests) {
+    Failure cause = Code.UNAVAILABLE.because("a slow request lost touch with its client");
+    for (Watched it : requests) {
+      Request request = it.request;
+      if (!it.isOver()
+          && !awaited.contains(request.call.toAttempt())
+          && (request.firstCommit == Request.NO_COMMIT || request.state == State.PARKED)) {
+        it.engine.drop(request, cause);
+      }
     }
   }
 }

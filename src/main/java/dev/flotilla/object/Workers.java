@@ -23,6 +23,11 @@ public interface Workers {
   /** Runs an account's tasks, which may wait while it has its share of the threads. */
   Executor of(long account);
 
+  /** The reports of progress that a turn on the loop may make, however little time they take. */
+  default int stepsOnLoop() {
+    return 1_000;
+  }
+
   /** For a worker that is about to run a request. */
   default Pace pace() {
     return Pace.FREE;

@@ -1,154 +1,121 @@
 package dev.flotilla.object;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
-import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.pages.CommitWriter;
-import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database's pages as its leader sees them: what the store holds, under the commits that are
- * still being replicated. It belongs to the object's engine.
+ * still being replicated. Any thread reads it, and only the loop moves it on.
+ *
+ * <p>A page is looked for among a version's unstored changes, then in the cache, then in the store.
+ * A commit enters the cache before it leaves its version, so a reader never falls between the two.
  */
 final class WorkingCopy {
-  private static final ThreadLocal<CommitWriter> WRITERS =
-      ThreadLocal.withInitial(CommitWriter::new);
-  private static final byte[] ZEROS = new byte[Page.BYTES];
+  /** A larger commit empties the database's cache, since copying it there would hold the loop. */
+  private static final int MAX_CACHED_CHANGES = 256;
 
-  private static final byte[] UNKNOWN = {};
-
-  private final PageReader reader;
+  final PageReader reader;
   private final PageCache cache;
-  private final long owner;
 
-  private final UnstoredPages unstored;
+  private volatile long cacheOwner;
+  private volatile Version head;
+  private volatile Version stored;
 
-  private Revision head;
-  private long contentId;
-  private SchemaMemo schema = new SchemaMemo();
-
-  /** The head's. SQLite looks at it in every transaction. */
-  private byte[] header = UNKNOWN;
-
-  WorkingCopy(PageReader reader, Revision head, PageCache cache, UnstoredPages unstored) {
+  WorkingCopy(PageReader reader, Revision revision, PageCache cache) {
     this.reader = reader;
     this.cache = cache;
-    this.owner = cache.newOwner();
-    this.head = head;
-    this.contentId = owner;
-    this.unstored = unstored;
+    this.cacheOwner = cache.newName();
+    this.stored = new Version(revision, cacheOwner, new SchemaMemo(), null);
+    this.head = stored;
   }
 
-  Revision head() {
+  /** The newest commit that has been handed to the log. */
+  Version head() {
     return head;
   }
 
-  long contentId() {
-    return contentId;
+  /** The newest commit that is on a majority's disks. No answer that has left saw a later one. */
+  Version stored() {
+    return stored;
   }
 
-  SchemaMemo schema() {
-    return schema;
+  long newContentId() {
+    return cache.newName();
   }
 
-  void onSchemaChanged() {
-    schema = new SchemaMemo();
-  }
-
-  /** A page as SQLite must see it. */
-  void read(int number, long version, MemorySegment into) {
-    if (!cache.copy(owner, number, version, into)) {
-      into.copyFrom(MemorySegment.ofArray(load(number, version).bytes()));
-    }
-    if (number == 1) {
-      Header.addToCounters(into, version);
-      if (version == head.getVersion() && header.length == 0) {
-        header = into.asSlice(0, Header.END).toArray(JAVA_BYTE);
-      }
-    }
-  }
-
-  /** The start of page 1, or nothing if the page would have to be read. */
-  byte[] knownHeader(long version) {
-    return version == head.getVersion() ? header : UNKNOWN;
-  }
-
-  private Page stored(int number, long version) {
-    Page cached = cache.get(owner, number);
-    return cached != null && cached.version() <= version ? cached : load(number, version);
-  }
-
-  /** Moves the head on, and gives the log entries that do the same on every replica. */
-  List<CommitEntry> commit(
-      SortedMap<Integer, byte[]> written, int pageCount, long rows, long nowMillis) {
-    byte[] first = pageCount == 0 ? ZEROS : written.get(1);
-    int freePages = Header.freePages(first != null ? first : stored(1, head.getVersion()).bytes());
-    Revision next = CommitWriter.next(head, pageCount, pageCount - freePages, nowMillis);
-    long version = next.getVersion();
-    CommitWriter writer = WRITERS.get();
-    writer.begin(reader, next, nowMillis);
-    Map<Integer, Page> pages = new HashMap<>();
-    List<CommitEntry> parts = new ArrayList<>(1);
-    for (var entry : written.headMap(head.getPageCount() + 1).entrySet()) {
-      int number = entry.getKey();
-      Page before = stored(number, head.getVersion());
-      byte[] after = toStore(number, entry.getValue(), version);
-      if (!Arrays.equals(before.bytes(), after)) {
-        pages.put(number, withRoom(writer, parts).add(number, before, after));
-      }
-    }
-    // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
-    // damage, and so that nothing shows through from before the file was last shortened.
-    for (int number = head.getPageCount() + 1; number <= pageCount; number++) {
-      byte[] bytes = toStore(number, written.getOrDefault(number, ZEROS), version);
-      pages.put(number, withRoom(writer, parts).add(number, null, bytes));
-    }
-    parts.add(writer.end(rows));
-
-    // Nothing has changed up to here, so a damaged page has left the copy as it was.
+  /** Makes a commit visible to those that write next. */
+  void publish(Version next) {
+    checkState(next.number == head.number + 1, "a commit does not follow the head");
     head = next;
-    contentId = cache.newOwner();
-    header = written.containsKey(1) ? Arrays.copyOf(written.get(1), Header.END) : UNKNOWN;
-    unstored.add(version, pages);
-    pages.forEach((number, page) -> cache.put(owner, number, page));
-    return parts;
   }
 
-  private Page load(int number, long version) {
-    Page page = unstored.find(number, version);
+  synchronized void markStored(Version next) {
+    Version.Changes changes = requireNonNull(next.changes);
+    checkState(changes.previous() == stored, "commits are stored out of order");
+    if (changes.count() > MAX_CACHED_CHANGES) {
+      cacheOwner = cache.newName();
+    } else {
+      for (int i = 0; i < changes.count(); i++) {
+        cache.put(cacheOwner, changes.numbers()[i], changes.pages()[i]);
+      }
+    }
+    stored = next;
+    next.changes = null;
+  }
+
+  /** False if the page is not in memory. */
+  boolean copy(Version version, int number, MemorySegment memory, long offset) {
+    Page page = version.unstored(number);
     if (page == null) {
-      // Above the stored version there may be parts of an earlier leader's unfinished commit.
-      page = reader.read(number, Math.min(version, unstored.storedVersion()));
+      return cache.copy(cacheOwner, number, version.number, memory, offset);
     }
-    if (version == head.getVersion()) {
-      cache.put(owner, number, page);
-    }
-    return page;
+    copy(page, memory, offset);
+    return true;
+  }
+
+  static void copy(Page page, MemorySegment memory, long offset) {
+    MemorySegment.copy(page.bytes(), 0, memory, ValueLayout.JAVA_BYTE, offset, Page.BYTES);
+  }
+
+  /** Null if the page is not in memory. Its bytes may be {@code scratch}. */
+  @Nullable Page find(Version version, int number, byte[] scratch) {
+    Page page = version.unstored(number);
+    return page != null ? page : cache.get(cacheOwner, number, version.number, scratch);
   }
 
   /**
-   * SQLite raises page 1's counters with every commit. They are stored as their distance from the
-   * version, which stays the same, so most commits store no page 1.
+   * Reads from the store, and so may wait for the disk. It gives the first page, which must not be
+   * among the version's unstored changes, and those of the others that it can.
    */
-  private static byte[] toStore(int number, byte[] page, long version) {
-    return number == 1 ? Header.addToCounters(page, -version) : page;
+  Page[] load(Version version, int first, int wanted) {
+    Version newest = stored;
+    boolean isBehind = newest.number < version.number;
+    int end = Math.min(first + wanted, Math.min(version.pageCount, newest.pageCount) + 1);
+    Page[] pages = reader.read(first, Math.max(1, end - first), newest.number);
+    offer(newest, first, pages);
+    if (isBehind) {
+      // A commit that is not stored yet may have changed the others.
+      return new Page[] {pages[0]};
+    }
+    for (Page page : pages) {
+      if (page.version() > version.number) {
+        return reader.read(first, pages.length, version.number);
+      }
+    }
+    return pages;
   }
 
-  private static CommitWriter withRoom(CommitWriter writer, List<CommitEntry> parts) {
-    if (writer.isFull()) {
-      parts.add(writer.endPart());
+  private synchronized void offer(Version readAt, int first, Page[] pages) {
+    for (int i = 0; i < pages.length && readAt == stored; i++) {
+      cache.put(cacheOwner, first + i, pages[i]);
     }
-    return writer;
   }
 }

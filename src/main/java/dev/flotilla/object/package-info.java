@@ -1,9 +1,9 @@
 /**
  * Database objects: the actors that run tenants' SQL on a shard's leader.
  *
- * <p>An object has two halves. {@link dev.flotilla.object.DatabaseObject} lives on the node's loop:
- * it admits requests, keeps streams and holds replies at the output gate. Its {@code Engine} runs
- * on the SQL workers, one task at a time, and owns the connections, the write lock and the pages
- * that are not yet replicated. The halves share nothing but the messages between them.
+ * <p>{@link dev.flotilla.object.DatabaseObject} admits requests and keeps streams. Its {@code
+ * Engine} gives each request turns on a {@code Connection}, on the loop if they are brief and on a
+ * worker if not. A turn reads one {@code Version} of the {@code WorkingCopy}. Its commits go
+ * through the {@code OutputGate} to the log, and its answer waits there for whatever it has seen.
  */
 package dev.flotilla.object;

@@ -44,14 +44,14 @@ public final class Header {
   /** A copy of page 1, with both counts of its commits raised by {@code amount}. */
   public static byte[] addToCounters(byte[] page, long amount) {
     byte[] copy = page.clone();
-    addToCounters(MemorySegment.ofArray(copy), amount);
+    addToCounters(MemorySegment.ofArray(copy), 0, amount);
     return copy;
   }
 
-  /** The same, in place. */
-  public static void addToCounters(MemorySegment page, long amount) {
-    page.set(INT, CHANGE_COUNTER, page.get(INT, CHANGE_COUNTER) + (int) amount);
-    page.set(INT, LAST_WRITER, page.get(INT, LAST_WRITER) + (int) amount);
+  /** The same in place, for a page at an offset. */
+  public static void addToCounters(MemorySegment memory, long page, long amount) {
+    memory.set(INT, page + CHANGE_COUNTER, memory.get(INT, page + CHANGE_COUNTER) + (int) amount);
+    memory.set(INT, page + LAST_WRITER, memory.get(INT, page + LAST_WRITER) + (int) amount);
   }
 
   /** All of the header but what changes with the data. It changes with the schema. */

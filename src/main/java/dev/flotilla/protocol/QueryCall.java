@@ -21,6 +21,15 @@ public abstract class QueryCall {
     void handle(QueryCall call);
   }
 
+  /** A host, as one thread other than the loop sees it. */
+  public interface Reader {
+    /**
+     * Answers a short read on the calling thread, if the host can from memory. False means that
+     * nothing has happened, and that the call must go to the {@link Handler}.
+     */
+    boolean tryRead(QueryCall call);
+  }
+
   public Route route = Route.getDefaultInstance();
   public Grant grant = Grant.getDefaultInstance();
   public String baton = "";

@@ -88,10 +88,19 @@ public final class Buffer {
 
   /** Moves the bytes to a buffer that nobody else uses, and leaves this one empty. */
   public Buffer take() {
-    Buffer taken = wrap(array.length > KEPT_BYTES ? array : Arrays.copyOf(array, size));
-    taken.size = size;
+    Buffer taken = share();
     clear();
     return taken;
+  }
+
+  /**
+   * The same bytes, for a reader that may outlast this buffer's next {@link #clear}. A large array
+   * is not copied, since clearing lets it go.
+   */
+  public Buffer share() {
+    Buffer shared = wrap(array.length > KEPT_BYTES ? array : Arrays.copyOf(array, size));
+    shared.size = size;
+    return shared;
   }
 
   /** A copy. */

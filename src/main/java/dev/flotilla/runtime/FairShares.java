@@ -13,7 +13,7 @@ public final class FairShares {
   private int total;
 
   public boolean hasRoomFor(long account, int capacity) {
-    return byAccount.getOrDefault(account, 0) < capacity - total;
+    return total < capacity - total || byAccount.getOrDefault(account, 0) < capacity - total;
   }
 
   /** Negative gives back. */

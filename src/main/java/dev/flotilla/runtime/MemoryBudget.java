@@ -10,9 +10,9 @@ public enum MemoryBudget {
   /** {@code bin/flotilla} knows this share and the next, as the JVM needs them at its start. */
   HEAP(24),
   /** The network's buffers, and the cache of pages. */
-  DIRECT(9),
-  /** SQLite's memory for the connections of open databases. */
-  CONNECTIONS(7),
+  DIRECT(11),
+  /** SQLite's memory for idle connections and streams. */
+  CONNECTIONS(5),
   /** What large statements take beyond a modest amount each. */
   STATEMENTS(8),
   /** SQLite's memory for imports and exports. */

@@ -24,7 +24,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,7 +76,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.eventLoop =
         new SingleThreadIoEventLoop(
             /* parent= */ null,
-            new DefaultThreadFactory(name),
+            (ThreadFactory)
+                task -> new FastThreadLocalThread(null, task, name, SqlThread.STACK_BYTES),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             /* maxPendingTasks= */ Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),

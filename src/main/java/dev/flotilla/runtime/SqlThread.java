@@ -25,6 +25,12 @@ public final class SqlThread {
     Collection<String> replicas();
   }
 
+  /**
+   * The stack to give a thread that runs untrusted SQL. It is address space: only the part that a
+   * statement reaches becomes memory.
+   */
+  public static final long STACK_BYTES = 256L << 20;
+
   private static final MethodHandle GET_THREAD_ID =
       Libc.function("gettid", FunctionDescriptor.of(JAVA_INT));
   private static final ThreadLocal<SqlThread> CURRENT = ThreadLocal.withInitial(SqlThread::new);

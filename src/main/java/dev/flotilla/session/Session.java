@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one Hrana stream's untrusted SQL within the limits, and after a {@link #reset} another's.
  * The stream's first statement borrows a SQLite connection from the node's pool. One thread uses a
  * session at a time, though not always the same one, and needs a stack of {@link
- * dev.flotilla.sqlite.Sqlite#STACK_BYTES}.
+ * dev.flotilla.runtime.SqlThread#STACK_BYTES}.
  */
 public interface Session extends AutoCloseable {
   /** Opens sessions. Thread-safe. */

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Opens a node's sessions, and holds what they share. Threads that run untrusted SQL need a stack
- * of {@link Sqlite#STACK_BYTES}.
+ * of {@link dev.flotilla.runtime.SqlThread#STACK_BYTES}.
  */
 public final class Sessions implements Session.Factory {
   private static final long MIB = 1 << 20;

@@ -17,12 +17,6 @@ public final class Sqlite {
   /** The environment variable that names a library to use in place of Flotilla's own. */
   public static final String LIBRARY_VARIABLE = "FLOTILLA_SQLITE_LIBRARY";
 
-  /**
-   * The stack to give a thread that runs untrusted SQL. It is address space: only the part that a
-   * statement reaches becomes memory.
-   */
-  public static final long STACK_BYTES = 256L << 20;
-
   /** The version of Turso's libSQL. SQL that is written for it must not mean less here. */
   private static final int OLDEST_VERSION = 3_045_000;
 

@@ -31,7 +31,10 @@ public final class Transfers {
   private final Path tempDir;
   private final Multiset<Long> jobsByAccount = HashMultiset.create();
 
-  /** The threads run untrusted SQL, and so need a stack of {@link Sqlite#STACK_BYTES}. */
+  /**
+   * The threads run untrusted SQL, and so need a stack of {@link
+   * dev.flotilla.runtime.SqlThread#STACK_BYTES}.
+   */
   public Transfers(
       NodeContext context, ShardClient shards, Sqlite library, Executor threads, Path tempDir) {
     this.context = context;

@@ -15,6 +15,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.session.Sessions;
+import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
 import dev.flotilla.sqlite.Sqlite;
@@ -270,7 +271,7 @@ final class HostRig {
             _ -> {},
             _ -> false);
     host.start();
-    context.network().serve(ShardCalls.QUERY, (_, query) -> host.query(query));
+    new QueryPort(context).serve(host.queries());
   }
 
   private static Topology.Node node(String name, Role... roles) {

@@ -35,6 +35,64 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void aLoneReadDoesNotWaitForAnothersCommit() {
+    rig.run(database, COUNT);
+    world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
+    world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
+    CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(20));
+
+    assertThat(rig.number(database, COUNT)).isZero();
+    assertThat(write).isNotDone();
+    world.await(write);
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void aWriteThatLooksLikeAReadFollowsTheCommitBeforeIt() {
+    rig.run(database, COUNT);
+    world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
+    world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
+    rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(20));
+
+    rig.run(database, "WITH w AS (SELECT * FROM t) INSERT INTO t SELECT * FROM w");
+
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void writesBeforeAnOverrunAreAppliedOnce() {
+    rig.run(database, COUNT);
+    String slow =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000000)"
+            + " SELECT count(*) FROM n";
+
+    rig.run(database, INSERT, INSERT, slow, INSERT);
+
+    assertThat(world.context("a").metrics().counter("flotilla.objects.overruns").count())
+        .isPositive();
+    assertThat(rig.number(database, COUNT)).isEqualTo(3);
+    assertThat(rig.describe(database).getUsage().getWrites()).isEqualTo(4);
+  }
+
+  @Test
+  void aStreamWithNothingToLoseOutlivesItsLeaderAndTheIdleLimit() {
+    String first = rig.run(rig.open(database, INSERT)).getBaton();
+    String second = rig.run(rig.open(database, COUNT).setBaton(first)).getBaton();
+    var replayed = rig.send(rig.open(database, INSERT).setBaton(first));
+    assertThat(world.awaitFailure(replayed).code()).isEqualTo(Code.STREAM_EXPIRED);
+
+    world.runFor(Duration.ofMinutes(6));
+    String third = rig.run(rig.open(database, COUNT).setBaton(second)).getBaton();
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    Answer answer = rig.run(rig.query(database, "SELECT last_insert_rowid()").setBaton(third));
+    assertThat(HostRig.number(answer)).isEqualTo(1);
+  }
+
+  @Test
   void writersQueueBehindATransactionWhileReadersGoOn() {
     String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
     CompletableFuture<Answer> queued = rig.send(rig.query(database, INSERT));
@@ -218,12 +276,12 @@ class ObjectTest extends OneDatabase {
     world.machine("b").disk().setSyncTime(Duration.ofMillis(200));
     world.machine("c").disk().setSyncTime(Duration.ofMillis(200));
     String large = "SELECT zeroblob(7000000) FROM (VALUES (1), (2), (3), (4))";
-    rig.send(rig.query(database, INSERT));
-    var answers = Stream.generate(() -> rig.send(rig.query(database, large))).limit(12).toList();
+    var answers =
+        Stream.generate(() -> rig.send(rig.query(database, INSERT, large))).limit(12).toList();
 
     assertThat(
             answers.stream()
-                .map(answer -> world.await(answer).getResults(0).getError().getMessage()))
+                .map(answer -> world.await(answer).getResults(1).getError().getMessage()))
         .contains("")
         .anyMatch(message -> message.contains("shared limit on answers"));
     rig.run(database, large);

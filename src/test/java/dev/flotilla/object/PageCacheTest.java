@@ -17,14 +17,14 @@ class PageCacheTest {
 
   @Test
   void givesTheLastVersionOfAPageOrNothing() {
-    List<Long> owners = List.of(cache.newOwner(), cache.newOwner(), cache.newOwner());
+    List<Long> owners = List.of(cache.newName(), cache.newName(), cache.newName());
     Map<List<Long>, Page> last = new HashMap<>();
     int hits = 0;
     for (int version = 0; version < 5_000; version++) {
       long owner = owners.get(random.nextInt(owners.size()));
       int number = random.nextInt(1, 50);
       List<Long> name = List.of(owner, (long) number);
-      Page found = cache.get(owner, number);
+      Page found = cache.get(owner, number, version, new byte[Page.BYTES]);
       if (found != null) {
         assertThat(fields(found)).isEqualTo(fields(last.get(name)));
         hits++;
@@ -37,24 +37,24 @@ class PageCacheTest {
 
   @Test
   void copiesAPageOnlyForASnapshotThatSeesIt() {
-    long owner = cache.newOwner();
+    long owner = cache.newName();
     Page page = page(7);
     cache.put(owner, 2, page);
     byte[] copy = new byte[Page.BYTES];
 
-    assertThat(cache.copy(owner, 2, 6, MemorySegment.ofArray(copy))).isFalse();
-    assertThat(cache.copy(owner, 3, 7, MemorySegment.ofArray(copy))).isFalse();
-    assertThat(cache.copy(owner, 2, 7, MemorySegment.ofArray(copy))).isTrue();
+    assertThat(cache.copy(owner, 2, 6, MemorySegment.ofArray(copy), 0)).isFalse();
+    assertThat(cache.copy(owner, 3, 7, MemorySegment.ofArray(copy), 0)).isFalse();
+    assertThat(cache.copy(owner, 2, 7, MemorySegment.ofArray(copy), 0)).isTrue();
     assertThat(copy).isEqualTo(page.bytes());
   }
 
   @Test
   void aPageInUseOutlastsAScan() {
-    long busy = cache.newOwner();
-    long scanned = cache.newOwner();
+    long busy = cache.newName();
+    long scanned = cache.newName();
     cache.put(busy, 1, page(1));
     for (int number = 1; number < 1_000; number++) {
-      assertThat(cache.get(busy, 1)).isNotNull();
+      assertThat(cache.get(busy, 1, 1, new byte[Page.BYTES])).isNotNull();
       cache.put(scanned, number, page(1));
     }
   }

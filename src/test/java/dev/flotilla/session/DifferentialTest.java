@@ -3,7 +3,6 @@ package dev.flotilla.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.hrana.ResultRows;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.nio.file.Path;
@@ -112,7 +111,7 @@ class DifferentialTest extends SessionFixture {
         List<Row> expected = runOnReference();
         assertThat(actual).as(sql).isNotNull();
         assertThat(actual.getError().getMessage()).as(sql).isEmpty();
-        assertThat(ResultRows.of(actual.getOk().getExecute().getResult()))
+        assertThat(actual.getOk().getExecute().getResult().getRowsList())
             .as(sql)
             .isEqualTo(expected);
       } catch (SQLiteException expected) {

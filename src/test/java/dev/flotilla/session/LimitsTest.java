@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.Arrays;
 import java.util.List;
@@ -257,7 +257,7 @@ class LimitsTest extends SessionFixture {
           assertThat(client.query("SELECT 1")).isEqualTo("1");
         };
     FutureTask<Void> task = new FutureTask<>(deep, null);
-    Thread.ofPlatform().stackSize(Sqlite.STACK_BYTES).start(task);
+    Thread.ofPlatform().stackSize(SqlThread.STACK_BYTES).start(task);
     task.get();
   }
 

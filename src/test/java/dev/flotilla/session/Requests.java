@@ -1,8 +1,6 @@
 package dev.flotilla.session;
 
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import dev.flotilla.hrana.ResultRows;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Nothing;
@@ -88,7 +86,7 @@ final class Requests {
 
   /** Rows as the sqlite3 shell lists them, with commas between the rows. */
   static String text(StmtResult result) {
-    return Streams.stream(ResultRows.of(result))
+    return result.getRowsList().stream()
         .map(row -> row.getValuesList().stream().map(Requests::text))
         .map(values -> values.collect(Collectors.joining("|")))
         .collect(Collectors.joining(","));

@@ -15,7 +15,6 @@ import static dev.flotilla.session.Requests.text;
 import static dev.flotilla.session.Requests.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.hrana.ResultRows;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.Condition;
@@ -43,7 +42,7 @@ class RequestsTest extends SessionFixture {
       new byte[] {0, -1}
     };
     for (Object value : values) {
-      assertThat(getOnlyElement(ResultRows.of(client.execute("SELECT ?", value))).getValues(0))
+      assertThat(getOnlyElement(client.execute("SELECT ?", value).getRowsList()).getValues(0))
           .isEqualTo(value(value));
     }
   }

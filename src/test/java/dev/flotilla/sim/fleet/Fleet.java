@@ -11,6 +11,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.node.Roles;
+import dev.flotilla.object.Workers;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sim.Machine;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** The production roles, running on every machine of a world. */
 final class Fleet implements AutoCloseable {
@@ -172,10 +174,23 @@ final class Fleet implements AutoCloseable {
     sessions.close();
   }
 
+  /** The simulated clock stands still within a turn, so chance ends some of the loop's turns. */
+  private record FickleWorkers(NodeContext context) implements Workers {
+    @Override
+    public Executor of(long account) {
+      return context.background();
+    }
+
+    @Override
+    public int stepsOnLoop() {
+      return context.random().nextInt(4) == 0 ? context.random().nextInt(8) : 1_000;
+    }
+  }
+
   private Roles.Services services(NodeContext context) {
     return new Roles.Services(
         () -> sessions(context),
-        _ -> context.background(),
+        new FickleWorkers(context),
         scenario.objectMemoryBytes(),
         scenario.tuning(),
         () -> store,

@@ -38,17 +38,26 @@ enum PlantedBug {
       "getSentNanos() + 4 * Timing.LEASE_NANOS"),
   RESTART_FORGETS_LEASE(
       "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
-  OUTPUT_GATE_IS_OPEN("object/OutputGate", "if (version <= unstored.storedVersion())", "if (true)"),
+  OUTPUT_GATE_IS_OPEN(
+      "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
   READS_PASS_THE_GATE(
-      "object/DatabaseObject",
-      "gate.hold(turn.headVersion(), () -> confirm(",
-      "gate.hold(turn.commits().isEmpty() ? 0 : turn.headVersion(), () -> confirm("),
+      "object/Engine",
+      "request.awaitedVersion = connection.seenVersion();",
+      "request.awaitedVersion = connection.commits.isEmpty() ? 0 : connection.seenVersion();"),
+  READ_SEES_AN_UNCOMMITTED_PAGE(
+      "object/WorkingCopy",
+      "Page page = version.unstored(number); if (page == null) {",
+      "Page page = head.unstored(number); if (page == null) {"),
+  BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
+      "object/Engine",
+      "if (!request.keepsConnection()) { connection.session.reset();",
+      "if (!request.keepsConnection()) { connection.session.reset();"
+          + " node.connections.recycle(connection);"),
   LOST_WRITE_IS_REFUSED(
       "object/DatabaseObject",
       "request.firstCommit <= lastVersion ? unknown(cause) : cause",
       "cause"),
-  STALE_SNAPSHOT_WRITES(
-      "object/Connection", "snapshot.getVersion() != pages.head().getVersion()", "false"),
+  STALE_SNAPSHOT_WRITES("object/Connection", "snapshot != latest", "false"),
   EDGE_RESENDS_BLINDLY("edge/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/Sequencer",
@@ -110,11 +119,11 @@ enum PlantedBug {
       "total.getVersion() > counted.getVersion()",
       "true"),
   NEW_LEADER_REPORTS_NOTHING(
-      "host/DataShard", "state.totals.forEach(services.meter()::record);", ""),
+      "host/DataShard", "state.totals.forEach(leadership().totals::report);", ""),
   LIMIT_IS_HEARD_LATE(
       "usage/QuotaWatcher",
-      "schedule(PERIOD, this::ask)",
-      "schedule(PERIOD.multipliedBy(20), this::ask)");
+      "schedule(PERIOD, this::askRelay)",
+      "schedule(PERIOD.multipliedBy(20), this::askRelay)");
 
   /** The class to change, under dev/flotilla. */
   private final String file;

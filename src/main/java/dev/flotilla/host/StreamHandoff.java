@@ -4,18 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.Pipelines;
 import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.placer.Bequest;
-import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A baton names one state of its stream, so a bequest can be late or in vain, but never wrong.
  */
-final class Farewell {
+final class StreamHandoff {
   /** A transaction that stays open for longer is rolled back. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -43,37 +42,28 @@ final class Farewell {
   private final int shard;
   private final Map<Long, DatabaseObject> awake;
   private final Turnstile turnstile;
-  private int streamsAtWork;
   private Loop.@Nullable Timer reopening;
 
-  Farewell(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
+  StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
     this.context = context;
     this.shard = shard;
     this.awake = awake;
     this.turnstile = new Turnstile(context.loop());
   }
 
-  static boolean concerns(Query query) {
-    return !query.getBaton().isEmpty()
-        || query.getRequestsCount() == 0
-        || !query.getRequestsList().getLast().hasClose();
+  /** Whether a query must wait for the hand-over. One that the hand-over waits for does not. */
+  boolean holds(QueryCall call) {
+    if (!turnstile.isClosed(SHARD)
+        || (call.baton.isEmpty() && Pipelines.closesStream(call.requests))) {
+      return false;
+    }
+    DatabaseObject object = awake.get(call.route.getSequence());
+    return object == null || !object.isInTransaction(call.baton);
   }
 
-  /** Runs a query that it {@link #concerns} now, or has it sent in afresh after the hand-over. */
-  CompletableFuture<Answer> admit(
-      Query query,
-      Function<Query, CompletableFuture<Answer>> now,
-      Function<Query, CompletableFuture<Answer>> afresh) {
-    if (turnstile.isClosed(SHARD)) {
-      DatabaseObject object = awake.get(query.getRoute().getSequence());
-      if (object == null || !object.isInTransaction(query.getBaton())) {
-        return turnstile.await(SHARD).thenCompose(_ -> afresh.apply(query));
-      }
-    }
-    CompletableFuture<Answer> answer = now.apply(query);
-    streamsAtWork++;
-    answer.whenComplete((_, _) -> streamsAtWork--);
-    return answer;
+  /** Completes once the hand-over has happened or been given up. */
+  CompletableFuture<Void> await() {
+    return turnstile.await(SHARD);
   }
 
   /** Completes when the hand-over may go ahead. It never fails. */
@@ -95,8 +85,7 @@ final class Farewell {
   }
 
   private boolean isQuiet() {
-    return streamsAtWork == 0
-        && awake.values().stream().noneMatch(DatabaseObject::hasIdleTransaction);
+    return awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
   }
 
   private CompletableFuture<?> bequeath(String successor) {

@@ -2,54 +2,62 @@ package dev.flotilla.host;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.storage.Records;
 import dev.flotilla.wire.host.DataCommand;
-import dev.flotilla.wire.shard.Answer;
-import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * How a leader keeps a request from being applied twice, when an edge or a client sends it again.
  */
-final class Repeats {
+final class Deduplicator {
   private final Loop clock;
   private final DataShard shard;
   private final Leadership leadership;
   private long agedNanos;
 
-  Repeats(Loop clock, DataShard shard, Leadership leadership) {
+  Deduplicator(Loop clock, DataShard shard, Leadership leadership) {
     this.clock = clock;
     this.shard = shard;
     this.leadership = leadership;
     this.agedNanos = clock.nanoTime();
   }
 
-  /** Gives the query to its object, unless it has been barred or repeats an earlier one. */
-  CompletableFuture<Answer> run(Query query, DatabaseObject object) {
-    if (shard.state.receipts.isFenced(query.getAttempt())) {
+  void checkNotFenced(QueryCall call) {
+    if (shard.state.receipts.isFenced(call.edge, call.attempt)) {
       throw Code.FENCED.because("the request was overtaken during a failover");
     }
-    String key = query.getIdempotencyKey();
+  }
+
+  /** If the call's idempotency key has been seen, ends it as that one ends or ended. */
+  boolean answerIfRepeat(QueryCall call, DatabaseObject object) {
+    String key = call.idempotencyKey;
     if (key.isEmpty()) {
-      return object.query(query);
+      return false;
     }
-    var underWay = object.replyTo(other -> other.getIdempotencyKey().equals(key));
-    if (underWay.isPresent()) {
-      return underWay.get();
-    }
-    return shard
-        .state
-        .receipts
-        .find(query.getRoute().getSequence(), key)
-        .map(receipt -> leadership.confirmLeadership().thenApply(_ -> answerIn(receipt)))
-        .orElseGet(() -> object.query(query));
+    Optional<CompletableFuture<ByteString>> first =
+        object
+            .replyTo(other -> other.idempotencyKey.equals(key))
+            .or(() ->
+                shard
+                    .state
+                    .receipts
+                    .find(call.route.getSequence(), key)
+                    .map(receipt ->
+                        leadership.confirmLeadership().thenApply(_ -> answerIn(receipt))));
+    first.ifPresent(reply ->
+        Futures.on(clock, reply, answer -> call.succeed(new Buffer().put(answer)), call::fail));
+    return first.isPresent();
   }
 
   /**
@@ -62,8 +70,7 @@ final class Repeats {
         .thenCompose(_ ->
             leadership
                 .awake(settle.getRoute().getSequence())
-                .flatMap(
-                    object -> object.replyTo(it -> it.getAttempt().equals(settle.getAttempt())))
+                .flatMap(object -> object.replyTo(it -> it.toAttempt().equals(settle.getAttempt())))
                 .map(reply ->
                     reply.handle((answer, thrown) ->
                         thrown == null ? answered(answer) : failed(settle, thrown)))
@@ -77,10 +84,8 @@ final class Repeats {
     }
   }
 
-  private static Settlement answered(Answer answer) {
-    return Settlement.newBuilder()
-        .setApplied(Receipt.newBuilder().setAnswer(answer.toByteString()))
-        .build();
+  private static Settlement answered(ByteString answer) {
+    return Settlement.newBuilder().setApplied(Receipt.newBuilder().setAnswer(answer)).build();
   }
 
   private Settlement failed(Settle settle, Throwable thrown) {
@@ -91,12 +96,12 @@ final class Repeats {
     return shard.recentWrites.settle(settle.getAttempt());
   }
 
-  private static Answer answerIn(Receipt receipt) {
+  private static ByteString answerIn(Receipt receipt) {
     if (!receipt.hasAnswer()) {
       throw Code.CONFLICT.because(
           "a request with this Idempotency-Key has written, but was cut short or had an answer too"
               + " large to keep");
     }
-    return Records.parse(Answer.parser(), receipt.getAnswer());
+    return StoredAnswers.current(receipt.getAnswer());
   }
 }

@@ -13,7 +13,7 @@ import dev.flotilla.wire.shard.Settlement;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class RepeatsTest extends OneDatabase {
+class DeduplicatorTest extends OneDatabase {
   @Test
   void theNextLeaderGivesTheFirstAnswer() {
     Query.Builder write = rig.query(database, INSERT + " RETURNING 7");

@@ -1,18 +1,21 @@
 package dev.flotilla.object;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
-import dev.flotilla.wire.catalog.Database;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What an object needs of the shard that holds it. It is called on the loop. */
-public interface Home {
+public interface ShardPort {
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
-  CompletableFuture<Void> replicate(Proposal proposal);
+  CompletableFuture<Void> replicate(ByteString entry);
+
+  /** Whether {@link #confirmLeadership} would complete at once. For any thread. */
+  boolean hasLease();
 
   /** Completes once no other leader can have committed anything before this call. */
   CompletableFuture<Void> confirmLeadership();
@@ -20,7 +23,8 @@ public interface Home {
   /** What keeps the account's databases here from taking every commit, or null. For any thread. */
   @Nullable Restriction restriction(long account);
 
-  void countRowsRead(Database database, long rows);
+  /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
+  void onActive(Activity activity);
 
   /** Gives the failure for the requests that the damage keeps from being answered here. */
   Failure reportDamage(DamagedPageException damage);

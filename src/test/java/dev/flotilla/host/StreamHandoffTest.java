@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Streams, while their shard's leader moves from {@code a} to {@code b}. */
-class FarewellTest extends OneDatabase {
+class StreamHandoffTest extends OneDatabase {
   @Test
   void anIdleStreamGoesOnUnderTheNewLeader() {
     String baton = rig.run(rig.open(database, fill(3))).getBaton();

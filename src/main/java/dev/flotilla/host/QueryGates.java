@@ -1,0 +1,87 @@
+package dev.flotilla.host;
+
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.shard.Grant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Takes a query from an edge to its object. Everything that can hold or refuse it is here. */
+final class QueryGates implements QueryCall.Handler {
+  private final Loop loop;
+  private final Quarantine quarantine;
+  private final IntFunction<Leadership> leaders;
+
+  /** {@code leaders} gives a shard's, and throws {@code NOT_LEADER} if that is not here. */
+  QueryGates(Loop loop, Quarantine quarantine, IntFunction<Leadership> leaders) {
+    this.loop = loop;
+    this.quarantine = quarantine;
+    this.leaders = leaders;
+  }
+
+  @Override
+  public void handle(QueryCall call) {
+    handle(call, /* hasCaughtUp= */ false);
+  }
+
+  /**
+   * The gates that a lone read must pass off the loop, where it changes nothing. For any thread.
+   */
+  boolean admitsRead(Grant grant, Database database) {
+    try {
+      checkAccess(grant, database);
+      return true;
+    } catch (Failure forTheLoopToConfirm) {
+      return false;
+    }
+  }
+
+  private void checkAccess(Grant grant, Database database) {
+    Grants.checkRead(grant, database);
+    quarantine.check(database.getRoute().getId());
+  }
+
+  /** A query that has waited starts again from the top, since the shard may have changed hands. */
+  private void handle(QueryCall call, boolean hasCaughtUp) {
+    long sequence = call.route.getSequence();
+    Leadership leader;
+    try {
+      leader = leaders.apply(call.route.getShard());
+      if (leader.moves.holds(call)) {
+        resume(call, leader.moves.turnstile.await(sequence), hasCaughtUp);
+        return;
+      }
+      if (leader.handoff.holds(call)) {
+        resume(call, leader.handoff.await(), hasCaughtUp);
+        return;
+      }
+      if (leader.isBehind(sequence) && !hasCaughtUp) {
+        resume(call, leader.catchUp(), /* hasCaughtUp= */ true);
+        return;
+      }
+    } catch (Failure refusal) {
+      call.fail(refusal);
+      return;
+    }
+    DatabaseObject object;
+    try {
+      object = leader.objectAt(call.route);
+      checkAccess(call.grant, object.database());
+      leader.deduplicator.checkNotFenced(call);
+    } catch (Failure refusal) {
+      Futures.on(loop, leader.refuse(refusal), _ -> {}, call::fail);
+      return;
+    }
+    if (!leader.deduplicator.answerIfRepeat(call, object)) {
+      object.query(call);
+    }
+  }
+
+  private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasCaughtUp) {
+    Futures.on(loop, wait, _ -> handle(call, hasCaughtUp), call::fail);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.flotilla.object;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.PageReader;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.FairShares;
+import dev.flotilla.session.Session;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.shard.Grant;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+
+/**
+ * The objects that are awake on a node, and the budget that puts them to sleep. They sleep by the
+ * clock rule, so a query costs this class nothing. It belongs to the loop.
+ */
+public final class AwakeDatabases {
+  /** An object's heap. */
+  private static final long OBJECT_BYTES = 2_048;
+
+  /** The most objects that one task looks at. */
+  private static final int SWEEP = 256;
+
+  private final DatabaseObject.Node node;
+  private final long maxAwake;
+  private final Counter woken;
+
+  /** The hand is at the first. */
+  private final SequencedSet<DatabaseObject> awake = new LinkedHashSet<>();
+
+  /** For other threads. A database that is moving serves on one shard at a time. */
+  private final Map<String, OpenDatabase> byId = new ConcurrentHashMap<>();
+
+  public AwakeDatabases(
+      NodeContext context, Session.Factory sessions, Workers workers, long memoryBytes) {
+    FairShares requests = new FairShares();
+    StreamShares streams =
+        new StreamShares(context.loop(), ObjectMemory.IDLE_STREAMS.of(memoryBytes));
+    this.node =
+        new DatabaseObject.Node(
+            new Resources(context, sessions, workers, ObjectMemory.PAGES.of(memoryBytes)),
+            requests,
+            streams,
+            new Watchdog(context, workers),
+            this::onStopped);
+    this.maxAwake = Math.max(1, ObjectMemory.OBJECTS.of(memoryBytes) / OBJECT_BYTES);
+    MeterRegistry metrics = context.metrics();
+    this.woken = metrics.counter("flotilla.objects.woken");
+    metrics.gauge("flotilla.objects.awake", awake, SequencedSet::size);
+    metrics.gauge("flotilla.objects.requests", requests, FairShares::total);
+    metrics.gauge("flotilla.objects.idle.streams", streams, StreamShares::size);
+    metrics.gauge(
+        "flotilla.objects.memory.bytes",
+        this,
+        it -> it.awake.size() * OBJECT_BYTES + streams.bytes());
+  }
+
+  /** Wakes a database. Its pages are not read until its first query runs. */
+  public DatabaseObject wake(ShardPort shard, Database database, PageReader reader, Revision head) {
+    makeRoom();
+    DatabaseObject object = new DatabaseObject(node, shard, database, reader, head);
+    awake.addLast(object);
+    byId.put(object.database.id(), object.database);
+    woken.increment();
+    return object;
+  }
+
+  /** For one thread. {@code admits} runs on it, and says whether a grant may read a database. */
+  public QueryCall.Reader newReader(BiPredicate<Grant, Database> admits) {
+    return new LoneReader(node.resources(), byId::get, admits);
+  }
+
+  private void onStopped(DatabaseObject object) {
+    awake.remove(object);
+    byId.remove(object.database.id(), object.database);
+  }
+
+  private void makeRoom() {
+    for (int looked = 0; looked < SWEEP && awake.size() >= maxAwake; looked++) {
+      DatabaseObject first = awake.getFirst();
+      if (!first.sleepIfUnused()) {
+        awake.addLast(first);
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.flotilla.object;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.move.Baton;
+import dev.flotilla.wire.move.StreamState;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one object's batons. Each has a random secret, which finds its stream once. If the stream
+ * is only a few numbers the baton has those too, and so outlives the leader and the idle limit.
+ */
+final class Batons {
+  private static final int SECRET_BYTES = 18;
+
+  private final NodeContext context;
+  private final int database;
+  private final long issuer;
+
+  /** A baton that was issued here after this, and whose stream is not idle, has been used. */
+  private long forgottenNanos;
+
+  Batons(NodeContext context, String databaseId) {
+    this.context = context;
+    this.database = databaseId.hashCode();
+    this.issuer = context.random().nextLong();
+    this.forgottenNanos = context.loop().nanoTime() - 1;
+  }
+
+  void issue(Stream stream) {
+    byte[] secret = new byte[SECRET_BYTES];
+    context.random().nextBytes(secret);
+    stream.issuedNanos = context.loop().nanoTime();
+    Baton.Builder baton = Baton.newBuilder().setSecret(ByteString.copyFrom(secret));
+    if (stream.fitsInBaton()) {
+      baton.setDatabase(database).setIssuer(issuer).setIssuedNanos(stream.issuedNanos);
+      baton.setState(stream.state);
+    }
+    stream.baton =
+        Base64.getUrlEncoder().withoutPadding().encodeToString(baton.build().toByteArray());
+  }
+
+  /** The stream is gone, though its baton has not been used. */
+  void onForgotten(Stream stream) {
+    if (stream.fitsInBaton() && stream.issuedNanos - forgottenNanos > 0) {
+      forgottenNanos = stream.issuedNanos;
+    }
+  }
+
+  /** The state in a baton that no idle stream has, unless it is known to have been used. */
+  @Nullable StreamState revive(String text) {
+    try {
+      Baton baton = Baton.parseFrom(Base64.getUrlDecoder().decode(text));
+      boolean used = baton.getIssuer() == issuer && baton.getIssuedNanos() - forgottenNanos > 0;
+      return baton.hasState() && baton.getDatabase() == database && !used
+          ? baton.getState().toBuilder().clearStoredSql().build()
+          : null;
+    } catch (IllegalArgumentException | InvalidProtocolBufferException forged) {
+      return null;
+    }
+  }
+}

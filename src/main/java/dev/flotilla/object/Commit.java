@@ -1,0 +1,7 @@
+package dev.flotilla.object;
+
+import dev.flotilla.pages.CommitEntry;
+import java.util.List;
+
+/** A transaction that SQLite has committed: the version that it makes, and its log entries. */
+record Commit(Version version, List<CommitEntry> parts) {}

@@ -1,0 +1,105 @@
+package dev.flotilla.object;
+
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.Header;
+import dev.flotilla.pages.Page;
+import dev.flotilla.session.SchemaMemo;
+import dev.flotilla.wire.pages.Revision;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the pages that SQLite has written into a version and its log entries. */
+final class CommitBuilder {
+  /** The pages of the version that a commit follows, as the store keeps them. */
+  interface Before {
+    /** Its bytes may be {@code scratch}. */
+    Page page(int number, byte[] scratch);
+  }
+
+  private static final ThreadLocal<CommitWriter> WRITERS =
+      ThreadLocal.withInitial(CommitWriter::new);
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[Page.BYTES]);
+
+  private final CommitWriter writer = WRITERS.get();
+  private final byte[] scratch = SCRATCH.get();
+  private final WorkingCopy pages;
+  private final Version previous;
+  private final Before before;
+  private final List<CommitEntry> parts = new ArrayList<>(1);
+
+  private int[] numbers = new int[2];
+  private Page[] changed = new Page[2];
+  private int count;
+
+  CommitBuilder(WorkingCopy pages, Version previous, Before before) {
+    this.pages = pages;
+    this.previous = previous;
+    this.before = before;
+  }
+
+  /** It keeps the arrays of {@code written}, and changes page 1's. */
+  Commit build(
+      SortedMap<Integer, byte[]> written,
+      int pageCount,
+      long rowsWritten,
+      SchemaMemo schema,
+      long nowMillis) {
+    byte[] header = headerAfter(written.get(1), pageCount);
+    Revision revision =
+        CommitWriter.next(
+            previous.revision, pageCount, pageCount - Header.freePages(header), nowMillis);
+    writer.begin(pages.reader, revision, nowMillis);
+    for (Map.Entry<Integer, byte[]> page : written.entrySet()) {
+      if (page.getKey() <= previous.pageCount) {
+        add(page.getKey(), before.page(page.getKey(), scratch), page.getValue());
+      }
+    }
+    // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
+    // damage, and so that nothing shows through from before the file was last shortened.
+    for (int number = previous.pageCount + 1; number <= pageCount; number++) {
+      byte[] bytes = written.get(number);
+      add(number, null, bytes != null ? bytes : new byte[Page.BYTES]);
+    }
+    parts.add(writer.end(rowsWritten));
+    Version.Changes changes = new Version.Changes(previous, numbers, changed, count);
+    Version version = new Version(revision, pages.newContentId(), schema, changes);
+    version.header = header;
+    return new Commit(version, parts);
+  }
+
+  private byte[] headerAfter(byte @Nullable [] firstPage, int pageCount) {
+    if (firstPage != null || pageCount == 0) {
+      return firstPage == null ? new byte[Header.END] : Arrays.copyOf(firstPage, Header.END);
+    }
+    byte[] header = Arrays.copyOf(before.page(1, scratch).bytes(), Header.END);
+    Header.addToCounters(MemorySegment.ofArray(header), 0, previous.number + 1);
+    return header;
+  }
+
+  private void add(int number, @Nullable Page old, byte[] bytes) {
+    if (number == 1) {
+      // SQLite raises page 1's counters with every commit. They are stored as their distance from
+      // the version, which stays the same, so most commits store no page 1.
+      Header.addToCounters(MemorySegment.ofArray(bytes), 0, -(previous.number + 1));
+    }
+    if (old != null && Arrays.equals(old.bytes(), bytes)) {
+      return;
+    }
+    if (writer.isFull()) {
+      parts.add(writer.endPart());
+    }
+    if (count == numbers.length) {
+      numbers = Arrays.copyOf(numbers, 2 * count);
+      changed = Arrays.copyOf(changed, 2 * count);
+    }
+    numbers[count] = number;
+    changed[count++] = writer.add(number, old, bytes);
+  }
+}

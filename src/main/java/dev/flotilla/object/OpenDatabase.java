@@ -1,0 +1,50 @@
+package dev.flotilla.object;
+
+import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.wire.catalog.Database;
+import java.util.List;
+
+/** The part of an object that its connections use, on whichever thread they run. */
+final class OpenDatabase implements SqlThread.Subject {
+  final long account;
+  final ShardPort shard;
+  final WorkingCopy pages;
+  final WriteLock lock;
+
+  /** A change holds from the next statement on. */
+  volatile Database record;
+
+  final Activity activity;
+
+  /**
+   * It has been queried since the clock's hand last passed. A lost update only puts it to sleep.
+   */
+  boolean used = true;
+
+  /** Set before anyone hears of the delete, move or new leader that has ended the object. */
+  volatile boolean stopped;
+
+  OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, WriteLock lock) {
+    this.account = record.getAccount();
+    this.record = record;
+    this.shard = shard;
+    this.pages = pages;
+    this.lock = lock;
+    this.activity = new Activity(record, shard);
+  }
+
+  @Override
+  public String id() {
+    return record.getRoute().getId();
+  }
+
+  @Override
+  public String name() {
+    return record.getName();
+  }
+
+  @Override
+  public List<String> replicas() {
+    return shard.replicas();
+  }
+}

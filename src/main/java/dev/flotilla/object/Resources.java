@@ -1,0 +1,43 @@
+package dev.flotilla.object;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.session.Session;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** What a node's objects run their SQL with. It belongs to the loop. */
+final class Resources {
+  final NodeContext context;
+  final Loop loop;
+  final Workers workers;
+  final Connections connections;
+  final BriefPace briefPace;
+  final PageCache cache;
+  final Counter overruns;
+
+  /** The pages of all commits that are not yet stored. */
+  final AtomicLong backlogBytes = new AtomicLong();
+
+  private @Nullable SqlThread loopThread;
+
+  Resources(NodeContext context, Session.Factory sessions, Workers workers, long cacheBytes) {
+    this.context = context;
+    this.loop = context.loop();
+    this.workers = workers;
+    this.connections = new Connections(sessions, workers, loop);
+    this.briefPace = new BriefPace(loop, workers);
+    this.cache = new PageCache(cacheBytes);
+    this.overruns = context.metrics().counter("flotilla.objects.overruns");
+    context.metrics().gauge("flotilla.objects.backlog.bytes", backlogBytes);
+  }
+
+  SqlThread loopThread() {
+    if (loopThread == null) {
+      loopThread = SqlThread.current();
+    }
+    return loopThread;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.flotilla.object;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database's one writer. Any thread may take it. It is held until the holder's turn has ended and
+ * the loop has published its commits, so the head moves only under it.
+ *
+ * <p>It is also the brake on writers: nobody gets it while the log is far behind.
+ */
+@SuppressWarnings("ReferenceEquality") // A writer is its identity.
+final class WriteLock {
+  private static final long DATABASE_BACKLOG_BYTES = 16L << 20;
+
+  /** Past this, a database has one commit in the log at a time. Those that have none go on. */
+  private static final long NODE_BACKLOG_BYTES = 256L << 20;
+
+  private final WorkingCopy pages;
+  private final AtomicLong nodeBacklogBytes;
+
+  private volatile @Nullable Object holder;
+
+  /** Of the commits that are published and not stored. The loop writes it. */
+  private volatile long backlogBytes;
+
+  WriteLock(WorkingCopy pages, AtomicLong nodeBacklogBytes) {
+    this.pages = pages;
+    this.nodeBacklogBytes = nodeBacklogBytes;
+  }
+
+  /** Takes it, unless another has it or has committed since {@code seen}. */
+  synchronized boolean tryTake(Object writer, Version seen) {
+    if (holder == null && pages.head() == seen) {
+      holder = writer;
+    }
+    return holder == writer;
+  }
+
+  boolean isHeldBy(Object writer) {
+    return holder == writer;
+  }
+
+  boolean isFree() {
+    return holder == null;
+  }
+
+  /** The holder's to give, with no moment between in which a newcomer could take it. */
+  void passTo(@Nullable Object next) {
+    holder = next;
+  }
+
+  /** Whether a transaction may start to write, after commits of this weight in its own turn. */
+  boolean hasRoomAfter(long unpublishedBytes) {
+    long own = backlogBytes + unpublishedBytes;
+    return own == 0
+        || (own < DATABASE_BACKLOG_BYTES && nodeBacklogBytes.get() < NODE_BACKLOG_BYTES);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+  void addBacklog(long bytes) {
+    backlogBytes += bytes;
+    nodeBacklogBytes.addAndGet(bytes);
+  }
+}
