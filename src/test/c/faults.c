@@ -29,6 +29,8 @@ struct switches {
   int64_t free_mebibytes;
 };
 
+enum { BLOCK = 4096 };
+
 static const struct switches all_off;
 static const volatile struct switches *switches = &all_off;
 static const char *disk;
@@ -64,18 +66,23 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
   return result;
 }
 
+static int wait_for_sync(void) {
+  usleep(300 + 1000 * switches->sync_delay_millis);
+  if (!switches->sync_fails) return 0;
+  errno = EIO;
+  return -1;
+}
+
+static int note_size(int fd, const struct stat *file) {
+  if (!S_ISREG(file->st_mode)) return 0;
+  char size[24];
+  return fsetxattr(fd, "user.synced", size, sprintf(size, "%jd", (intmax_t)file->st_size), 0);
+}
+
 // The sync itself is skipped: the note is what survives the only power loss that there will be.
 static int pretend_to_sync(int fd) {
   struct stat file;
-  if (fstat(fd, &file) != 0) return -1;
-  usleep(300 + 1000 * switches->sync_delay_millis);
-  if (switches->sync_fails) {
-    errno = EIO;
-    return -1;
-  }
-  if (!S_ISREG(file.st_mode)) return 0;
-  char size[24];
-  return fsetxattr(fd, "user.synced", size, sprintf(size, "%jd", (intmax_t)file.st_size), 0);
+  return fstat(fd, &file) != 0 || wait_for_sync() != 0 ? -1 : note_size(fd, &file);
 }
 
 int fsync(int fd) {
@@ -96,6 +103,26 @@ ssize_t write(int fd, const void *bytes, size_t count) {
   errno = ENOSPC;
   return -1;
 }
+
+// The log's files are synced by the write itself. One that fails, or is killed while it waits, has
+// written only its first half.
+ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
+  REAL(pwrite);
+  if (!(fcntl(fd, F_GETFL) & O_DSYNC) || !on_disk(fd)) return real(fd, bytes, count, offset);
+  struct stat file;
+  if (switches->disk_full && fstat(fd, &file) == 0 && offset + (off_t)count > file.st_size) {
+    errno = ENOSPC;
+    return -1;
+  }
+  size_t half = count / 2 / BLOCK * BLOCK;
+  if (half && real(fd, bytes, half, offset) < 0) return -1;
+  if (wait_for_sync() != 0) return -1;
+  ssize_t rest = real(fd, (const char *)bytes + half, count - half, offset + half);
+  return rest < 0 || fstat(fd, &file) != 0 || note_size(fd, &file) != 0 ? -1 : (ssize_t)half + rest;
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset)
+    __attribute__((alias("pwrite")));
 
 // A disk that is nearly full says so, and still takes what is written.
 int statvfs(const char *path, struct statvfs *system) {

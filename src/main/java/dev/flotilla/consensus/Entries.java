@@ -1,22 +1,28 @@
 package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.common.collect.Lists;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.Records;
+import dev.flotilla.storage.EntryLog;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
-import dev.flotilla.wire.raft.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The entries of one log: all of them in the store, and the newest in memory too. Changes gather
- * here until {@link #writeTo} adds them to a batch.
+ * The entries of one log. An entry is appended to the store's log, which is read only after a
+ * restart, and stays in memory until every member has it. Most go no further. One that is needed
+ * for long, as for a follower that is down, is spilled to the store's tables.
+ *
+ * <pre>
+ * base | spilled ... | firstCached ... | firstUnwritten ... | last
+ * </pre>
  */
 final class Entries {
-  /** What an entry costs beyond its bytes, so that bounds in bytes also bound counts. */
-  private static final int OVERHEAD_BYTES = 128;
+  private static final long NONE = Long.MAX_VALUE;
 
   /** The memory that all logs of a node share. */
   static final class Budget {
@@ -30,107 +36,193 @@ final class Entries {
     long usedBytes() {
       return usedBytes;
     }
+
+    boolean isTight() {
+      return usedBytes > limitBytes / 2;
+    }
+
+    private boolean isSpent() {
+      return usedBytes > limitBytes;
+    }
   }
 
-  private record Range(long from, long until) {}
-
   private final int shard;
-  private final View disk;
+  private final Store store;
   private final Budget budget;
-  private final List<Range> deletions = new ArrayList<>();
-
-  /** The entries from {@code firstCached} on. They include all that are not written yet. */
-  private final List<LogEntry> cache = new ArrayList<>();
-
+  private final List<Entry> cache = new ArrayList<>();
   private long firstCached;
   private long firstUnwritten;
 
-  Entries(int shard, View disk, Budget budget, long lastIndex) {
-    this.shard = shard;
-    this.disk = disk;
-    this.budget = budget;
-    this.firstCached = lastIndex + 1;
-    this.firstUnwritten = lastIndex + 1;
-  }
+  /** The log's end has been cut, which the store's log must hear of even if nothing follows. */
+  private boolean wasCut;
 
-  static int weight(LogEntry entry) {
-    return entry.getSerializedSize() + OVERHEAD_BYTES;
+  /** The spilled entries from here on are void, and still to be deleted. */
+  private long voidFrom = NONE;
+
+  /** The tables may hold entries from here up to {@code firstCached}. */
+  private long firstSpilled;
+
+  private long lastSpilled;
+
+  /** The tables have the entries after {@code base} and up to {@code lastSpilled}. */
+  Entries(int shard, Store store, Budget budget, long base, long lastSpilled) {
+    this.shard = shard;
+    this.store = store;
+    this.budget = budget;
+    this.firstSpilled = base + 1;
+    this.lastSpilled = lastSpilled;
+    this.firstCached = lastSpilled + 1;
+    this.firstUnwritten = firstCached;
   }
 
   long lastIndex() {
     return firstCached + cache.size() - 1;
   }
 
-  void add(LogEntry entry) {
-    cache.add(entry);
-    budget.usedBytes += weight(entry);
+  boolean hasUnwritten() {
+    return firstUnwritten <= lastIndex();
   }
 
-  /** Reads from {@code first} towards {@code last}, and stops once it has {@code maxBytes}. */
-  List<LogEntry> read(long first, long last, int maxBytes) {
-    List<LogEntry> read = new ArrayList<>();
+  boolean isMemoryTight() {
+    return budget.isTight();
+  }
+
+  void add(Entry entry) {
+    cache.add(entry);
+    budget.usedBytes += entry.weight();
+  }
+
+  /** Adds an entry that the store's log has at {@code position}. */
+  void recover(Entry entry, long position) {
+    entry.position = position;
+    add(entry);
+    firstUnwritten++;
+  }
+
+  /**
+   * Reads from {@code first} towards {@code last}, and stops once it has {@code maxBytes}. The list
+   * is the caller's own.
+   */
+  List<Entry> read(long first, long last, int maxBytes) {
+    List<Entry> read = new ArrayList<>();
     long bytes = 0;
     if (first < firstCached) {
       long until = Math.min(last + 1, firstCached);
       try (View.Scan scan =
-          disk.scan(Space.LOG, Keys.entry(shard, first), Keys.entry(shard, until))) {
+          store.scan(Space.LOG, Keys.entry(shard, first), Keys.entry(shard, until))) {
         while (first + read.size() < until && bytes < maxBytes) {
           checkState(scan.next(), "the log of shard %s has a gap", shard);
-          read.add(Records.parse(LogEntry.parser(), scan.value()));
-          bytes += weight(read.getLast());
+          read.add(new Entry(unsafeWrap(scan.value())));
+          bytes += read.getLast().weight();
         }
       }
     }
     while (first + read.size() <= last && bytes < maxBytes) {
       read.add(cache.get((int) (first + read.size() - firstCached)));
-      bytes += weight(read.getLast());
+      bytes += read.getLast().weight();
     }
     return read;
   }
 
-  /** Deletes the entries from {@code first} on. The next one added gets {@code nextIndex}. */
-  void deleteSuffix(long first, long nextIndex) {
-    if (first < firstUnwritten) {
-      deletions.add(new Range(first, firstUnwritten));
+  /** Deletes the entries from {@code first} on. */
+  void deleteFrom(long first) {
+    if (first < firstCached) {
+      voidFrom = Math.min(voidFrom, first);
+      lastSpilled = Math.min(lastSpilled, first - 1);
     }
     uncache((int) Math.max(0, first - firstCached), cache.size());
-    firstCached = nextIndex - cache.size();
-    firstUnwritten = cache.isEmpty() ? nextIndex : Math.min(firstUnwritten, nextIndex);
+    firstCached = Math.min(firstCached, first);
+    firstUnwritten = Math.min(firstUnwritten, first);
+    wasCut = true;
   }
 
-  /** Deletes the entries from {@code first} to {@code last}, the oldest that the log has. */
-  void deletePrefix(long first, long last) {
-    deletions.add(new Range(first, last + 1));
-    firstUnwritten = Math.max(firstUnwritten, last + 1);
-    release(last);
+  /** Deletes every entry. The next one added gets {@code nextIndex}. */
+  void reset(long nextIndex) {
+    uncache(0, cache.size());
+    firstCached = nextIndex;
+    firstUnwritten = nextIndex;
+    firstSpilled = nextIndex;
+    lastSpilled = nextIndex - 1;
+    voidFrom = 0;
+    wasCut = true;
   }
 
-  /** Frees the written entries up to {@code index}, or all of them if memory is short. */
+  /** Frees the entries up to {@code index}. */
   void release(long index) {
-    long until =
-        budget.usedBytes > budget.limitBytes ? firstUnwritten : Math.min(index + 1, firstUnwritten);
-    if (until > firstCached) {
-      uncache(0, (int) (until - firstCached));
-      firstCached = until;
+    if (index >= firstCached) {
+      uncache(0, (int) (index + 1 - firstCached));
+      firstCached = index + 1;
+      firstUnwritten = Math.max(firstUnwritten, firstCached);
     }
   }
 
-  /** The caller writes the batch before it calls anything else here. */
-  void writeTo(Batch batch) {
-    for (Range range : deletions) {
-      batch.deleteRange(Space.LOG, Keys.entry(shard, range.from), Keys.entry(shard, range.until));
+  /**
+   * Logs what has changed, and returns whether anything had. The caller writes the batch before it
+   * calls anything else here.
+   */
+  boolean writeTo(Batch batch) {
+    if (voidFrom != NONE) {
+      batch.deleteRange(Space.LOG, Keys.entry(shard, voidFrom), Keys.entry(shard, NONE));
+      voidFrom = NONE;
     }
-    deletions.clear();
-    for (; firstUnwritten <= lastIndex(); firstUnwritten++) {
-      LogEntry entry = cache.get((int) (firstUnwritten - firstCached));
-      batch.put(Space.LOG, Keys.entry(shard, firstUnwritten), entry.toByteArray());
+    if (!wasCut && !hasUnwritten()) {
+      return false;
     }
+    List<Entry> fresh = cache.subList((int) (firstUnwritten - firstCached), cache.size());
+    long position =
+        store.entryLog().append(shard, firstUnwritten, Lists.transform(fresh, each -> each.bytes));
+    for (int i = 0; i < fresh.size(); i++) {
+      fresh.get(i).position = position;
+    }
+    firstUnwritten = lastIndex() + 1;
+    wasCut = false;
+    return true;
+  }
+
+  /** Whether the oldest entry in memory is in the way, of the memory or of the log's files. */
+  boolean shouldSpill() {
+    return shouldSpill(0);
+  }
+
+  /** Spills about {@code maxBytes} of those that are in the way. All must have been written. */
+  void spill(int maxBytes) {
+    EntryLog log = store.entryLog();
+    Batch batch = new Batch();
+    int count = 0;
+    for (long bytes = 0; bytes < maxBytes && shouldSpill(count); count++) {
+      Entry entry = cache.get(count);
+      batch.put(Space.LOG, Keys.entry(shard, firstCached + count), entry.bytes.toByteArray());
+      bytes += entry.weight();
+    }
+    log.stage(batch);
+    if (count > 0) {
+      lastSpilled = firstCached + count - 1;
+      release(lastSpilled);
+    }
+  }
+
+  /** Deletes the spilled entries up to {@code base}, in the batch that stores that base. */
+  void deleteSpilled(long base, Batch batch) {
+    if (firstSpilled <= Math.min(base, lastSpilled)) {
+      batch.deleteRange(Space.LOG, Keys.entry(shard, firstSpilled), Keys.entry(shard, base + 1));
+    }
+    firstSpilled = Math.max(firstSpilled, base + 1);
+  }
+
+  /** See {@link EntryLog.Owner#prepareCheckpoint}. */
+  long oldestPosition() {
+    return firstCached < firstUnwritten ? cache.getFirst().position : NONE;
+  }
+
+  private boolean shouldSpill(int offset) {
+    return firstCached + offset < firstUnwritten
+        && (budget.isSpent() || store.entryLog().isOld(cache.get(offset).position));
   }
 
   private void uncache(int from, int until) {
-    List<LogEntry> dropped = cache.subList(from, until);
-    for (LogEntry entry : dropped) {
-      budget.usedBytes -= weight(entry);
+    List<Entry> dropped = cache.subList(from, until);
+    for (Entry entry : dropped) {
+      budget.usedBytes -= entry.weight();
     }
     dropped.clear();
   }

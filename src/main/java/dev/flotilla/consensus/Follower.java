@@ -2,12 +2,12 @@ package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.HeartbeatReply;
-import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.SnapshotChunk;
@@ -15,8 +15,6 @@ import java.util.Optional;
 
 /** Copies the leader's log. A learner is a follower that the membership gives no vote. */
 final class Follower implements Role {
-  private static final int APPLY_RUN = 16;
-
   private final Raft raft;
   private final Log log;
   private String leader;
@@ -82,10 +80,11 @@ final class Follower implements Role {
 
   /**
    * Nobody waits for a follower to apply, and an entry costs less while the processor's caches hold
-   * the code that applied the last. So entries gather, until the next heartbeat at most.
+   * the code that applied the last. So entries gather, until the next heartbeat at most, which also
+   * bounds what a new leader has to apply before it serves.
    */
   boolean isGatheringEntries() {
-    return log.applied() >= earlierCommit && log.commit() - log.applied() < APPLY_RUN;
+    return log.applied() >= earlierCommit && !log.isMemoryTight();
   }
 
   /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */
@@ -129,11 +128,12 @@ final class Follower implements Role {
       discardIfOverridden(append.getPrevious().getTerm(), index);
       return false;
     }
-    for (LogEntry entry : append.getEntriesList()) {
-      if (log.has(entry.getTerm(), ++index)) {
+    for (ByteString bytes : append.getEntriesList()) {
+      Entry entry = new Entry(bytes);
+      if (log.has(entry.term, ++index)) {
         continue;
       }
-      if (discardIfOverridden(entry.getTerm(), index)) {
+      if (discardIfOverridden(entry.term, index)) {
         return false;
       }
       if (index <= log.lastIndex()) {

@@ -7,9 +7,10 @@ import java.nio.ByteBuffer;
  * Where replicas keep things.
  *
  * <pre>
- * LOG    'r' shard        ReplicaRecord, whose format covers all three kinds
+ * LOG    'r' shard        ReplicaRecord, whose format covers all four kinds
+ * LOG    'b' shard        LogStart
  * LOG    'a' shard        the applied index, in eight bytes
- * LOG    'e' shard index  LogEntry
+ * LOG    'e' shard index  LogEntry, if it has been spilled
  * STATE  shard ...        the state machine's own
  * </pre>
  */
@@ -26,6 +27,10 @@ final class Keys {
 
   static int shardOfRecord(byte[] key) {
     return ByteBuffer.wrap(key).getInt(1);
+  }
+
+  static byte[] start(int shard) {
+    return new Key().tag('b').int32(shard).bytes();
   }
 
   static byte[] applied(int shard) {

@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Heartbeat;
@@ -28,7 +29,7 @@ final class Leader implements Role {
   private final long firstIndex;
 
   private long syncedIndex;
-  private long leaseEnd;
+  private volatile long leaseEnd;
   private int ticks;
 
   private Leader(Raft raft) {
@@ -80,7 +81,13 @@ final class Leader implements Role {
 
   /** Returns the entry's index. */
   long append(LogEntry.Builder entry) {
-    log.append(entry.setTerm(raft.term()).build());
+    log.append(new Entry(entry.setTerm(raft.term()).build().toByteString()));
+    return log.lastIndex();
+  }
+
+  /** Returns the entry's index. */
+  long appendCommand(ByteString command) {
+    log.append(Entry.ofCommand(raft.term(), command));
     return log.lastIndex();
   }
 
@@ -98,17 +105,6 @@ final class Leader implements Role {
     if (progress != null) {
       progress.forget();
     }
-  }
-
-  /** The index up to which no follower that keeps up needs entries from memory. */
-  long replicatedIndex() {
-    long index = Long.MAX_VALUE;
-    for (Progress progress : followers.values()) {
-      if (!progress.isSilent() && !progress.needsSnapshot()) {
-        index = Math.min(index, progress.match());
-      }
-    }
-    return index;
   }
 
   /** Sends what the turn's proposals and replies have made possible. */

@@ -1,23 +1,27 @@
 package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.EntryLog.Tail;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
-import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
-import dev.flotilla.wire.raft.ReplicaRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log, with what Raft asks of it at hand: the term and the membership at each index.
@@ -25,6 +29,7 @@ import java.util.TreeSet;
  */
 final class Log {
   private final int segmentBytes;
+  private final byte[] startKey;
   private final byte[] appliedKey;
   private final Entries entries;
 
@@ -33,30 +38,50 @@ final class Log {
 
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
 
-  /** The indexes at which the log may be cut. About a segment's bytes lie between two of them. */
+  /** Milestones for measuring the log. About a segment's bytes lie between two of them. */
   private final NavigableSet<Long> segmentEnds = new TreeSet<>();
 
   private long openSegmentBytes;
   private Position base;
-  private boolean baseMoved;
+
+  /** The base has moved with the applied index, and is stored at the next checkpoint. */
+  private boolean wasTruncated;
+
+  /** The log has begun anew, which must be logged at once. */
+  private boolean wasReplaced;
+
   private long applied;
   private long commit;
 
-  Log(int shard, ReplicaRecord record, View disk, Entries.Budget budget, int segmentBytes) {
+  /** {@code tail} is what the store's log had of this shard. */
+  Log(int shard, Store store, @Nullable Tail tail, Entries.Budget budget, int segmentBytes) {
     this.segmentBytes = segmentBytes;
+    this.startKey = Keys.start(shard);
     this.appliedKey = Keys.applied(shard);
-    this.base = record.getBase();
+    LogStart start =
+        requireNonNullElse(
+            Records.get(store, Space.LOG, startKey, LogStart.parser()),
+            LogStart.getDefaultInstance());
+    this.base = start.getBase();
     terms.put(base.getIndex(), base.getTerm());
-    memberships.put(base.getIndex(), record.getMembership());
+    memberships.put(base.getIndex(), start.getMembership());
     long last = base.getIndex();
     try (View.Scan scan =
-        disk.scan(Space.LOG, Keys.entry(shard, last + 1), Keys.entry(shard, Long.MAX_VALUE))) {
+        store.scan(Space.LOG, Keys.entry(shard, last + 1), Keys.entry(shard, Long.MAX_VALUE))) {
       while (scan.next()) {
-        note(++last, Records.parse(LogEntry.parser(), scan.value()));
+        note(++last, new Entry(unsafeWrap(scan.value())));
       }
     }
-    this.entries = new Entries(shard, disk, budget, last);
-    byte[] stored = disk.get(Space.LOG, appliedKey);
+    this.entries = new Entries(shard, store, budget, base.getIndex(), last);
+    if (tail != null) {
+      checkState(tail.firstIndex() <= last + 1, "the log of shard %s has a gap", shard);
+      while (last + 1 - tail.firstIndex() < tail.entries().size()) {
+        Entry entry = new Entry(tail.entries().get((int) (++last - tail.firstIndex())));
+        entries.recover(entry, tail.position());
+        note(last, entry);
+      }
+    }
+    byte[] stored = store.get(Space.LOG, appliedKey);
     this.applied = stored == null ? 0 : Longs.fromByteArray(stored);
     // A leader appends a membership only once the one before it is committed.
     Long proven = memberships.lowerKey(memberships.lastKey());
@@ -98,7 +123,7 @@ final class Log {
   }
 
   Membership membershipAt(long index) {
-    return requireNonNull(memberships.floorEntry(index)).getValue();
+    return atOrBefore(memberships, index);
   }
 
   /** Whether this log has a leader's entry, or had it before it was truncated. */
@@ -133,18 +158,18 @@ final class Log {
   }
 
   /** At least one entry, unless {@code first} is past {@code last}. */
-  List<LogEntry> read(long first, long last, int maxBytes) {
+  List<Entry> read(long first, long last, int maxBytes) {
     return entries.read(first, last, maxBytes);
   }
 
-  void append(LogEntry entry) {
+  void append(Entry entry) {
     entries.add(entry);
     note(lastIndex(), entry);
   }
 
   void deleteFrom(long index) {
     checkState(index > commit, "a committed entry would be deleted");
-    entries.deleteSuffix(index, index);
+    entries.deleteFrom(index);
     terms.tailMap(index, true).clear();
     memberships.tailMap(index, true).clear();
     segmentEnds.tailSet(index, true).clear();
@@ -159,11 +184,12 @@ final class Log {
     batch.put(Space.LOG, appliedKey, Longs.toByteArray(++applied));
   }
 
-  /** Deletes the whole segments that are applied and end at or before {@code index}. */
+  /** Deletes the entries up to {@code index}, as far as they are applied. */
   void truncate(long index) {
-    Long end = segmentEnds.floor(Math.min(index, applied));
-    if (end != null) {
+    long end = Math.min(index, applied);
+    if (end > base.getIndex()) {
       moveBase(end);
+      wasTruncated = true;
     }
   }
 
@@ -172,6 +198,7 @@ final class Log {
     checkState(position.getIndex() >= base.getIndex(), "the snapshot is older than the log");
     if (has(position)) {
       moveBase(position.getIndex());
+      wasReplaced = true;
       applied = position.getIndex();
       commitTo(applied);
     } else {
@@ -181,7 +208,7 @@ final class Log {
 
   /** Deletes every entry, and starts again after {@code position}. */
   void reset(Position position, Membership membership) {
-    entries.deleteSuffix(base.getIndex() + 1, position.getIndex() + 1);
+    entries.reset(position.getIndex() + 1);
     terms.clear();
     terms.put(position.getIndex(), position.getTerm());
     memberships.clear();
@@ -189,39 +216,68 @@ final class Log {
     segmentEnds.clear();
     openSegmentBytes = 0;
     base = position;
-    baseMoved = true;
+    wasReplaced = true;
     applied = position.getIndex();
     commit = applied;
   }
 
-  /** See {@link Entries#release}. */
-  void release(long index) {
-    entries.release(Math.min(index, applied));
+  boolean isMemoryTight() {
+    return entries.isMemoryTight();
   }
 
-  /** Returns whether the base has moved, so that the replica's record must be in the batch too. */
+  boolean shouldSpill() {
+    return entries.shouldSpill();
+  }
+
+  /** See {@link Entries#spill}. */
+  void spill(int maxBytes) {
+    entries.spill(maxBytes);
+  }
+
+  /** Logs the new entries, and adds other changes to the batch. Returns whether there were any. */
   boolean writeTo(Batch batch) {
-    entries.writeTo(batch);
-    if (!baseMoved) {
-      return false;
+    boolean wrote = entries.writeTo(batch);
+    if (!wasReplaced) {
+      return wrote;
     }
-    baseMoved = false;
+    wasReplaced = false;
     batch.put(Space.LOG, appliedKey, Longs.toByteArray(applied));
+    putStart(batch);
     return true;
   }
 
-  private long termAt(long index) {
-    return requireNonNull(terms.floorEntry(index)).getValue();
+  /** Adds the log's start, and returns the position in the store's log that it still needs. */
+  long prepareCheckpoint(Batch batch) {
+    if (wasTruncated) {
+      wasTruncated = false;
+      putStart(batch);
+    }
+    entries.deleteSpilled(base.getIndex(), batch);
+    return entries.oldestPosition();
   }
 
-  private void note(long index, LogEntry entry) {
-    if (entry.getTerm() != termAt(index)) {
-      terms.put(index, entry.getTerm());
+  private void putStart(Batch batch) {
+    LogStart.Builder start =
+        LogStart.newBuilder().setBase(base).setMembership(membershipAt(base.getIndex()));
+    batch.put(Space.LOG, startKey, start.build().toByteArray());
+  }
+
+  private long termAt(long index) {
+    return atOrBefore(terms, index);
+  }
+
+  private static <T> T atOrBefore(NavigableMap<Long, T> runs, long index) {
+    return requireNonNull(runs.floorEntry(index)).getValue();
+  }
+
+  private void note(long index, Entry entry) {
+    if (entry.term != termAt(index)) {
+      terms.put(index, entry.term);
     }
-    if (entry.hasMembership()) {
-      memberships.put(index, entry.getMembership());
+    if (entry.isMembership()) {
+      memberships.put(index, entry.membership());
     }
-    openSegmentBytes += Entries.weight(entry);
+    openSegmentBytes += entry.weight();
     if (openSegmentBytes >= segmentBytes) {
       segmentEnds.add(index);
       openSegmentBytes = 0;
@@ -229,11 +285,8 @@ final class Log {
   }
 
   private void moveBase(long index) {
-    if (index > base.getIndex()) {
-      entries.deletePrefix(base.getIndex() + 1, index);
-    }
+    entries.release(index);
     base = positionAt(index);
-    baseMoved = true;
     terms.put(index, base.getTerm());
     terms.headMap(index, false).clear();
     memberships.put(index, membershipAt(index));

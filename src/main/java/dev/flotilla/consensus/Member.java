@@ -9,7 +9,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
-import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -34,25 +33,31 @@ final class Member implements Replica {
    */
   final Set<ByteString> beyondRepair = new HashSet<>();
 
+  /** The driver's note that this member is in its next turn. */
+  boolean isAwake;
+
   private final NodeContext context;
   private final StateMachine.Factory factory;
-  private final Turns turns;
+  private final RaftDriver driver;
   private final StateHashes hashes;
   private @Nullable StateMachine machine;
 
+  /** Commands have been applied since the state machine last staged what it keeps in memory. */
+  private boolean hasUnstagedState;
+
   /** Present while the state machine has been told that it leads. */
-  private @Nullable Tenure tenure;
+  private volatile @Nullable Tenure tenure;
 
   Member(
       Raft raft,
       NodeContext context,
       StateMachine.Factory factory,
-      Turns turns,
+      RaftDriver driver,
       StateHashes hashes) {
     this.raft = raft;
     this.context = context;
     this.factory = factory;
-    this.turns = turns;
+    this.driver = driver;
     this.hashes = hashes;
   }
 
@@ -81,25 +86,26 @@ final class Member implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> propose(ByteString command) {
+  public void propose(ByteString command, Outcome outcome) {
     Tenure current = currentTenure();
     if (current == null) {
-      return failedFuture(notLeader());
+      outcome.onFailed(notLeader());
+      return;
     }
-    turns.wake(this);
-    return current.propose(command);
+    driver.wake(this);
+    current.propose(command, outcome);
   }
 
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     Tenure current = currentTenure();
-    return current == null ? failedFuture(notLeader()) : current.confirm(turns.now());
+    return current == null ? failedFuture(notLeader()) : current.confirm(driver.now());
   }
 
   @Override
   public boolean hasLease() {
     Tenure current = currentTenure();
-    return current != null && current.hasLease(turns.now());
+    return current != null && current.hasLease(driver.now());
   }
 
   /** The core's role, while the state machine leads under it. */
@@ -110,23 +116,32 @@ final class Member implements Replica {
 
   /** Call it after each input to the core. It brings the state machine in line with the core. */
   void settle() {
-    turns.wake(this);
+    driver.wake(this);
     align();
   }
 
-  /** Applies committed entries of about {@code maxBytes}. The log must have been written. */
-  void apply(int maxBytes) {
+  /**
+   * Applies committed entries, for about {@code maxBytes} or {@code maxNanos}, and spills as many
+   * if they are in the way. The log must have been written.
+   */
+  void apply(int maxBytes, long maxNanos) {
     align();
     Log log = raft.log;
     if (hasBacklog()) {
-      for (LogEntry entry : log.read(log.applied() + 1, log.commit(), maxBytes)) {
+      long deadline = driver.now() + maxNanos;
+      for (Entry entry : log.read(log.applied() + 1, log.commit(), maxBytes)) {
         if (machine == null || !isStateUsable()) {
           break;
         }
         apply(machine, log.applied() + 1, entry);
+        if (log.applied() < log.commit() && driver.now() > deadline) {
+          break;
+        }
       }
     }
-    log.release(raft.role() instanceof Leader leader ? leader.replicatedIndex() : Long.MAX_VALUE);
+    if (log.shouldSpill()) {
+      log.spill(maxBytes);
+    }
     if (tenure == null
         && machine != null
         && raft.role() instanceof Leader leader
@@ -153,8 +168,21 @@ final class Member implements Replica {
         .orElseGet(() -> failedFuture(Code.NOT_FOUND.because("this copy missed that scrub")));
   }
 
+  /** Has the state machine stage what it keeps in memory. Returns whether there was anything. */
+  boolean stageState() {
+    if (machine == null || !hasUnstagedState) {
+      return false;
+    }
+    hasUnstagedState = false;
+    Batch batch = new Batch();
+    machine.checkpoint(batch);
+    context.store().entryLog().stage(batch);
+    return true;
+  }
+
   /** Reads the state as it is now. */
   StateReader reader() {
+    stageState();
     return new StateReader(context, factory, shard());
   }
 
@@ -179,7 +207,7 @@ final class Member implements Replica {
       LOG.warn("Shard {} is damaged on this node, and will be copied from a peer", shard());
       context.metrics().counter("flotilla.raft.rebuilds").increment();
       raft.setCondition(Condition.DAMAGED);
-      turns.wake(this);
+      driver.wake(this);
     }
   }
 
@@ -242,7 +270,8 @@ final class Member implements Replica {
   }
 
   private @Nullable Tenure currentTenure() {
-    return tenure != null && tenure.leader() == raft.role() ? tenure : null;
+    Tenure latest = tenure;
+    return latest != null && latest.leader() == raft.role() ? latest : null;
   }
 
   /** A damaged leader goes on until it has a successor, since most of its state is still good. */
@@ -259,6 +288,7 @@ final class Member implements Replica {
       ended.end(notLeader());
     }
     if (machine != null && !isStateUsable()) {
+      stageState();
       machine.close();
       machine = null;
       hashes.forget(shard());
@@ -270,15 +300,18 @@ final class Member implements Replica {
     }
   }
 
-  private void apply(StateMachine machine, long index, LogEntry entry) {
+  private void apply(StateMachine machine, long index, Entry entry) {
     Batch batch = new Batch();
-    if (entry.hasCommand()) {
-      machine.apply(index, entry.getCommand(), batch);
+    // While the batch is open, the state in memory is ahead of the store, and must not be staged.
+    boolean wasUnstaged = hasUnstagedState;
+    hasUnstagedState = false;
+    if (entry.isCommand()) {
+      machine.apply(index, entry.payload(), batch);
     }
-    machine.checkpoint(batch);
     raft.log.markApplied(batch);
-    context.store().write(batch);
-    if (entry.hasScrub()) {
+    context.store().entryLog().stage(batch);
+    hasUnstagedState = wasUnstaged || entry.isCommand();
+    if (entry.isScrub()) {
       hashes.start(this, index);
     }
     if (tenure != null) {

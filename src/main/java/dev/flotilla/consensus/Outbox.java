@@ -5,44 +5,57 @@ import dev.flotilla.transport.Network;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.RaftMessage;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Gathers the messages of all shards, and sends one envelope for each peer and lane. */
-final class Outbox {
+final class Outbox implements BiConsumer<String, RaftMessage> {
   private static final int ENVELOPE_BYTES = 1 << 20;
 
-  private final Map<String, List<RaftMessage>> urgent = new LinkedHashMap<>();
-  private final Map<String, List<RaftMessage>> replication = new LinkedHashMap<>();
+  private static final class Parcel {
+    final String to;
+    final Method<Envelope, ?> method;
+    final Envelope.Builder envelope = Envelope.newBuilder();
+    int bytes;
 
-  void add(String to, RaftMessage message) {
-    (message.hasAppend() || message.hasAppendReply() ? replication : urgent)
-        .computeIfAbsent(to, _ -> new ArrayList<>())
-        .add(message);
+    Parcel(String to, Method<Envelope, ?> method) {
+      this.to = to;
+      this.method = method;
+    }
+  }
+
+  /** A turn has few peers, so a list serves. The last parcel for a peer is the one with room. */
+  private final List<Parcel> parcels = new ArrayList<>();
+
+  @Override
+  public void accept(String to, RaftMessage message) {
+    boolean isUrgent = !message.hasAppend() && !message.hasAppendReply();
+    Parcel parcel = parcelFor(to, isUrgent ? PeerCalls.URGENT : PeerCalls.REPLICATE);
+    parcel.envelope.addMessages(message);
+    parcel.bytes += message.getSerializedSize();
   }
 
   boolean isEmpty() {
-    return urgent.isEmpty() && replication.isEmpty();
+    return parcels.isEmpty();
   }
 
+  /** Leaves the outbox empty. */
   void send(Network network) {
-    urgent.forEach((to, messages) -> send(network, to, PeerCalls.URGENT, messages));
-    replication.forEach((to, messages) -> send(network, to, PeerCalls.REPLICATE, messages));
+    for (Parcel parcel : parcels) {
+      network.send(parcel.to, parcel.method, parcel.envelope.build());
+    }
+    parcels.clear();
   }
 
-  private static void send(
-      Network network, String to, Method<Envelope, ?> method, List<RaftMessage> messages) {
-    int first = 0;
-    int bytes = 0;
-    for (int i = 0; i < messages.size(); i++) {
-      bytes += messages.get(i).getSerializedSize();
-      if (bytes >= ENVELOPE_BYTES || i == messages.size() - 1) {
-        List<RaftMessage> part = messages.subList(first, i + 1);
-        network.send(to, method, Envelope.newBuilder().addAllMessages(part).build());
-        first = i + 1;
-        bytes = 0;
+  private Parcel parcelFor(String to, Method<Envelope, ?> method) {
+    for (Parcel parcel : parcels) {
+      if (parcel.method.lane() == method.lane()
+          && parcel.bytes < ENVELOPE_BYTES
+          && parcel.to.equals(to)) {
+        return parcel;
       }
     }
+    parcels.add(new Parcel(to, method));
+    return parcels.getLast();
   }
 }

@@ -3,7 +3,6 @@ package dev.flotilla.consensus;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.HeartbeatReply;
-import dev.flotilla.wire.raft.LogEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -108,11 +107,11 @@ final class Progress {
     if (!canSendMore()) {
       return;
     }
-    List<LogEntry> entries = log.read(next, log.lastIndex(), raft.node.tuning().appendBytes());
+    List<Entry> entries = log.read(next, log.lastIndex(), raft.node.tuning().appendBytes());
     send(entries);
     int bytes = 0;
-    for (LogEntry entry : entries) {
-      bytes += Entries.weight(entry);
+    for (Entry entry : entries) {
+      bytes += entry.weight();
     }
     if (flights.isEmpty()) {
       quietTicks = 0;
@@ -189,13 +188,13 @@ final class Progress {
     flightBytes = 0;
   }
 
-  private void send(List<LogEntry> entries) {
+  private void send(List<Entry> entries) {
     Append.Builder append =
         Append.newBuilder()
             .setStream(stream)
             .setPrevious(log.positionAt(next - 1))
-            .addAllEntries(entries)
             .setCommit(log.commit());
+    entries.forEach(entry -> append.addEntries(entry.bytes));
     raft.send(follower, raft.message().setAppend(append));
   }
 }

@@ -39,7 +39,7 @@ final class Raft {
 
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
 
-  private static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   final int shard;
   final Node node;
@@ -47,7 +47,10 @@ final class Raft {
   final Promises promises;
 
   private final List<Outgoing> outgoing = new ArrayList<>();
-  private Role role;
+
+  /** Other threads read it, to check the lease. */
+  private volatile Role role;
+
   private Condition condition;
   private boolean conditionChanged;
   private boolean stateDiscarded;
@@ -146,7 +149,7 @@ final class Raft {
 
   private void begin(Membership founders, Position origin, List<LogEntry> entries) {
     log.reset(origin, founders.toBuilder().setPosition(origin).build());
-    entries.forEach(log::append);
+    entries.forEach(entry -> log.append(new Entry(entry.toByteString())));
     promises.restore(node.incarnation(), origin.getTerm(), node.name(), origin);
     setCondition(Condition.SOUND);
     votesHeldUntil = now;
@@ -170,37 +173,35 @@ final class Raft {
 
   /**
    * Gives out what has gathered. The driver writes the batch before the next input. It may send the
-   * {@code early} messages at once, and the {@code late} ones once the batch is on disk.
+   * {@code early} messages at once, and the {@code late} ones once the batch is on disk. Returns
+   * whether there was anything for the disk.
    */
-  void drain(
+  boolean drain(
       Batch batch, BiConsumer<String, RaftMessage> early, BiConsumer<String, RaftMessage> late) {
     if (role instanceof Leader leader) {
       leader.flush();
     }
-    writeTo(batch);
+    boolean wrote = writeTo(batch);
     for (Outgoing each : outgoing) {
       (each.afterSync ? late : early).accept(each.to, each.message);
     }
     outgoing.clear();
+    return wrote;
   }
 
-  void writeTo(Batch batch) {
+  boolean writeTo(Batch batch) {
     if (stateDiscarded) {
       batch.deleteRange(Space.STATE, Keys.state(shard), Key.after(Keys.state(shard)));
       stateDiscarded = false;
     }
-    boolean baseMoved = log.writeTo(batch);
-    if (baseMoved || conditionChanged || promises.isUnsaved()) {
-      conditionChanged = false;
-      ReplicaRecord.Builder record =
-          promises
-              .save()
-              .setFormat(FORMAT)
-              .setBase(log.base())
-              .setMembership(log.membershipAt(log.base().getIndex()))
-              .setCondition(condition);
-      batch.put(Space.LOG, Keys.record(shard), record.build().toByteArray());
+    boolean wrote = log.writeTo(batch);
+    if (!conditionChanged && !promises.isUnsaved()) {
+      return wrote;
     }
+    conditionChanged = false;
+    ReplicaRecord record = promises.save().setFormat(FORMAT).setCondition(condition).build();
+    batch.put(Space.LOG, Keys.record(shard), record.toByteArray());
+    return true;
   }
 
   // What the roles share.

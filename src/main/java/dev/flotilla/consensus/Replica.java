@@ -10,6 +10,18 @@ public interface Replica {
   /** Larger commands would delay the other shards' entries, so callers split them. */
   int MAX_COMMAND_BYTES = 1 << 20;
 
+  /** Hears how a proposal ended, exactly once. */
+  interface Outcome {
+    /** The command has just been applied. */
+    void onApplied();
+
+    /**
+     * {@code NOT_LEADER} if the command never entered the log, and {@code OUTCOME_UNKNOWN} if
+     * leadership was lost after it did. It may be called from within {@link #propose}.
+     */
+    void onFailed(Failure failure);
+  }
+
   int shard();
 
   /** True from {@link StateMachine#onLeading} until {@link StateMachine#onDeposed}. */
@@ -22,13 +34,31 @@ public interface Replica {
   Failure notLeader();
 
   /**
-   * Appends a command. While this member leads, commands are applied in the order proposed, and
-   * each future completes right after its command has been applied. It fails with {@code
-   * NOT_LEADER} if the command never entered the log, and with {@code OUTCOME_UNKNOWN} if
-   * leadership was lost after it did. Once one proposal has failed, all later ones fail until the
-   * next {@link StateMachine#onLeading}. The caller bounds what it has in flight.
+   * Appends a command. While this member leads, commands are applied in the order proposed. Once
+   * one proposal has failed, all later ones fail until the next {@link StateMachine#onLeading}. The
+   * caller bounds what it has in flight. The command is copied, so it may be a view of a buffer
+   * that the caller uses again.
    */
-  CompletableFuture<Void> propose(ByteString command);
+  void propose(ByteString command, Outcome outcome);
+
+  /** The same, with the outcome as a future. */
+  default CompletableFuture<Void> propose(ByteString command) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    propose(
+        command,
+        new Outcome() {
+          @Override
+          public void onApplied() {
+            result.complete(null);
+          }
+
+          @Override
+          public void onFailed(Failure failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
 
   /**
    * Completes once it is certain that no other member had led a later term at the time of this
@@ -37,7 +67,10 @@ public interface Replica {
    */
   CompletableFuture<Void> confirmLeadership();
 
-  /** Whether {@link #confirmLeadership} would complete at once. It allocates nothing. */
+  /**
+   * Whether a lease vouches now for the reads that have already run, so that they need not wait for
+   * {@link #confirmLeadership}. Any thread may ask, and it allocates nothing.
+   */
   boolean hasLease();
 
   /**

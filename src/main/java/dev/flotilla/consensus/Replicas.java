@@ -10,6 +10,9 @@ import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.EntryLog;
+import dev.flotilla.storage.EntryLog.Tail;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
@@ -18,6 +21,7 @@ import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Overridden;
@@ -33,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +50,7 @@ public final class Replicas {
   private final StateMachine.Factory factory;
   private final Raft.Node node;
   private final Entries.Budget cache;
-  private final Turns turns;
+  private final RaftDriver driver;
   private final SnapshotSender sender;
   private final SnapshotReceiver receiver;
   private final StateHashes hashes;
@@ -68,19 +73,22 @@ public final class Replicas {
             context.random(),
             () -> context.topology().with(HOST).stream().map(Topology.Node::name).toList());
     this.cache = new Entries.Budget(tuning.cacheBytes());
-    this.turns = new Turns(context, tuning);
+    this.driver = new RaftDriver(context, tuning);
     this.sender = new SnapshotSender(context, tuning);
     this.receiver = new SnapshotReceiver(context);
     this.hashes = new StateHashes(context, tuning);
-    this.scrubber = new Scrubber(context, turns, tuning);
+    this.scrubber = new Scrubber(context, driver, tuning);
   }
 
   /** Opens the state machines of the replicas that the store holds, and joins their groups. */
   public void start() {
+    EntryLog entryLog = context.store().entryLog();
+    Map<Integer, Tail> tails = entryLog.open(new Checkpoints(entryLog, driver, members.values()));
     try (View.Scan scan = context.store().scanPrefix(Space.LOG, Keys.records())) {
       while (scan.next()) {
         int shard = Keys.shardOfRecord(scan.key());
-        members.put(shard, load(shard, Records.parse(ReplicaRecord.parser(), scan.value())));
+        ReplicaRecord record = migrate(shard, Records.parse(ReplicaRecord.parser(), scan.value()));
+        members.put(shard, load(shard, record, tails.get(shard)));
       }
     }
     members.values().forEach(Member::settle);
@@ -121,9 +129,9 @@ public final class Replicas {
             .setPreferredLeader(request.getPreferredLeader())
             .build();
     if (request.getEra() == 0) {
-      member.raft.found(founders, turns.now());
+      member.raft.found(founders, driver.now());
     } else {
-      member.raft.foundAnew(founders, request.getEra(), request.getFirstCommand(), turns.now());
+      member.raft.foundAnew(founders, request.getEra(), request.getFirstCommand(), driver.now());
     }
     member.settle();
     if (!Set.copyOf(member.members()).equals(Set.copyOf(voters))) {
@@ -131,7 +139,7 @@ public final class Replicas {
           Code.CONFLICT.because(
               "shard " + request.getShard() + " exists already, with other members"));
     }
-    return turns.nextSync();
+    return driver.nextSync();
   }
 
   /**
@@ -201,27 +209,55 @@ public final class Replicas {
   }
 
   private Member member(int shard) {
-    return members.computeIfAbsent(shard, _ -> load(shard, ReplicaRecord.getDefaultInstance()));
+    return members.computeIfAbsent(
+        shard, _ -> load(shard, ReplicaRecord.getDefaultInstance(), null));
   }
 
   private boolean isUnused(int shard) {
-    if (member(shard).raft.role() instanceof Outsider) {
+    Member member = member(shard);
+    Log log = member.raft.log;
+    // After a restart, the state may still have to be made again from the log.
+    if (member.raft.role() instanceof Outsider
+        || log.read(log.applied() + 1, log.lastIndex(), Integer.MAX_VALUE).stream()
+            .anyMatch(Entry::isCommand)) {
       return false;
     }
+    member.stageState();
     try (View.Scan state = context.store().scanPrefix(Space.STATE, Keys.state(shard))) {
       return !state.next();
     }
   }
 
-  private Member load(int shard, ReplicaRecord record) {
-    Log log = new Log(shard, record, context.store(), cache, node.tuning().segmentBytes());
-    Raft raft = new Raft(shard, node, record, log, turns.now());
-    return new Member(raft, context, factory, turns, hashes);
+  /** Format 1 kept the log's start in the record, and every entry where spilled ones now are. */
+  private ReplicaRecord migrate(int shard, ReplicaRecord record) {
+    if (record.getFormat() != 1) {
+      return record;
+    }
+    LogStart start =
+        LogStart.newBuilder()
+            .setBase(record.getBase())
+            .setMembership(record.getMembership())
+            .build();
+    ReplicaRecord rest =
+        record.toBuilder().setFormat(Raft.FORMAT).clearBase().clearMembership().build();
+    context
+        .store()
+        .write(
+            new Batch()
+                .put(Space.LOG, Keys.start(shard), start.toByteArray())
+                .put(Space.LOG, Keys.record(shard), rest.toByteArray()));
+    return rest;
+  }
+
+  private Member load(int shard, ReplicaRecord record, @Nullable Tail tail) {
+    Log log = new Log(shard, context.store(), tail, cache, node.tuning().segmentBytes());
+    Raft raft = new Raft(shard, node, record, log, driver.now());
+    return new Member(raft, context, factory, driver, hashes);
   }
 
   /** All shards tick together, so their heartbeats to one peer share one envelope. */
   private void tick() {
-    long now = turns.now();
+    long now = driver.now();
     long entries = 0;
     for (Member member : members.values()) {
       member.raft.tick(now);
@@ -236,7 +272,7 @@ public final class Replicas {
   }
 
   private void receive(String from, Envelope envelope) {
-    long now = turns.now();
+    long now = driver.now();
     for (RaftMessage message : envelope.getMessagesList()) {
       Member member = member(message.getShard());
       member.raft.step(from, message, now);
@@ -270,7 +306,7 @@ public final class Replicas {
       return failedFuture(Code.BAD_REQUEST.because("the preferred leader is not a member"));
     }
     leader.retarget(request);
-    turns.wake(member);
+    driver.wake(member);
     Membership committed = member.raft.log.committedMembership();
     Members answer =
         Members.newBuilder()

@@ -33,7 +33,7 @@ final class Scrubber {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
-  private final Turns turns;
+  private final RaftDriver driver;
   private final long periodNanos;
   private final Map<Integer, Long> dueNanos = new HashMap<>();
 
@@ -42,9 +42,9 @@ final class Scrubber {
 
   private boolean busy;
 
-  Scrubber(NodeContext context, Turns turns, Tuning tuning) {
+  Scrubber(NodeContext context, RaftDriver driver, Tuning tuning) {
     this.context = context;
-    this.turns = turns;
+    this.driver = driver;
     this.periodNanos = tuning.scrubPeriod().toNanos();
   }
 
@@ -84,7 +84,7 @@ final class Scrubber {
   private void begin(Member member, Leader leader) {
     busy = true;
     long index = leader.append(LogEntry.newBuilder().setScrub(Empty.getDefaultInstance()));
-    turns.wake(member);
+    driver.wake(member);
     new Round(member, leader, index).collect();
   }
 
@@ -155,7 +155,7 @@ final class Scrubber {
 
     private void end() {
       busy = false;
-      dueNanos.put(member.shard(), turns.now() + drawWait());
+      dueNanos.put(member.shard(), driver.now() + drawWait());
     }
   }
 }

@@ -3,18 +3,20 @@ package dev.flotilla.consensus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Replica.Outcome;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.raft.LogEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /** The callers that wait on one term of leadership. */
 final class Tenure {
-  private record Held(ByteString command, CompletableFuture<Void> result) {}
+  private record Held(ByteString command, Outcome outcome) {}
 
-  /** Waits until the applied index, or the lease, has passed {@code mark}. */
+  private record Proposal(long index, Outcome outcome) {}
+
+  /** Waits until the lease has passed {@code mark}. */
   private record Waiter(long mark, CompletableFuture<Void> result) {}
 
   private final Leader leader;
@@ -22,7 +24,7 @@ final class Tenure {
   /** Proposals that are kept out of the log during a hand-over, so that they can be resent. */
   private final Deque<Held> held = new ArrayDeque<>();
 
-  private final Deque<Waiter> proposals = new ArrayDeque<>();
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final Deque<Waiter> reads = new ArrayDeque<>();
 
   Tenure(Leader leader) {
@@ -33,19 +35,21 @@ final class Tenure {
     return leader;
   }
 
-  CompletableFuture<Void> propose(ByteString command) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    held.add(new Held(command, result));
+  void propose(ByteString command, Outcome outcome) {
     appendHeld();
-    return result;
+    if (leader.isHandingOver()) {
+      held.add(new Held(ByteString.copyFrom(command.asReadOnlyByteBuffer()), outcome));
+    } else {
+      proposals.add(new Proposal(leader.appendCommand(command), outcome));
+    }
   }
 
   boolean hasLease(long now) {
-    return now < leader.leaseEnd() && reads.isEmpty();
+    return now < leader.leaseEnd();
   }
 
   CompletableFuture<Void> confirm(long now) {
-    if (hasLease(now)) {
+    if (now < leader.leaseEnd() && reads.isEmpty()) {
       return completedFuture(null);
     }
     reads.add(new Waiter(now, new CompletableFuture<>()));
@@ -61,24 +65,23 @@ final class Tenure {
   }
 
   void onApplied(long index) {
-    if (!proposals.isEmpty() && proposals.getFirst().mark == index) {
-      proposals.removeFirst().result.complete(null);
+    if (!proposals.isEmpty() && proposals.getFirst().index == index) {
+      proposals.removeFirst().outcome.onApplied();
     }
   }
 
   void end(Failure notLeader) {
     Failure unknown =
         Code.OUTCOME_UNKNOWN.because("the shard changed its leader before the write was confirmed");
-    proposals.forEach(proposal -> proposal.result.completeExceptionally(unknown));
-    held.forEach(proposal -> proposal.result.completeExceptionally(notLeader));
+    proposals.forEach(proposal -> proposal.outcome.onFailed(unknown));
+    held.forEach(proposal -> proposal.outcome.onFailed(notLeader));
     reads.forEach(read -> read.result.completeExceptionally(notLeader));
   }
 
   private void appendHeld() {
     while (!held.isEmpty() && !leader.isHandingOver()) {
       Held proposal = held.removeFirst();
-      long index = leader.append(LogEntry.newBuilder().setCommand(proposal.command));
-      proposals.add(new Waiter(index, proposal.result));
+      proposals.add(new Proposal(leader.appendCommand(proposal.command), proposal.outcome));
     }
   }
 }

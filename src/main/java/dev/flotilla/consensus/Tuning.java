@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param windowBytes the entries that one follower of one shard has not acknowledged
  * @param cacheBytes the entries that the whole node keeps in memory
  * @param applyBytes the entries that the whole node applies in one turn of its loop
- * @param segmentBytes a log is truncated in steps of this size, each with one range tombstone
+ * @param segmentBytes the unit in which a log is measured
  * @param absentSegments the log that a shard keeps for a member that is silent
  * @param catchUpSegments the log that it keeps for one that is catching up, or taking a snapshot
  * @param chunkBytes the state that a snapshot sends, or a scrub reads, in one step

@@ -6,6 +6,7 @@ import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,28 +45,31 @@ final class Compactor {
     this.rocks = rocks;
   }
 
-  /** Call it before the change is written. */
-  void note(Batch.Change change) throws RocksDBException {
-    switch (change) {
-      case Batch.Delete(Space space, byte[] key)
-          when space == Space.STATE && ThreadLocalRandom.current().nextInt(SAMPLE) == 0 -> {
-        byte[] value = rocks.db().get(rocks.family(space), key);
-        add(key, key.length, value == null ? 0 : (long) SAMPLE * (key.length + value.length));
+  /** Call it before the batch is written, and run the result afterward. */
+  Runnable measure(Batch batch) throws RocksDBException {
+    Map<ByteString, Long> found = new HashMap<>();
+    for (Batch.Change change : batch.changes()) {
+      switch (change) {
+        case Batch.Delete(Space space, byte[] key)
+            when space == Space.STATE && ThreadLocalRandom.current().nextInt(SAMPLE) == 0 -> {
+          byte[] value = rocks.db().get(rocks.family(space), key);
+          long bytes = value == null ? 0 : (long) SAMPLE * (key.length + value.length);
+          found.merge(prefix(key, key.length), bytes, Long::sum);
+        }
+        case Batch.DeleteRange(Space space, byte[] from, byte[] until) when space == Space.STATE ->
+            found.merge(prefix(from, sharedBytes(from, until)), size(from, until), Long::sum);
+        default -> {}
       }
-      case Batch.DeleteRange(Space space, byte[] from, byte[] until) when space == Space.STATE -> {
-        boolean isPrefix = from.length > 0 && Arrays.equals(until, Key.after(from));
-        int shared = Arrays.mismatch(from, until);
-        add(from, isPrefix || shared < 0 ? from.length : shared, size(from, until));
-      }
-      default -> {}
     }
+    return () -> found.forEach((prefix, bytes) -> garbage.merge(prefix, bytes, Long::sum));
   }
 
   /** Compacts what is worth it. It blocks, and is for one thread at a time. */
   void sweep(boolean isUrgent) throws RocksDBException {
     for (ByteString prefix : List.copyOf(garbage.keySet())) {
       if (prefix.size() > Integer.BYTES && !tryCompact(prefix, isUrgent)) {
-        add(prefix.toByteArray(), Integer.BYTES, requireNonNull(garbage.remove(prefix)));
+        long bytes = requireNonNull(garbage.remove(prefix));
+        garbage.merge(prefix.substring(0, Integer.BYTES), bytes, Long::sum);
       }
     }
     for (ByteString prefix : List.copyOf(garbage.keySet())) {
@@ -75,9 +79,15 @@ final class Compactor {
     }
   }
 
-  private void add(byte[] key, int sharedBytes, long bytes) {
-    int length = Math.min(sharedBytes, RocksOptions.PREFIX_BYTES);
-    garbage.merge(ByteString.copyFrom(key, 0, length), bytes, Long::sum);
+  private static ByteString prefix(byte[] key, int length) {
+    return ByteString.copyFrom(key, 0, Math.min(length, RocksOptions.PREFIX_BYTES));
+  }
+
+  /** The length of the prefix that every key of a range has. */
+  private static int sharedBytes(byte[] from, byte[] until) {
+    int shared = Arrays.mismatch(from, until);
+    boolean isPrefix = from.length > 0 && Arrays.equals(until, Key.after(from));
+    return isPrefix || shared < 0 ? from.length : shared;
   }
 
   private boolean tryCompact(ByteString prefix, boolean isUrgent) throws RocksDBException {

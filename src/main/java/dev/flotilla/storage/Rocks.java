@@ -20,8 +20,9 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
 
-/** An open RocksDB: a column family for each space, and the default one for facts of its own. */
+/** An open RocksDB: a column family for each space. */
 final class Rocks implements AutoCloseable {
   enum Access {
     CREATE,
@@ -29,7 +30,6 @@ final class Rocks implements AutoCloseable {
     READ
   }
 
-  private static final byte[] SYNC_POINT = "sync_point".getBytes(UTF_8);
   private static final byte[] OWNER = "owner".getBytes(UTF_8);
 
   static {
@@ -51,10 +51,10 @@ final class Rocks implements AutoCloseable {
   Rocks(Path folder, Access access, WALRecoveryMode recovery) throws RocksDBException {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Space space : Space.values()) {
-      descriptors.add(
-          new ColumnFamilyDescriptor(space.name().getBytes(UTF_8), settings.family(space)));
+      byte[] name =
+          space == Space.STORE ? RocksDB.DEFAULT_COLUMN_FAMILY : space.name().getBytes(UTF_8);
+      descriptors.add(new ColumnFamilyDescriptor(name, settings.family(space)));
     }
-    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.facts()));
     DBOptions options =
         settings
             .database()
@@ -84,13 +84,8 @@ final class Rocks implements AutoCloseable {
     return families.get(space);
   }
 
-  SyncPoint syncPoint() throws RocksDBException {
-    byte[] stored = db.get(SYNC_POINT);
-    return stored == null ? SyncPoint.NONE : SyncPoint.of(stored);
-  }
-
-  void setSyncPoint(SyncPoint point) throws RocksDBException {
-    db.put(SYNC_POINT, point.bytes());
+  List<ColumnFamilyHandle> families() {
+    return List.copyOf(families.values());
   }
 
   @Nullable String owner() throws RocksDBException {
@@ -98,8 +93,11 @@ final class Rocks implements AutoCloseable {
     return stored == null ? null : new String(stored, UTF_8);
   }
 
+  /** It is durable with the first flush. */
   void setOwner(String owner) throws RocksDBException {
-    db.put(OWNER, owner.getBytes(UTF_8));
+    try (WriteOptions options = new WriteOptions()) {
+      db.put(options.setDisableWAL(true), OWNER, owner.getBytes(UTF_8));
+    }
   }
 
   @Override

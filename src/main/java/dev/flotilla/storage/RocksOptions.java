@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import dev.flotilla.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
@@ -19,9 +20,8 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.RocksObject;
 
 /**
- * RocksDB's options for a node of 4 GiB, and the native objects behind them. The cache takes 256
- * MiB. The memtables take about as much, because the limit on the log flushes them. A catalog's
- * filters and indexes take about 7 bytes for each database.
+ * RocksDB's options, and the native objects behind them. A catalog's filters and indexes take about
+ * 7 bytes for each database.
  */
 final class RocksOptions implements AutoCloseable {
   /** A shard, a tag and an id: what the keys of one hot scan in {@link Space#STATE} share. */
@@ -30,7 +30,7 @@ final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   private final List<RocksObject> owned = new ArrayList<>();
-  private final Cache cache = own(new LRUCache(256 * MIB));
+  private final Cache cache = own(new LRUCache(MemoryBudget.STORE_CACHE.bytes()));
   private final Filter bloom = own(new BloomFilter(10));
 
   DBOptions database() {
@@ -39,8 +39,10 @@ final class RocksOptions implements AutoCloseable {
     withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
     return own(DBOptions.getDBOptionsFromProps(withoutSetters))
         .setCreateMissingColumnFamilies(true)
-        .setManualWalFlush(true)
-        .setMaxTotalWalSize(256 * MIB)
+        // The tables have no log of their own, so every flush must be one moment of all spaces.
+        .setAtomicFlush(true)
+        .setAvoidFlushDuringShutdown(true)
+        .setDbWriteBufferSize(MemoryBudget.STORE_MEMTABLES.bytes())
         .setAllowConcurrentMemtableWrite(false)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxBackgroundJobs(4)
@@ -57,17 +59,13 @@ final class RocksOptions implements AutoCloseable {
     return switch (space) {
       case LOG -> common(inOrderAfter(1 + Integer.BYTES), busyMemtableBytes());
       case ROUTING, CONTROL -> catalog();
-      case AUDIT, QUARANTINE -> common(4 * MIB);
+      case STORE, AUDIT, QUARANTINE -> common(4 * MIB);
       case STATE ->
           withMemtableBloom(common(busyMemtableBytes()))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)
               // Each read after a new range tombstone sorts all of those in the memtable again.
               .setMemtableMaxRangeDeletions(1_000);
     };
-  }
-
-  ColumnFamilyOptions facts() {
-    return common(16 * MIB);
   }
 
   /**
@@ -109,7 +107,7 @@ final class RocksOptions implements AutoCloseable {
   private ColumnFamilyOptions common(ColumnFamilyOptions start, long memtableBytes) {
     return own(start)
         .setWriteBufferSize(memtableBytes)
-        // A stall would stop the loop, so bursts are given room.
+        // A stall soon holds back the log, so bursts are given room.
         .setMaxWriteBufferNumber(5)
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(64)

@@ -1,5 +1,7 @@
 package dev.flotilla.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,31 +10,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The production store. A write goes to the memtables and the log's buffer, and a thread of the
- * store's own writes that buffer out and syncs it.
- *
- * <p>Each sync takes four steps in order: log a {@link SyncPoint}, fsync, copy the point to the
- * {@link Mark}, and complete the futures. So wherever the process dies, a store whose point is at
- * or past the mark holds everything that was ever reported durable.
- */
-public final class RocksStore implements Store, AutoCloseable {
+/** The production store: a log in {@link DirectFiles}, tables in RocksDB, and their threads. */
+public final class RocksStore extends LoggedStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(20);
 
   /**
    * Where a store is, and whose.
@@ -43,26 +37,56 @@ public final class RocksStore implements Store, AutoCloseable {
    */
   public record Settings(Path dataDir, String owner, boolean onlyCopy, Path sharedMemory) {}
 
-  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(20);
+  /** What one attempt to open a folder holds. */
+  private static final class Resources implements AutoCloseable {
+    final ExecutorService syncThread = thread("sync");
+    final ExecutorService checkpointThread = thread("checkpoint");
+    final ExecutorService flushThread = thread("flush");
+    final ScheduledExecutorService sweepThread =
+        Executors.newSingleThreadScheduledExecutor(named("compactor"));
+    final Rocks rocks;
+    final DirectFiles files;
+    final Compactor compactor;
+    final RocksTables tables;
 
-  private final StoreFolder folder;
+    Resources(StoreFolder folder, Rocks rocks, DiskReserve reserve, Faults faults)
+        throws IOException {
+      this.rocks = rocks;
+      this.files = new DirectFiles(folder.logFolder(), reserve, faults);
+      this.compactor = new Compactor(rocks);
+      this.tables = new RocksTables(rocks, compactor, reserve, faults);
+    }
+
+    /** Each hands work to the next. */
+    void endWriters() {
+      syncThread.close();
+      checkpointThread.close();
+      flushThread.close();
+    }
+
+    @Override
+    public void close() throws IOException {
+      endWriters();
+      sweepThread.close();
+      files.close();
+      rocks.close();
+    }
+
+    /** A timer of the loop may still hand it work once the store has been closed. */
+    private static ExecutorService thread(String name) {
+      return new ThreadPoolExecutor(
+          1, 1, 0, SECONDS, new LinkedBlockingQueue<>(), named(name), new DiscardPolicy());
+    }
+
+    private static ThreadFactory named(String name) {
+      return Thread.ofPlatform().name(name).daemon().factory();
+    }
+  }
+
+  private final Resources resources;
+  private final SharedMark mark;
   private final DiskReserve reserve;
-  private final Compactor compactor;
-  private final ScheduledExecutorService sweepThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("compactor").daemon().factory());
   private final AtomicBoolean reclaiming = new AtomicBoolean();
-  private final Mark mark;
-  private final Rocks rocks;
-  private final Consumer<? super StoreFailure> halt;
-  private final ExecutorService syncThread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("sync").daemon().factory());
-  private final GroupCommit groupCommit;
-  private final Timer syncTimer;
-  private final WriteOptions writeOptions = new WriteOptions();
-  private final WriteBatch writeBatch = new WriteBatch();
-  private final long incarnation;
-  private SyncPoint lastLogged;
 
   /**
    * Opens or makes a store, or throws a {@link StoreFailure}.
@@ -72,73 +96,61 @@ public final class RocksStore implements Store, AutoCloseable {
   public static RocksStore open(
       Settings settings, Loop loop, MeterRegistry metrics, Consumer<? super StoreFailure> halt) {
     StoreFolder folder = new StoreFolder(settings.dataDir(), settings.onlyCopy());
-    Mark mark = null;
-    Rocks rocks = null;
+    Faults faults = new Faults(folder);
     try {
+      SharedMark mark = SharedMark.open(settings.sharedMemory(), settings.owner());
       try {
-        mark = Mark.open(settings.sharedMemory(), settings.owner());
         DiskReserve reserve = new DiskReserve(PrivateFiles.createFolder(settings.dataDir()));
-        rocks = folder.open(mark.read());
-        SyncPoint first = claim(rocks, mark, settings);
-        reserve.adjust();
-        return new RocksStore(folder, reserve, mark, rocks, first, loop, metrics, halt);
-      } catch (IOException | RocksDBException | StoreFailure e) {
-        release(rocks, mark);
+        RocksStore store =
+            folder.open(
+                mark.read(),
+                rocks -> {
+                  Resources resources = new Resources(folder, rocks, reserve, faults);
+                  try {
+                    return new RocksStore(settings, resources, mark, reserve, loop, metrics);
+                  } catch (RocksDBException | RuntimeException e) {
+                    resources.close();
+                    throw e;
+                  }
+                });
+        faults.haltWith(halt);
+        return store;
+      } catch (IOException | RocksDBException | RuntimeException e) {
+        mark.close();
         throw e;
       }
-    } catch (IOException | RocksDBException e) {
+    } catch (IOException | RocksDBException | LogRecovery.CorruptLog e) {
       throw folder.failure("open", e);
     }
   }
 
-  /** Settles the incarnation, and makes it durable before anything can be promised under it. */
-  private static SyncPoint claim(Rocks rocks, Mark mark, Settings settings)
-      throws IOException, RocksDBException {
-    String owner = rocks.owner();
-    if (owner != null && !owner.equals(settings.owner())) {
-      throw new StoreFailure(
-          "%s holds the data of %s, not of %s"
-              .formatted(settings.dataDir(), owner, settings.owner()));
-    }
-    SyncPoint stored = rocks.syncPoint();
-    // A mark lives within one boot, and so does this clock. Counting on from it puts this run past
-    // every copy that an earlier run left, even a copy that is ahead of the one opened here.
-    long now = System.nanoTime();
-    SyncPoint first;
-    if (stored.covers(mark.read())) {
-      first = new SyncPoint(stored.incarnation(), Math.max(now, stored.counter() + 1));
-    } else {
-      LOG.info(owner == null ? "The store is empty" : "The store may be missing recent writes");
-      first = new SyncPoint(new SecureRandom().nextLong() | 1, now);
-    }
-    rocks.setOwner(settings.owner());
-    rocks.setSyncPoint(first);
-    rocks.db().flushWal(/* sync= */ true);
-    mark.write(first);
-    return first;
-  }
-
   private RocksStore(
-      StoreFolder folder,
+      Settings settings,
+      Resources resources,
+      SharedMark mark,
       DiskReserve reserve,
-      Mark mark,
-      Rocks rocks,
-      SyncPoint first,
       Loop loop,
-      MeterRegistry metrics,
-      Consumer<? super StoreFailure> halt) {
-    this.folder = folder;
-    this.reserve = reserve;
-    this.compactor = new Compactor(rocks);
-    long period = SWEEP_PERIOD.toSeconds();
-    sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, TimeUnit.SECONDS);
+      MeterRegistry metrics)
+      throws RocksDBException {
+    claim(resources.rocks, settings);
+    SecureRandom random = new SecureRandom();
+    Timer syncTimer = metrics.timer("flotilla.store.sync");
+    Parts parts =
+        new Parts(
+            loop,
+            resources.tables,
+            resources.files,
+            mark,
+            LogSizes.forDisk(reserve.room().capacityBytes(), random),
+            task -> resources.syncThread.execute(() -> syncTimer.record(task)),
+            resources.checkpointThread,
+            resources.flushThread);
+    super(parts, random, Format1.syncPoint(resources.rocks));
+    this.resources = resources;
     this.mark = mark;
-    this.rocks = rocks;
-    this.halt = halt;
-    this.incarnation = first.incarnation();
-    this.lastLogged = first;
-    this.groupCommit = new GroupCommit(loop, syncThread, this::prepareSync);
-    this.syncTimer = metrics.timer("flotilla.store.sync");
+    this.reserve = reserve;
+    long period = SWEEP_PERIOD.toSeconds();
+    resources.sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, SECONDS);
     gauge(metrics, "flotilla.store.table.bytes", "rocksdb.total-sst-files-size");
     gauge(metrics, "flotilla.store.memtable.bytes", "rocksdb.size-all-mem-tables");
     gauge(
@@ -147,73 +159,15 @@ public final class RocksStore implements Store, AutoCloseable {
         "rocksdb.estimate-pending-compaction-bytes");
   }
 
-  @Override
-  public void write(Batch batch) {
-    if (batch.isEmpty()) {
-      return;
+  private static void claim(Rocks rocks, Settings settings) throws RocksDBException {
+    String owner = rocks.owner();
+    if (owner == null) {
+      rocks.setOwner(settings.owner());
+    } else if (!owner.equals(settings.owner())) {
+      throw new StoreFailure(
+          "%s holds the data of %s, not of %s"
+              .formatted(settings.dataDir(), owner, settings.owner()));
     }
-    try {
-      writeBatch.clear();
-      for (Batch.Change change : batch.changes()) {
-        compactor.note(change);
-        switch (change) {
-          case Batch.Put(Space space, byte[] key, byte[] value) ->
-              writeBatch.put(rocks.family(space), key, value);
-          case Batch.Delete(Space space, byte[] key) -> writeBatch.delete(rocks.family(space), key);
-          case Batch.DeleteRange(Space space, byte[] from, byte[] until) ->
-              writeBatch.deleteRange(rocks.family(space), from, until);
-        }
-      }
-      rocks.db().write(writeOptions, writeBatch);
-    } catch (RocksDBException e) {
-      throw fail("write to", e);
-    }
-    groupCommit.onWrite();
-  }
-
-  @Override
-  public CompletableFuture<Void> sync() {
-    return groupCommit.sync();
-  }
-
-  private Runnable prepareSync() {
-    SyncPoint point = lastLogged.next();
-    try {
-      rocks.setSyncPoint(point);
-    } catch (RocksDBException e) {
-      throw fail("write to", e);
-    }
-    lastLogged = point;
-    return () -> syncTimer.record(() -> makeDurable(point));
-  }
-
-  private void makeDurable(SyncPoint point) {
-    try {
-      reserve.adjust();
-      rocks.db().flushWal(/* sync= */ true);
-      mark.write(point);
-    } catch (IOException | RocksDBException e) {
-      throw fail("sync", e);
-    }
-  }
-
-  @Override
-  public byte @Nullable [] get(Space space, byte[] key) {
-    try {
-      return rocks.db().get(rocks.family(space), key);
-    } catch (RocksDBException e) {
-      throw failedRead(e);
-    }
-  }
-
-  @Override
-  public Scan scan(Space space, byte[] from, byte[] until) {
-    return new RocksScan(rocks, null, space, from, until, this::failedRead);
-  }
-
-  @Override
-  public Snapshot snapshot() {
-    return new RocksSnapshot();
   }
 
   @Override
@@ -224,25 +178,11 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void reclaim() {
     if (reclaiming.compareAndSet(false, true)) {
-      sweepThread.execute(() -> {
+      resources.sweepThread.execute(() -> {
         sweep(true);
         reclaiming.set(false);
       });
     }
-  }
-
-  private void sweep(boolean isUrgent) {
-    try {
-      reserve.adjust();
-      compactor.sweep(isUrgent);
-    } catch (IOException | RocksDBException e) {
-      LOG.warn("Cannot free the space of deleted records yet: {}", e.getMessage());
-    }
-  }
-
-  @Override
-  public long incarnation() {
-    return incarnation;
   }
 
   /**
@@ -250,27 +190,26 @@ public final class RocksStore implements Store, AutoCloseable {
    * loop has ended. Unlike {@link #close}, it is safe while other threads still read.
    */
   public void quiesce() {
-    syncThread.close();
-    makeDurable(lastLogged);
-    rocks.db().cancelAllBackgroundWork(/* wait= */ true);
+    resources.syncThread.close();
+    syncNow();
+    resources.endWriters();
+    resources.tables.flush(); // The next start then has little to apply again.
+    resources.rocks.db().cancelAllBackgroundWork(/* wait= */ true);
   }
 
   /** No thread may use the store, or a scan or snapshot of it, any more. */
   @Override
   public void close() throws IOException {
-    syncThread.close();
-    sweepThread.close();
-    writeBatch.close();
-    writeOptions.close();
-    release(rocks, mark);
+    resources.close();
+    mark.close();
   }
 
-  private static void release(@Nullable Rocks rocks, @Nullable Mark mark) throws IOException {
-    if (rocks != null) {
-      rocks.close();
-    }
-    if (mark != null) {
-      mark.close();
+  private void sweep(boolean isUrgent) {
+    try {
+      reserve.adjust();
+      resources.compactor.sweep(isUrgent);
+    } catch (IOException | RocksDBException e) {
+      LOG.warn("Cannot free the space of deleted records yet: {}", e.getMessage());
     }
   }
 
@@ -279,57 +218,11 @@ public final class RocksStore implements Store, AutoCloseable {
             name,
             () -> {
               try {
-                return rocks.db().getAggregatedLongProperty(property);
+                return resources.rocks.db().getAggregatedLongProperty(property);
               } catch (RocksDBException e) {
                 return Double.NaN;
               }
             })
         .register(metrics);
-  }
-
-  private StoreFailure failedRead(RocksDBException cause) {
-    return fail("read", cause);
-  }
-
-  private StoreFailure fail(String step, Exception cause) {
-    StoreFailure failure = folder.failure(step, cause);
-    halt.accept(failure);
-    return failure;
-  }
-
-  private final class RocksSnapshot implements Snapshot {
-    private final org.rocksdb.Snapshot snapshot = rocks.db().getSnapshot();
-    private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
-
-    @Override
-    public byte @Nullable [] get(Space space, byte[] key) {
-      try {
-        return rocks.db().get(rocks.family(space), openOptions(), key);
-      } catch (RocksDBException e) {
-        throw failedRead(e);
-      }
-    }
-
-    @Override
-    public Scan scan(Space space, byte[] from, byte[] until) {
-      openOptions();
-      return new RocksScan(rocks, snapshot, space, from, until, RocksStore.this::failedRead);
-    }
-
-    /** Native code would crash the process without a word. */
-    private ReadOptions openOptions() {
-      if (!options.isOwningHandle()) {
-        throw new IllegalStateException("the snapshot has been closed");
-      }
-      return options;
-    }
-
-    @Override
-    public void close() {
-      if (options.isOwningHandle()) {
-        options.close();
-        rocks.db().releaseSnapshot(snapshot);
-      }
-    }
   }
 }

@@ -1,8 +1,10 @@
 package dev.flotilla.storage;
 
-/** The separate, sorted key spaces of a node's store. */
+/** The separate, sorted key spaces of a node's store. The log numbers them, so add at the end. */
 public enum Space {
-  /** Raft logs and votes. Entries are short-lived. */
+  /** Facts about the store itself. */
+  STORE,
+  /** Raft's votes, and the entries that have had to leave memory and the log's files. */
   LOG,
   /** The replicated state of shards. Every key starts with its shard's number, in four bytes. */
   STATE,
@@ -13,5 +15,10 @@ public enum Space {
   /** The management calls that an edge has answered. */
   AUDIT,
   /** The databases whose SQL a host will not run. */
-  QUARANTINE
+  QUARANTINE;
+
+  @SuppressWarnings("EnumOrdinal")
+  byte code() {
+    return (byte) ordinal();
+  }
 }

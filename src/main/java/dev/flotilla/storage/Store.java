@@ -27,6 +27,8 @@ public interface Store extends View {
 
   Snapshot snapshot();
 
+  EntryLog entryLog();
+
   /** The room on the disk, a moment ago. It is cheap, and any thread may ask. */
   Room room();
 

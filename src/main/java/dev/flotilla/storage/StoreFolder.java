@@ -1,11 +1,10 @@
 package dev.flotilla.storage;
 
 import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
-import static org.rocksdb.WALRecoveryMode.PointInTimeRecovery;
-import static org.rocksdb.WALRecoveryMode.SkipAnyCorruptedRecords;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.storage.LogRecovery.CorruptLog;
 import dev.flotilla.storage.Rocks.Access;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -13,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
-import org.rocksdb.WALRecoveryMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,9 +21,10 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * whole, or missing                   open it, or make it
+ * format 1                            migrate it
  * a newer format                      refuse
- * log damaged past the last fsync     cut the torn tail off
- * log damaged before the last fsync   corrupt
+ * log damaged past the last sync      write over the torn tail
+ * log damaged before the last sync    corrupt
  * any other damage, now or earlier    corrupt
  * corrupt, and peers have the data    set it aside, and start empty
  * corrupt, and the only copy          refuse, and change nothing
@@ -34,53 +33,67 @@ import org.slf4j.LoggerFactory;
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
   private static final String PREFIX = "store-v";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** Makes a store of open tables, or closes them and throws. */
+  interface Opener<T> {
+    T open(Rocks rocks) throws IOException, RocksDBException;
+  }
 
   private final Path path;
-  private final Path condemnation;
+  private final Path format1;
   private final boolean onlyCopy;
 
   StoreFolder(Path dataDir, boolean onlyCopy) {
     this.path = dataDir.resolve(PREFIX + FORMAT);
-    this.condemnation = path.resolve("CORRUPT");
+    this.format1 = dataDir.resolve(PREFIX + 1);
     this.onlyCopy = onlyCopy;
   }
 
-  Rocks open(SyncPoint mark) throws IOException, RocksDBException {
+  Path logFolder() {
+    return path.resolve("log");
+  }
+
+  <T> T open(SyncPoint mark, Opener<T> opener) throws IOException, RocksDBException {
     refuseNewerFormats();
-    if (Files.notExists(path)) {
-      return create();
+    if (Files.exists(path) && Files.exists(format1)) {
+      throw new StoreFailure(
+          "there is a store in both %s and %s; remove the one that is not wanted"
+              .formatted(format1, path));
     }
-    if (Files.notExists(condemnation)) {
+    if (Files.notExists(existing())) {
+      return opener.open(create());
+    }
+    if (Files.notExists(condemnation())) {
       try {
-        RecordTypes.check(path);
-        return recover(mark);
-      } catch (RocksDBException e) {
+        return opener.open(recover(mark));
+      } catch (RocksDBException | CorruptLog e) {
         if (onlyCopy || !isCorruption(e)) {
           throw e;
         }
-        LOG.error("The store in {} is corrupt: {}", path, e.getMessage());
+        LOG.error("The store in {} is corrupt: {}", existing(), e.getMessage());
       }
     }
     Path aside = path.resolveSibling("corrupt-" + System.currentTimeMillis());
-    Files.move(path, aside);
+    Files.move(existing(), aside);
     LOG.warn("Moved the corrupt store to {}; starting empty, to catch up from peers", aside);
-    return create();
+    return opener.open(create());
   }
 
   /** Explains an error. If it is corruption, also sees that the next start replaces the store. */
   StoreFailure failure(String step, Exception cause) {
-    if (!(cause instanceof RocksDBException error && isCorruption(error))) {
-      String message = "cannot %s the store in %s: %s".formatted(step, path, cause.getMessage());
+    if (!isCorruption(cause)) {
+      String message =
+          "cannot %s the store in %s: %s".formatted(step, existing(), cause.getMessage());
       return new StoreFailure(message, cause, false);
     }
-    String message = "the store in %s is corrupt (%s)".formatted(path, cause.getMessage());
+    String message = "the store in %s is corrupt (%s)".formatted(existing(), cause.getMessage());
     if (onlyCopy) {
       message += ", and no other node can replace its data; restore the folder from a backup";
       return new StoreFailure(message, cause, false);
     }
     try {
-      Files.writeString(condemnation, message);
+      Files.writeString(condemnation(), message);
       return new StoreFailure(message, cause, true);
     } catch (IOException e) {
       return new StoreFailure(message + "; remove that folder to refill it from peers", e, false);
@@ -97,32 +110,24 @@ final class StoreFolder {
     return new Rocks(path, Access.WRITE, AbsoluteConsistency);
   }
 
-  private Rocks recover(SyncPoint mark) throws RocksDBException {
-    try {
-      return new Rocks(path, Access.WRITE, AbsoluteConsistency);
-    } catch (RocksDBException damage) {
-      if (!isCorruption(damage) || !isOnlyTorn(mark)) {
-        throw damage;
-      }
-      LOG.info("Cutting off the torn tail of the store's log ({})", damage.getMessage());
-      return new Rocks(path, Access.WRITE, PointInTimeRecovery);
+  /** The rename is the one step that changes the format, so a kill leaves one or the other. */
+  private Rocks recover(SyncPoint mark) throws IOException, RocksDBException {
+    RecordTypes.check(existing());
+    if (Files.exists(format1)) {
+      LOG.info("Migrating the store in {} to format {}", format1, FORMAT);
+      Format1.moveLogIntoTables(format1, mark);
+      Files.move(format1, path);
+      PrivateFiles.syncFolder(path.resolveSibling(""));
     }
+    return new Rocks(path, Access.WRITE, AbsoluteConsistency);
   }
 
-  /**
-   * Whether nothing shows that the damage was ever synced. The first sync point past it belongs to
-   * the fsync that was to cover it, and a second is written only once that fsync has returned.
-   */
-  private boolean isOnlyTorn(SyncPoint mark) throws RocksDBException {
-    SyncPoint beforeDamage = peek(PointInTimeRecovery);
-    return !beforeDamage.isBehind(mark)
-        && peek(SkipAnyCorruptedRecords).counter() <= beforeDamage.counter() + 1;
+  private Path existing() {
+    return Files.exists(format1) ? format1 : path;
   }
 
-  private SyncPoint peek(WALRecoveryMode recovery) throws RocksDBException {
-    try (Rocks rocks = new Rocks(path, Access.READ, recovery)) {
-      return rocks.syncPoint();
-    }
+  private Path condemnation() {
+    return existing().resolve("CORRUPT");
   }
 
   private void refuseNewerFormats() throws IOException {
@@ -140,7 +145,10 @@ final class StoreFolder {
   }
 
   /** RocksDB has no code for a file that has gone missing, or that a damaged CURRENT names. */
-  private static boolean isCorruption(RocksDBException e) {
+  static boolean isCorruption(Exception error) {
+    if (!(error instanceof RocksDBException e)) {
+      return error instanceof CorruptLog;
+    }
     String message = String.valueOf(e.getMessage());
     return (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption)
         || message.contains("No such file or directory")

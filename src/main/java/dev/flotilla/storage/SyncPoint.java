@@ -3,14 +3,13 @@ package dev.flotilla.storage;
 import java.nio.ByteBuffer;
 
 /**
- * How far a store has been synced. One is written to the log before each fsync, and to the {@link
- * Mark} after it.
+ * How far a store has been synced. Each frame of the log has one, and the {@link Mark} the last.
  */
-record SyncPoint(long incarnation, long counter) {
+public record SyncPoint(long incarnation, long counter) {
   static final int BYTES = 2 * Long.BYTES;
 
   /** What an empty store and a missing mark hold. */
-  static final SyncPoint NONE = new SyncPoint(0, 0);
+  public static final SyncPoint NONE = new SyncPoint(0, 0);
 
   static SyncPoint of(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RaftTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 
-  private final MemoryStore store = new MemoryStore();
+  private MemoryStore store = new MemoryStore();
   private final List<RaftMessage> early = new ArrayList<>();
   private final List<RaftMessage> late = new ArrayList<>();
   private Raft raft;
@@ -154,9 +154,10 @@ final class RaftTest {
   }
 
   private void start(long incarnation) {
+    store = store.reopened();
     ReplicaRecord stored = Records.get(store, Space.LOG, Keys.record(1), ReplicaRecord.parser());
     ReplicaRecord record = stored == null ? ReplicaRecord.getDefaultInstance() : stored;
-    Log log = new Log(1, record, store, new Entries.Budget(1 << 20), 1 << 20);
+    Log log = new Log(1, store, store.open(null).get(1), new Entries.Budget(1 << 20), 1 << 20);
     Raft.Node node =
         new Raft.Node("a", incarnation, Tuning.DEFAULT, new SplittableRandom(1), () -> VOTERS);
     raft = new Raft(1, node, record, log, now);
@@ -195,7 +196,8 @@ final class RaftTest {
   private void append(long term, Position previous, long commit, long... entryTerms) {
     Append.Builder append = Append.newBuilder().setPrevious(previous).setCommit(commit);
     LongStream.of(entryTerms)
-        .forEach(each -> append.addEntries(LogEntry.newBuilder().setTerm(each)));
+        .forEach(
+            each -> append.addEntries(LogEntry.newBuilder().setTerm(each).build().toByteString()));
     step("b", message(term).setAppend(append));
   }
 
@@ -231,7 +233,7 @@ final class RaftTest {
 
   private List<Long> terms() {
     return raft.log.read(2, raft.log.lastIndex(), Integer.MAX_VALUE).stream()
-        .map(LogEntry::getTerm)
+        .map(entry -> entry.term)
         .toList();
   }
 }

@@ -3,10 +3,12 @@ package dev.flotilla.consensus;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import dev.flotilla.sim.Image;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -41,7 +43,10 @@ public record StoredReplica(View disk, int shard) {
   public boolean reaches(long index) {
     try (View.Scan entry =
         disk.scan(Space.LOG, Keys.entry(shard, index), Keys.entry(shard, index + 1))) {
-      return entry.next() || index <= record().getBase().getIndex();
+      LogStart start = Records.get(disk, Space.LOG, Keys.start(shard), LogStart.parser());
+      return (disk instanceof Image image && index <= image.logEnd(shard))
+          || entry.next()
+          || (start != null && index <= start.getBase().getIndex());
     }
   }
 

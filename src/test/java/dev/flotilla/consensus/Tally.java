@@ -91,6 +91,11 @@ final class Tally implements StateMachine {
     batch.put(Space.STATE, slotKey(member.shard(), count % SLOTS), command.toByteArray());
     digest = (digest * 31 + command.hashCode()) * 0x9e3779b97f4a7c15L + index;
     history.onState(++count, digest);
+  }
+
+  @Override
+  public void checkpoint(Batch batch) {
+    checkState(!closed, "a checkpoint after close");
     batch.put(
         Space.STATE, totalKey(), ByteBuffer.allocate(12).putInt(count).putLong(digest).array());
   }

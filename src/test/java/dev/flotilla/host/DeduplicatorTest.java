@@ -52,6 +52,8 @@ class DeduplicatorTest extends OneDatabase {
     rig.run(write);
     world.runFor(Duration.ofSeconds(5));
     rig.run(database, INSERT);
+    world.machines().forEach(machine -> machine.disk().flushSoon());
+    world.runFor(Duration.ofMillis(500));
     restartAll();
 
     Settlement settlement = settle(write);

@@ -95,7 +95,8 @@ class DriftTest implements ShardState.Listener {
   private void plant(BiConsumer<ShardState, Batch> change) {
     world.runFor(Duration.ofSeconds(2));
     List<Machine> hosts = world.machines().stream().filter(it -> it.node().has(Role.HOST)).toList();
-    hosts.forEach(host -> world.await(host.context().store().sync()));
+    hosts.forEach(host -> host.disk().flushSoon());
+    world.runFor(Duration.ofMillis(500));
     for (Machine host : hosts) {
       host.crash();
       Batch batch = new Batch();

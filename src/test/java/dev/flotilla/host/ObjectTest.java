@@ -239,7 +239,7 @@ class ObjectTest extends OneDatabase {
   @Test
   void aLargeCommitThatLosesItsLeaderHalfWayLeavesNoTrace() {
     rig.send(rig.query(database, fill(5000)));
-    world.runUntil(() -> rig.pageRecords("b", SHARD) > 100);
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 100);
     world.machine("a").crash();
     world.runFor(Duration.ofSeconds(3));
 

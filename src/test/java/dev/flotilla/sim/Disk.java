@@ -1,24 +1,40 @@
 package dev.flotilla.sim;
 
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.EntryLog.Tail;
+import dev.flotilla.storage.LogSizes;
+import dev.flotilla.storage.LoggedStore;
+import dev.flotilla.storage.Mark;
 import dev.flotilla.storage.Store;
+import dev.flotilla.storage.SyncPoint;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** A machine's disk, and its faults. Swap its contents only while the machine is down. */
+/**
+ * A machine's disk, and its faults. Swap its contents only while the machine is down.
+ *
+ * <p>The real store runs on its {@link Platter}, with small sizes that differ from disk to disk.
+ * The images are only for checkers: nothing is ever recovered from them.
+ */
 public final class Disk {
+  /** All disks have the same format, so that any can take another's backup. */
+  private static final int BLOCK_BYTES = 128;
+
+  private static final int SEGMENT_BYTES = 4 << 10;
+
   private final RandomGenerator random;
-
-  /** What a crash may leave: the synced image, and then one image for each later batch. */
-  private final List<Image> images = new ArrayList<>(List.of(Image.EMPTY));
-
+  private final Platter platter;
+  private final LogSizes sizes;
+  private MemoryStore store;
+  private SyncPoint mark = SyncPoint.NONE;
+  private Image visible = Image.EMPTY;
+  private Image synced = Image.EMPTY;
   private Consumer<Batch> observer = _ -> {};
   private Store.Room room = new Store.Room(1L << 40, 1L << 40);
-  private long batchesWritten;
-  private long incarnation;
   private long syncNanos = 400_000;
   private long syncs;
   private boolean failing;
@@ -26,28 +42,44 @@ public final class Disk {
 
   Disk(RandomGenerator random) {
     this.random = random;
-    forgetIncarnation();
+    this.platter = new Platter(random);
+    this.sizes =
+        new LogSizes(
+            BLOCK_BYTES,
+            SEGMENT_BYTES,
+            /* flushLogBytes= */ 1 << random.nextInt(13, 19),
+            /* flushRecordBytes= */ 1 << random.nextInt(13, 19),
+            /* checkpointBytes= */ 1 << random.nextInt(13, 20),
+            /* checkpointPeriod= */ Duration.ofMillis(random.nextInt(50, 2_000)));
   }
 
-  /** What a reader sees now. It never changes, so it also serves as a backup. */
+  /** What a reader sees now. It never changes, and it also serves as a backup. */
   public Image copy() {
-    return images.getLast();
+    store.stageState();
+    return visible.backedBy(platter.contents());
   }
 
-  /** What is sure to survive a crash. */
+  /** What a reader saw when the last completed sync was asked for. It too serves as a backup. */
   public Image synced() {
-    return images.getFirst();
+    return synced.backedBy(platter.contents());
   }
 
   /** Puts an old copy back. */
   public void restore(Image copy) {
-    keepOnly(copy);
+    platter.restore(copy.contents);
+    visible = copy;
+    synced = copy;
     forgetIncarnation();
     swapped = true;
   }
 
   public void wipe() {
-    restore(Image.EMPTY);
+    restore(Image.EMPTY.backedBy(Platter.Contents.EMPTY));
+  }
+
+  /** Within half a second, the state as it is now is durable, and no longer made from the log. */
+  public void flushSoon() {
+    store.flushSoon();
   }
 
   /** Whether it has ever been wiped or restored. */
@@ -57,7 +89,10 @@ public final class Disk {
 
   /** Changes the disk behind the node's back, in a way that the store's checksums do not see. */
   public void tamper(Batch batch) {
-    images.replaceAll(image -> image.with(batch));
+    platter.tamper(batch);
+    store.tamper(batch);
+    visible = visible.with(batch);
+    synced = synced.with(batch);
   }
 
   /** Each sync takes between half of this and all of it. The default is 400 microseconds. */
@@ -89,45 +124,79 @@ public final class Disk {
     return room;
   }
 
-  boolean isFailing() {
-    return failing;
+  RandomGenerator random() {
+    return random;
   }
 
-  long incarnation() {
-    return incarnation;
-  }
+  LoggedStore.Parts parts(Loop loop, Executor sync, Executor checkpoint, Executor flush) {
+    Mark sharedMemory =
+        new Mark() {
+          @Override
+          public SyncPoint read() {
+            return mark;
+          }
 
-  long batchesWritten() {
-    return batchesWritten;
+          @Override
+          public void write(SyncPoint point) {
+            platter.step();
+            mark = point;
+          }
+        };
+    return new LoggedStore.Parts(
+        loop, platter, platter, sharedMemory, sizes, sync, checkpoint, flush);
   }
 
   long drawSyncNanos() {
     return random.nextLong(syncNanos / 2, syncNanos + 1);
   }
 
-  void write(Batch batch) {
+  long drawCheckpointNanos() {
+    return random.nextLong(1_000_000);
+  }
+
+  long drawFlushNanos() {
+    return random.nextLong(200_000_000);
+  }
+
+  void onOpened(MemoryStore opened, Map<Integer, Tail> tails) {
+    store = opened;
+    visible = platter.contents().tables();
+    tails.forEach((shard, tail) ->
+        visible = visible.withLogEnd(shard, tail.firstIndex() + tail.entries().size() - 1));
+    synced = visible;
+  }
+
+  void onWrite(Batch batch) {
     observer.accept(batch);
-    images.add(copy().with(batch));
-    batchesWritten++;
+    visible = visible.with(batch);
   }
 
-  /** Makes the first {@code batches} that were ever written durable. */
-  void syncThrough(long batches) {
-    int stillUnsynced = (int) (batchesWritten - batches);
-    images.subList(0, images.size() - 1 - stillUnsynced).clear();
-    syncs++;
+  void onAppend(int shard, long lastIndex) {
+    visible = visible.withLogEnd(shard, lastIndex);
   }
 
-  void dropSomeUnsynced() {
-    keepOnly(random.nextBoolean() ? synced() : images.get(random.nextInt(images.size())));
+  /** Run the result once a sync that is asked for now has completed. */
+  Runnable whenSynced() {
+    Image covered = visible;
+    return () -> synced = covered;
+  }
+
+  void onSync(Runnable stopNode) {
+    if (failing) {
+      stopNode.run();
+    } else {
+      syncs++;
+    }
+  }
+
+  /** Tears what was being written, and loses some of what was not flushed. */
+  void onCrash() {
+    store.interrupted().forEach(platter::runUntilKilled);
+    platter.dropUnflushed();
+    visible = synced;
   }
 
   void forgetIncarnation() {
-    incarnation = random.nextLong() | 1;
-  }
-
-  private void keepOnly(Image image) {
-    images.clear();
-    images.add(image);
+    mark = SyncPoint.NONE;
   }
 }

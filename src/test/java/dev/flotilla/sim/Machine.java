@@ -81,7 +81,7 @@ public final class Machine {
   public void crash() {
     if (isUp()) {
       loop.stop();
-      disk.dropSomeUnsynced();
+      disk.onCrash();
       world.network().reassess();
     }
   }

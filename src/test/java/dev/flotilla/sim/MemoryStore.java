@@ -1,109 +1,152 @@
 package dev.flotilla.sim;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.Space;
-import dev.flotilla.storage.Store;
-import java.util.ArrayList;
+import dev.flotilla.storage.LoggedStore;
+import dev.flotilla.storage.SyncPoint;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
-/** One process's hold on a simulated {@link Disk}. */
-public final class MemoryStore implements Store {
+/**
+ * One process's hold on a simulated {@link Disk}: the real store, with simulated threads. It tells
+ * the disk of every change, so that checkers can look at it from outside.
+ */
+public final class MemoryStore extends LoggedStore {
+  /** A thread of the store. A task takes effect at the end of its time, or in part at a crash. */
+  private static final class Worker implements Executor {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final SimLoop loop;
+    private final LongSupplier nanos;
+    private final Runnable beforeEach;
+
+    Worker(SimLoop loop, LongSupplier nanos, Runnable beforeEach) {
+      this.loop = loop;
+      this.nanos = nanos;
+      this.beforeEach = beforeEach;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      if (tasks.size() == 1) {
+        loop.executeAfter(nanos.getAsLong(), this::runFirst);
+      }
+    }
+
+    private void runFirst() {
+      beforeEach.run();
+      if (loop.isStopped()) {
+        return;
+      }
+      tasks.element().run();
+      tasks.remove();
+      if (!tasks.isEmpty()) {
+        loop.executeAfter(nanos.getAsLong(), this::runFirst);
+      }
+    }
+  }
+
+  /** Runs tasks at once, and timers never. */
+  private static final class NoLoop implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public long nanoTime() {
+      return 0;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      return () -> {};
+    }
+  }
+
   private final Disk disk;
-  private final SimLoop loop;
-  private final Runnable stopNode;
-  private List<CompletableFuture<Void>> waiting = new ArrayList<>();
-  private boolean syncing;
+  private final Parts parts;
+  private Owner owner;
 
   /** A store outside any world. Its syncs complete at once. */
   public MemoryStore() {
-    this(new Disk(new SplittableRandom(0)), null, () -> {});
+    this(new Disk(new SplittableRandom(0)));
+  }
+
+  private MemoryStore(Disk disk) {
+    this(disk, disk.parts(new NoLoop(), Runnable::run, Runnable::run, Runnable::run));
   }
 
   MemoryStore(Disk disk, SimLoop loop, Runnable stopNode) {
+    this(
+        disk,
+        disk.parts(
+            loop,
+            new Worker(loop, disk::drawSyncNanos, () -> disk.onSync(stopNode)),
+            new Worker(loop, disk::drawCheckpointNanos, () -> {}),
+            new Worker(loop, disk::drawFlushNanos, () -> {})));
+  }
+
+  private MemoryStore(Disk disk, Parts parts) {
+    super(parts, disk.random(), SyncPoint.NONE);
     this.disk = disk;
-    this.loop = loop;
-    this.stopNode = stopNode;
+    this.parts = parts;
+    disk.onOpened(this, unclaimedTails());
   }
 
-  @Override
-  public byte[] get(Space space, byte[] key) {
-    return disk.copy().get(space, key);
-  }
-
-  @Override
-  public Scan scan(Space space, byte[] from, byte[] until) {
-    return disk.copy().scan(space, from, until);
+  /** For a store outside any world: the same disk, after a restart of the process. */
+  public MemoryStore reopened() {
+    sync();
+    return new MemoryStore(disk);
   }
 
   @Override
   public void write(Batch batch) {
-    if (loop == null || !loop.isStopped()) {
-      disk.write(batch);
+    if (isRunning() && !batch.isEmpty()) {
+      disk.onWrite(batch);
+      super.write(batch);
     }
+  }
+
+  @Override
+  public void stage(Batch batch) {
+    if (isRunning() && !batch.isEmpty()) {
+      disk.onWrite(batch);
+      super.stage(batch);
+    }
+  }
+
+  @Override
+  public long append(int shard, long firstIndex, List<ByteString> entries) {
+    if (isRunning()) {
+      disk.onAppend(shard, firstIndex + entries.size() - 1);
+    }
+    return super.append(shard, firstIndex, entries);
   }
 
   @Override
   public CompletableFuture<Void> sync() {
-    if (loop == null) {
-      disk.syncThrough(disk.batchesWritten());
-      return CompletableFuture.completedFuture(null);
-    }
-    CompletableFuture<Void> synced = new CompletableFuture<>();
-    waiting.add(synced);
-    if (!syncing) {
-      syncing = true;
-      loop.execute(this::startSync);
-    }
-    return synced;
-  }
-
-  private void startSync() {
-    List<CompletableFuture<Void>> covered = waiting;
-    waiting = new ArrayList<>();
-    long batches = disk.batchesWritten();
-    loop.executeAfter(disk.drawSyncNanos(), () -> finishSync(batches, covered));
-  }
-
-  private void finishSync(long batches, List<CompletableFuture<Void>> covered) {
-    if (disk.isFailing()) {
-      stopNode.run();
-      return;
-    }
-    disk.syncThrough(batches);
-    covered.forEach(synced -> synced.complete(null));
-    syncing = !waiting.isEmpty();
-    if (syncing) {
-      startSync();
-    }
+    Runnable noteSynced = disk.whenSynced();
+    return super.sync().thenRun(noteSynced);
   }
 
   @Override
-  public Snapshot snapshot() {
-    Image image = disk.copy();
-    return new Snapshot() {
-      private boolean closed;
-
-      @Override
-      public byte[] get(Space space, byte[] key) {
-        checkState(!closed, "the snapshot is closed");
-        return image.get(space, key);
-      }
-
-      @Override
-      public Scan scan(Space space, byte[] from, byte[] until) {
-        checkState(!closed, "the snapshot is closed");
-        return image.scan(space, from, until);
-      }
-
-      @Override
-      public void close() {
-        closed = true;
-      }
-    };
+  public Map<Integer, Tail> open(Owner owner) {
+    this.owner = owner;
+    return super.open(owner);
   }
 
   @Override
@@ -114,8 +157,26 @@ public final class MemoryStore implements Store {
   @Override
   public void reclaim() {}
 
-  @Override
-  public long incarnation() {
-    return disk.incarnation();
+  /** Brings the state that is kept in memory into view. */
+  void stageState() {
+    while (owner != null && isRunning() && !owner.stageSomeState()) {}
+  }
+
+  /** Changes what the process sees, with no checker told. */
+  void tamper(Batch batch) {
+    if (isRunning()) {
+      super.stage(batch);
+    }
+  }
+
+  /** The tasks that its threads were in the middle of. */
+  List<Runnable> interrupted() {
+    return List.of(parts.syncThread(), parts.checkpointThread(), parts.flushThread()).stream()
+        .flatMap(thread -> ((Worker) thread).tasks.stream().limit(1))
+        .toList();
+  }
+
+  private boolean isRunning() {
+    return !(parts.loop() instanceof SimLoop loop && loop.isStopped());
   }
 }

@@ -113,6 +113,7 @@ class WorldTest {
   @Test
   void aFailedSyncStopsTheNode() {
     world.machine("a").disk().setFailing(true);
+    world.context("a").store().write(new Batch().put(Space.LOG, KEY, new byte[] {7}));
     var sync = world.context("a").store().sync();
     world.runFor(ofSeconds(1));
     assertThat(sync).isNotDone();

@@ -40,6 +40,8 @@ class DiskSpaceTest {
     }
     write(puts);
     open();
+    rig.store().quiesce();
+    open();
     assertThat(bytesIn(".sst")).isGreaterThan(30 * MIB);
 
     write(asRange ? new Batch().deleteRange(Space.STATE, key(1, 0), key(1, RECORDS)) : deletes);

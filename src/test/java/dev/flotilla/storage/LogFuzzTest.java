@@ -38,7 +38,7 @@ class LogFuzzTest {
     long incarnation = rig.open(settings).incarnation();
     rig.stop();
 
-    Files.writeString(root.resolve("disk/store-v1/CURRENT"), "MANIFEST-" + "0".repeat(300) + "5\n");
+    Files.writeString(root.resolve("disk/store-v2/CURRENT"), "MANIFEST-" + "0".repeat(300) + "5\n");
 
     assertThat(rig.open(settings).incarnation()).isNotEqualTo(incarnation);
   }
@@ -82,11 +82,13 @@ class LogFuzzTest {
   }
 
   private Path storeFile(Random random) throws IOException {
-    String name = random.nextInt(4) == 0 ? "MANIFEST.*|CURRENT" : ".*\\.log";
+    if (random.nextInt(4) > 0) {
+      return root.resolve("disk/store-v2/log/000000000001.log");
+    }
     return Mutator.pick(
         random,
-        MoreFiles.listFiles(root.resolve("disk/store-v1")).stream()
-            .filter(file -> file.getFileName().toString().matches(name))
+        MoreFiles.listFiles(root.resolve("disk/store-v2")).stream()
+            .filter(file -> file.getFileName().toString().matches("MANIFEST.*|CURRENT"))
             .sorted()
             .toList());
   }

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each state that a store's folder and its mark can be found in. */
 class RecoveryTest {
   private static final int WRITES = 20;
+  private static final int BLOCK = 4096;
+
+  /** The log has a block from the start, and then one such frame for each write. */
+  private static final int FRAME = 3 * BLOCK;
 
   @TempDir private Path root;
 
@@ -54,7 +57,8 @@ class RecoveryTest {
     });
     copy("disk", "killed");
 
-    assertOpens("killed", /* sameIncarnation= */ true, WRITES);
+    assertThat(open("killed").incarnation()).isEqualTo(incarnation);
+    assertThat(countIntact()).isBetween(WRITES, WRITES + 1); // A checkpoint may have synced it.
   }
 
   @Test
@@ -116,10 +120,12 @@ class RecoveryTest {
   void tornTailIsCutOff(boolean afterReboot) throws IOException {
     onlyCopy = true;
     rig.stop();
-    Path log = newest(".log");
-    byte[] record = Arrays.copyOf(Files.readAllBytes(log), 200);
-    record[10] ^= 1;
-    Files.write(log, record, StandardOpenOption.APPEND);
+    open("disk");
+    byte[] mark = Files.readAllBytes(mark());
+    writeAndSync(WRITES);
+    rig.stop();
+    flip(log(), 2 * BLOCK + WRITES * FRAME + 5_000);
+    Files.write(mark(), mark);
     if (afterReboot) {
       reboot();
     }
@@ -127,25 +133,55 @@ class RecoveryTest {
     assertOpens("disk", /* sameIncarnation= */ !afterReboot, WRITES);
   }
 
+  /** Every field of the header, and then the records. */
   @ParameterizedTest
-  @ValueSource(bytes = {5, 6, 7, 8, 11, (byte) 131})
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void onlyCopyWithARecordThatLooksRecycledIsRefusedUntouched(byte type) throws IOException {
+  @ValueSource(ints = {0, 4, 7, 8, 16, 23, 24, 39, 40, 5_000})
+  void damageInTheLastSyncedFrameIsNoTornTail(int offset) throws IOException {
     onlyCopy = true;
     rig.stop();
-    byte[] record = {1, 2, 3, 4, /* length */ 9, 0, type};
-    Files.write(newest(".log"), Arrays.copyOf(record, 40), StandardOpenOption.APPEND);
-    byte[] damaged = Files.readAllBytes(newest(".log"));
+    flip(log(), BLOCK + (WRITES - 1) * FRAME + offset);
+
+    assertRefused("is corrupt", "more had been synced");
+  }
+
+  @Test
+  void tablesWithoutTheirLogAreCorrupt() throws IOException {
+    onlyCopy = true;
+    reboot();
+    MoreFiles.deleteRecursively(log().getParent());
+
+    assertRefused("is corrupt", "tables are further on");
+  }
+
+  @Test
+  void newTablesBesideAnOldLogAreCorrupt() throws IOException {
+    onlyCopy = true;
+    byte[] old = Files.readAllBytes(log());
+    writeAndSync(WRITES);
+    moveIntoTables();
+    Files.write(log(), old);
+
+    assertRefused("is corrupt", "tables are further on");
+  }
+
+  @Test
+  void onlyCopyWithARecordThatRocksDbWouldHangOnIsRefusedUntouched() throws IOException {
+    onlyCopy = true;
+    rig.stop();
+    Path manifest = largest("MANIFEST");
+    byte[] record = {1, 2, 3, 4, /* length */ 9, 0, /* a recycled log's type */ 5};
+    Files.write(manifest, Arrays.copyOf(record, 40), StandardOpenOption.APPEND);
+    byte[] damaged = Files.readAllBytes(manifest);
 
     assertRefused("is corrupt", "impossible type");
-    assertThat(newest(".log")).hasBinaryContent(damaged);
+    assertThat(manifest).hasBinaryContent(damaged);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void damageInSyncedLogSetsTheStoreAside(boolean afterReboot) throws IOException {
     rig.stop();
-    damage(newest(".log"));
+    flip(log(), 5 * FRAME);
     if (afterReboot) {
       reboot();
     }
@@ -158,9 +194,9 @@ class RecoveryTest {
   void damagedOnlyCopyIsRefusedAndKept() throws IOException {
     onlyCopy = true;
     rig.stop();
-    Path log = newest(".log");
+    Path log = log();
     byte[] whole = Files.readAllBytes(log);
-    damage(log);
+    flip(log, 5 * FRAME);
 
     assertRefused("is corrupt", "no other node");
     Files.write(log, whole);
@@ -169,9 +205,8 @@ class RecoveryTest {
 
   @Test
   void corruptTableIsNeverServedAndGoesAtTheNextStart() throws IOException {
-    open("disk"); // Recovery moves the log into tables.
-    rig.stop();
-    damage(largest(".sst"));
+    moveIntoTables();
+    flip(largest(".sst"), WRITES * BLOCK);
     open("disk");
 
     assertThatExceptionOfType(StoreFailure.class).isThrownBy(this::countIntact);
@@ -182,8 +217,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(strings = {".sst", "CURRENT", "MANIFEST"})
   void missingFileSetsTheStoreAside(String part) throws IOException {
-    open("disk");
-    rig.stop();
+    moveIntoTables();
     Files.delete(largest(part));
 
     assertOpens("disk", /* sameIncarnation= */ false, 0);
@@ -191,7 +225,7 @@ class RecoveryTest {
 
   @Test
   void newerFormatIsRefused() throws IOException {
-    Files.createDirectory(root.resolve("disk/store-v2"));
+    Files.createDirectory(root.resolve("disk/store-v3"));
 
     assertRefused("newer release");
   }
@@ -254,20 +288,29 @@ class RecoveryTest {
 
   private void copy(String from, String to) throws IOException {
     try (Stream<Path> paths = Files.walk(root.resolve(from))) {
-      for (Path path : paths.toList()) {
+      for (Path path : paths.filter(RecoveryTest::holdsData).toList()) {
         Files.copy(path, root.resolve(to).resolve(root.resolve(from).relativize(path)));
       }
     }
   }
 
-  private static void damage(Path file) throws IOException {
+  private static boolean holdsData(Path path) {
+    return !path.endsWith("reserve") && !path.endsWith("000000000000.log");
+  }
+
+  private void moveIntoTables() throws IOException {
+    open("disk").quiesce();
+    rig.stop();
+  }
+
+  private static void flip(Path file, int offset) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length / 2] ^= 1;
+    bytes[offset] ^= 1;
     Files.write(file, bytes);
   }
 
-  private Path newest(String part) throws IOException {
-    return matching(part).max(Comparator.naturalOrder()).orElseThrow();
+  private Path log() {
+    return root.resolve("disk/store-v2/log/000000000001.log");
   }
 
   private Path largest(String part) throws IOException {
@@ -281,7 +324,7 @@ class RecoveryTest {
   }
 
   private Stream<Path> matching(String part) throws IOException {
-    return MoreFiles.listFiles(root.resolve("disk/store-v1")).stream()
+    return MoreFiles.listFiles(root.resolve("disk/store-v2")).stream()
         .filter(file -> file.getFileName().toString().contains(part));
   }
 }

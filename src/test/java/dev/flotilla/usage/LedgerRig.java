@@ -87,6 +87,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
+  public void propose(ByteString command, Outcome outcome) {
+    propose(command).thenRun(outcome::onApplied);
+  }
+
+  @Override
   public CompletableFuture<Void> propose(ByteString command) {
     CompletableFuture<Void> logged = world.context("ledger").store().sync();
     return logged.thenCompose(_ -> {

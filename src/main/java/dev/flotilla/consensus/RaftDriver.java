@@ -11,21 +11,27 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries out what the cores have decided, once for each turn of the loop: one write and one fsync
- * for all shards, one envelope for each peer, and then a slice of applying.
+ * Carries out what the cores have decided, once for each turn of the loop: one sync for all shards,
+ * one envelope for each peer, and then a slice of applying.
  */
-final class Turns {
+final class RaftDriver {
+  /** Queries wait for a slice of applying, spilling or checkpointing, so it ends after this. */
+  static final long SLICE_NANOS = Duration.ofNanos(500_000).toNanos();
+
   private record Written(Member member, long term, long index) {}
 
   private final NodeContext context;
   private final int applyBytes;
   private final long startNanos;
-  private final Set<Member> awake = new LinkedHashSet<>();
+  private final Runnable turn = this::run;
+  private final Outbox early = new Outbox();
+  private List<Member> awake = new ArrayList<>();
+  private List<Member> running = new ArrayList<>();
 
   /** Members with work left over. They wait until the loop has looked at its sockets. */
   private final Set<Member> unfinished = new LinkedHashSet<>();
 
-  Turns(NodeContext context, Tuning tuning) {
+  RaftDriver(NodeContext context, Tuning tuning) {
     this.context = context;
     this.applyBytes = tuning.applyBytes();
     this.startNanos = context.loop().nanoTime();
@@ -37,9 +43,13 @@ final class Turns {
   }
 
   void wake(Member member) {
-    if (awake.isEmpty()) {
-      context.loop().execute(this::run);
+    if (member.isAwake) {
+      return;
     }
+    if (awake.isEmpty()) {
+      context.loop().execute(turn);
+    }
+    member.isAwake = true;
     awake.add(member);
   }
 
@@ -49,43 +59,36 @@ final class Turns {
         .thenCompose(synced -> synced);
   }
 
+  /** Logs now, and not in the next turn, all that the cores have decided. */
+  void writeNow() {
+    writeAndSend(awake);
+  }
+
   private void run() {
-    List<Member> members = new ArrayList<>(awake);
-    awake.clear();
+    List<Member> members = awake;
+    awake = running;
+    running = members;
+    for (Member member : members) {
+      member.isAwake = false;
+    }
     writeAndSend(members);
-    int busy = 0;
-    for (Member member : members) {
-      busy += member.hasBacklog() ? 1 : 0;
-    }
-    for (Member member : members) {
-      boolean hadBacklog = member.hasBacklog();
-      member.apply(Math.max(1, applyBytes / Math.max(1, busy)));
-      if (member.hasBacklog()
-          || (member.raft.role() instanceof Leader leader
-              && (leader.canSendMore() || (hadBacklog && leader.isHandingOver())))) {
-        continueLater(member);
-      }
-    }
+    applySlice(members);
+    members.clear();
   }
 
   private void writeAndSend(List<Member> members) {
     Batch batch = new Batch();
-    Outbox early = new Outbox();
     Outbox late = new Outbox();
     List<Written> written = new ArrayList<>();
     for (Member member : members) {
       Raft raft = member.raft;
-      int changes = batch.changes().size();
-      raft.drain(batch, early::add, late::add);
-      if (batch.changes().size() > changes && !(raft.role() instanceof Follower)) {
+      if (raft.drain(batch, early, late) && !(raft.role() instanceof Follower)) {
         written.add(new Written(member, raft.term(), raft.log.lastIndex()));
       }
     }
     // A leader's entries travel while its own disk works.
     early.send(context.network());
-    if (!batch.isEmpty()) {
-      context.store().write(batch);
-    }
+    context.store().write(batch);
     if (!written.isEmpty() || !late.isEmpty()) {
       Futures.on(context.loop(), context.store().sync(), _ -> onSynced(written, late));
     }
@@ -96,6 +99,26 @@ final class Turns {
     for (Written each : written) {
       each.member.raft.onSynced(each.term, each.index, now());
       each.member.settle();
+    }
+  }
+
+  /** Each member gets a share of the slice, so a long backlog does not hold up a short one. */
+  private void applySlice(List<Member> members) {
+    int busy = 0;
+    for (Member member : members) {
+      busy += member.hasBacklog() ? 1 : 0;
+    }
+    int shares = Math.max(1, busy);
+    int bytes = Math.max(1, applyBytes / shares);
+    for (Member member : members) {
+      boolean hadBacklog = member.hasBacklog();
+      member.apply(bytes, SLICE_NANOS / shares);
+      if (member.hasBacklog()
+          || member.raft.log.shouldSpill()
+          || (member.raft.role() instanceof Leader leader
+              && (leader.canSendMore() || (hadBacklog && leader.isHandingOver())))) {
+        continueLater(member);
+      }
     }
   }
 

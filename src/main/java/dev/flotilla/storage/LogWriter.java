@@ -1,0 +1,134 @@
+package dev.flotilla.storage;
+
+import dev.flotilla.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Gathers records into a frame, and has one frame at a time written by the sync thread. All who ask
+ * for a sync while one is under way share the next. Its state belongs to the loop.
+ *
+ * <p>A frame's sync point goes to the {@link Mark} after the frame is durable, and before anyone is
+ * told so. So wherever the process dies, a log that has reached the mark holds everything that was
+ * ever reported durable.
+ */
+final class LogWriter {
+  private final Loop loop;
+  private final Executor syncThread;
+  private final Segments segments;
+  private final Mark mark;
+  private final LogSizes sizes;
+  private final long logId;
+
+  private Frame open = new Frame();
+
+  /** The frame that is being written, or else an empty one. */
+  private Frame other = new Frame();
+
+  private long position;
+  private long lastFrame;
+  private SyncPoint point;
+  private List<CompletableFuture<Void>> waiting = new ArrayList<>();
+  private boolean busy;
+  private boolean held;
+
+  /** Writes an empty frame at {@code position}, on this thread. The mark is left to the caller. */
+  LogWriter(
+      LoggedStore.Parts parts, Segments segments, long logId, long position, SyncPoint first) {
+    this.loop = parts.loop();
+    this.syncThread = parts.syncThread();
+    this.mark = parts.mark();
+    this.sizes = parts.sizes();
+    this.segments = segments;
+    this.logId = logId;
+    this.point = first;
+    this.lastFrame = position;
+    this.position = position + sizes.blockBytes();
+    segments.write(position, open.seal(logId, position, first));
+  }
+
+  /** The frame that takes new records. */
+  Frame frame() {
+    return open;
+  }
+
+  /** Where that frame will start. */
+  long position() {
+    return position;
+  }
+
+  /** Where the one before it starts. */
+  long lastFrame() {
+    return lastFrame;
+  }
+
+  /** The position after every record so far. */
+  long end() {
+    return open.isEmpty() ? position : position + open.length();
+  }
+
+  CompletableFuture<Void> sync() {
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    waiting.add(synced);
+    beginSoon();
+    return synced;
+  }
+
+  /** While it is held no sync begins, so all who write wait. */
+  void setHeld(boolean held) {
+    this.held = held;
+    beginSoon();
+  }
+
+  /** Writes the open frame on this thread. The loop and the sync thread must have ended. */
+  void syncNow() {
+    if (!open.isEmpty()) {
+      seal().run();
+    }
+  }
+
+  private void beginSoon() {
+    if (!busy && !held && !waiting.isEmpty()) {
+      busy = true;
+      loop.execute(this::begin); // Behind the tasks that are ready, whose writes then join in.
+    }
+  }
+
+  private void begin() {
+    List<CompletableFuture<Void>> group = waiting;
+    waiting = new ArrayList<>();
+    if (open.isEmpty()) {
+      finish(group);
+      return;
+    }
+    Runnable write = seal();
+    syncThread.execute(() -> {
+      write.run();
+      loop.execute(() -> finish(group));
+    });
+  }
+
+  private Runnable seal() {
+    Frame frame = open;
+    long start = position;
+    SyncPoint next = point.next();
+    point = next;
+    lastFrame = start;
+    position += sizes.wholeBlocks(frame.length());
+    open = other;
+    other = frame;
+    return () -> {
+      segments.write(start, frame.seal(logId, start, next));
+      mark.write(next);
+      frame.clear();
+    };
+  }
+
+  private void finish(List<CompletableFuture<Void>> group) {
+    group.forEach(synced -> synced.complete(null));
+    busy = false;
+    beginSoon();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.flotilla.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables, as seen through the changes that they do not hold yet. The loop writes, and any
+ * thread reads.
+ */
+final class Overlay implements View {
+  private final Tables tables;
+
+  /** Newest first. The first takes writes, and the others are on their way to the tables. */
+  private volatile ImmutableList<Layer> layers = ImmutableList.of(new Layer());
+
+  /** The last change of the last whole batch. */
+  private volatile long visible;
+
+  Overlay(Tables tables) {
+    this.tables = tables;
+  }
+
+  void write(Batch batch) {
+    Layer layer = layers.getFirst();
+    long sequence = visible;
+    List<Batch.Change> changes = batch.changes();
+    for (int i = 0; i < changes.size(); i++) {
+      layer.add(++sequence, changes.get(i));
+    }
+    visible = sequence;
+  }
+
+  /** The memory of the changes since the last {@link #freeze}. */
+  long openBytes() {
+    return layers.getFirst().bytes();
+  }
+
+  /** Starts a new layer, and returns the one before it. */
+  Layer freeze() {
+    Layer frozen = layers.getFirst();
+    layers = ImmutableList.<Layer>builder().add(new Layer()).addAll(layers).build();
+    return frozen;
+  }
+
+  /** The tables now hold the oldest layer. */
+  void drop(Layer oldest) {
+    checkState(layers.getLast() == oldest, "checkpoints have ended out of order");
+    layers = ImmutableList.copyOf(layers.subList(0, layers.size() - 1));
+  }
+
+  @Override
+  public byte @Nullable [] get(Space space, byte[] key) {
+    long sequence = visible;
+    return get(layers, sequence, tables, space, key);
+  }
+
+  // A scan or a snapshot of the tables must hold nothing newer than the layers that go with it. It
+  // does not, if no layer was frozen while it was being opened.
+
+  @Override
+  public Scan scan(Space space, byte[] from, byte[] until) {
+    while (true) {
+      List<Layer> seen = layers;
+      long sequence = visible;
+      Scan base = tables.scan(space, from, until);
+      if (layers.getFirst() == seen.getFirst()) {
+        return MergedScan.of(seen, sequence, base, space, from, until);
+      }
+      base.close();
+    }
+  }
+
+  Store.Snapshot snapshot() {
+    while (true) {
+      List<Layer> seen = layers;
+      long sequence = visible;
+      Store.Snapshot base = tables.snapshot();
+      if (layers.getFirst() == seen.getFirst()) {
+        return new Snapshot(seen, sequence, base);
+      }
+      base.close();
+    }
+  }
+
+  private static byte @Nullable [] get(
+      List<Layer> layers, long sequence, View base, Space space, byte[] key) {
+    for (int i = 0; i < layers.size(); i++) {
+      Layer layer = layers.get(i);
+      Layer.Version version = layer.resolve(space, key, layer.keys(space).get(key), sequence);
+      if (version != null) {
+        return version.value == null ? null : version.value.clone();
+      }
+    }
+    return base.get(space, key);
+  }
+
+  private static final class Snapshot implements Store.Snapshot {
+    private final long sequence;
+    private final Store.Snapshot base;
+    private List<Layer> layers;
+
+    Snapshot(List<Layer> layers, long sequence, Store.Snapshot base) {
+      this.layers = layers;
+      this.sequence = sequence;
+      this.base = base;
+    }
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+      return Overlay.get(layers, sequence, base, space, key);
+    }
+
+    @Override
+    public Scan scan(Space space, byte[] from, byte[] until) {
+      return MergedScan.of(layers, sequence, base.scan(space, from, until), space, from, until);
+    }
+
+    /** Later reads all reach {@code base}, which refuses them. */
+    @Override
+    public void close() {
+      layers = List.of();
+      base.close();
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.flotilla.storage;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tables in RocksDB, with its own log switched off and all spaces flushed together. */
+final class RocksTables implements Tables {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksTables.class);
+
+  /** RocksDB looks this often whether a full disk has room again, and then resumes by itself. */
+  private static final Duration RESUME_POLL = Duration.ofSeconds(5);
+
+  private static final int MAX_POLLS = 24;
+
+  private interface Step {
+    void run() throws RocksDBException;
+  }
+
+  private final Rocks rocks;
+  private final Compactor compactor;
+  private final DiskReserve reserve;
+  private final Faults faults;
+
+  RocksTables(Rocks rocks, Compactor compactor, DiskReserve reserve, Faults faults) {
+    this.rocks = rocks;
+    this.compactor = compactor;
+    this.reserve = reserve;
+    this.faults = faults;
+  }
+
+  @Override
+  public void write(Batch batch) {
+    try (WriteBatch changes = new WriteBatch();
+        WriteOptions options = new WriteOptions()) {
+      for (Batch.Change change : batch.changes()) {
+        switch (change) {
+          case Batch.Put(Space space, byte[] key, byte[] value) ->
+              changes.put(rocks.family(space), key, value);
+          case Batch.Delete(Space space, byte[] key) -> changes.delete(rocks.family(space), key);
+          case Batch.DeleteRange(Space space, byte[] from, byte[] until) ->
+              changes.deleteRange(rocks.family(space), from, until);
+        }
+      }
+      Runnable countGarbage = compactor.measure(batch);
+      options.setDisableWAL(true);
+      waitingForRoom(() -> rocks.db().write(options, changes));
+      countGarbage.run();
+    } catch (IOException | RocksDBException e) {
+      throw faults.fail("write to", e);
+    }
+  }
+
+  @Override
+  public void flush() {
+    try (FlushOptions options = new FlushOptions()) {
+      waitingForRoom(() -> rocks.db().flush(options, rocks.families()));
+    } catch (IOException | RocksDBException e) {
+      throw faults.fail("write to", e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(Space space, byte[] key) {
+    try {
+      return rocks.db().get(rocks.family(space), key);
+    } catch (RocksDBException e) {
+      throw failedRead(e);
+    }
+  }
+
+  @Override
+  public Scan scan(Space space, byte[] from, byte[] until) {
+    return new RocksScan(rocks, null, space, from, until, this::failedRead);
+  }
+
+  @Override
+  public Store.Snapshot snapshot() {
+    return new RocksSnapshot();
+  }
+
+  /** The log holds everything meanwhile, and reads go on. */
+  private void waitingForRoom(Step step) throws IOException, RocksDBException {
+    for (int polls = 0; ; polls++) {
+      try {
+        step.run();
+        return;
+      } catch (RocksDBException e) {
+        if (!Faults.isOutOfSpace(e) || polls == MAX_POLLS) {
+          throw e;
+        }
+        LOG.warn("The store waits for room on its disk: {}", e.getMessage());
+        reserve.release();
+        Uninterruptibles.sleepUninterruptibly(RESUME_POLL);
+      }
+    }
+  }
+
+  private StoreFailure failedRead(RocksDBException cause) {
+    return faults.fail("read", cause);
+  }
+
+  private final class RocksSnapshot implements Store.Snapshot {
+    private final org.rocksdb.Snapshot snapshot = rocks.db().getSnapshot();
+    private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+      try {
+        return rocks.db().get(rocks.family(space), openOptions(), key);
+      } catch (RocksDBException e) {
+        throw failedRead(e);
+      }
+    }
+
+    @Override
+    public Scan scan(Space space, byte[] from, byte[] until) {
+      openOptions();
+      return new RocksScan(rocks, snapshot, space, from, until, RocksTables.this::failedRead);
+    }
+
+    /** Native code would crash the process without a word. */
+    private ReadOptions openOptions() {
+      if (!options.isOwningHandle()) {
+        throw new IllegalStateException("the snapshot has been closed");
+      }
+      return options;
+    }
+
+    @Override
+    public void close() {
+      if (options.isOwningHandle()) {
+        options.close();
+        rocks.db().releaseSnapshot(snapshot);
+      }
+    }
+  }
+}

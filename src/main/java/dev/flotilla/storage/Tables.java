@@ -1,0 +1,13 @@
+package dev.flotilla.storage;
+
+/**
+ * The sorted files under a store. They have no log of their own: a crash keeps a prefix of the
+ * batches, each whole, that includes every flushed one. Writes block, so they are not for the loop.
+ */
+public interface Tables extends View {
+  void write(Batch batch);
+
+  void flush();
+
+  Store.Snapshot snapshot();
+}
