@@ -37,7 +37,7 @@ describe("an operator's limits", () => {
     const database = await cluster.newDatabase("CREATE TABLE t AS SELECT zeroblob(2400000)");
     // The checks run until the time is up, and nearly all of it is spent among their pages.
     const check = { type: "execute", stmt: { sql: "PRAGMA quick_check" } };
-    const { results } = ok(await database.stream().post(Array<object>(60_000).fill(check)));
+    const { results } = ok(await database.stream().post(Array<object>(20_000).fill(check)));
     const verdicts = results.map((it) =>
       it.type === "ok" ? (it.response.result as StmtResult).rows[0]?.[0]?.value : it.error.code,
     );

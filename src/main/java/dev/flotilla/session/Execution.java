@@ -153,11 +153,13 @@ final class Execution {
   }
 
   /**
-   * Has the witness watch a statement that may fail and yet leave rows in an open transaction.
-   * False if that has to wait for the write lock, as the statement would.
+   * Has the witness watch a statement that may fail and yet leave its triggers' rows in an open
+   * transaction. False if that has to wait for the write lock, as the statement would.
    */
   private boolean watch(Prepared current) {
-    if (!current.writes() || !current.traits().writesRows() || connection.isAutocommit()) {
+    if (!current.writes()
+        || !current.traits().writesThroughTriggers()
+        || connection.isAutocommit()) {
       return true;
     }
     if (!tally.isWitnessed() && !connection.witness().join(lastChanges)) {
@@ -171,7 +173,12 @@ final class Execution {
 
   /** Whether a statement that failed has kept what it did until then, as under {@code OR FAIL}. */
   boolean keptChanges() {
-    return file.isSealed() || (watched && !connection.witness().sawUndo());
+    if (watched) {
+      return !connection.witness().sawUndo();
+    }
+    // With no trigger to write first, whatever was kept includes rows of the statement's own.
+    return file.isSealed()
+        || (connection.totalChanges() > changesBefore && connection.changes() > 0);
   }
 
   private static void writeRow(Prepared current, Answer answer) {

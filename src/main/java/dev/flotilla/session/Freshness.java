@@ -83,8 +83,8 @@ final class Freshness {
   void afterStatement(Prepared statement) {
     boolean defines = statement.kind() == Kind.DEFINE || statement.kind() == Kind.DROP;
     wrote |= statement.writes() && statement.kind() != Kind.BEGIN;
-    // SQLite lays new statistics over the old, some of which then show through.
-    doubtful |= statement.traits().analyzes();
+    // SQLite lays new statistics over the old, and loses them when a table is altered.
+    doubtful |= statement.traits().analyzes() || (defines && !bucket.schema.isPlain());
     if (defines) {
       defined = true;
       statements.clear();

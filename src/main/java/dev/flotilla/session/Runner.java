@@ -144,6 +144,10 @@ final class Runner {
       int hash = request.textHash();
       prepared = lost == null ? statements.get(request, hash) : null;
       if (prepared == null) {
+        // Once the time is up, only a ROLLBACK is worth compiling.
+        if (!inTransaction()) {
+          sandbox.checkProgress();
+        }
         used = true;
         prepared = lost == null ? compiler.single(request, hash) : compiler.inspect(request);
       }

@@ -47,6 +47,7 @@ final class Traits {
   private boolean writesMain;
   private boolean writesTemporary;
   private boolean analyzes;
+  private boolean hasTriggeredWrites;
   private boolean mayInsert;
   private boolean mayUpdate;
   private boolean namesNewTable;
@@ -101,6 +102,7 @@ final class Traits {
               default -> Kind.ROLLBACK_TO;
             });
       }
+      case TRIGGERED_WRITE -> hasTriggeredWrites = true;
       case ATTACH, FUNCTION, OTHER -> {}
     }
   }
@@ -157,9 +159,9 @@ final class Traits {
     return readsTable;
   }
 
-  /** Whether it can change rows of the database, and not only its schema or temporary tables. */
-  boolean writesRows() {
-    return writesMain;
+  /** Whether it has triggers that write, and can change more than temporary tables. */
+  boolean writesThroughTriggers() {
+    return writesMain && hasTriggeredWrites;
   }
 
   /** Whether it, or a trigger that it can fire, may add rows. */

@@ -24,6 +24,8 @@ public enum Action {
   /** Attaching or detaching. */
   ATTACH(24, 25),
   FUNCTION(31),
+  /** Comes before each INSERT, UPDATE or DELETE that is a trigger's. SQLite has no such code. */
+  TRIGGERED_WRITE,
   OTHER;
 
   private static final Action[] BY_CODE = new Action[64];

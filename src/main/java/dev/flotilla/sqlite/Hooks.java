@@ -19,11 +19,17 @@ final class Hooks {
 
   private Hooks() {}
 
-  static int authorize(long context, int code, long subject, long detail, long schema) {
+  static int authorize(
+      long context, int code, long subject, long detail, long schema, long trigger) {
     Connection connection = CallingThread.caller();
     Supervisor supervisor = connection.supervisor();
     Action action = Action.of(code);
     try {
+      boolean writes =
+          action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;
+      if (writes && trigger != Memory.NULL) {
+        supervisor.authorize(Action.TRIGGERED_WRITE, "", "", "");
+      }
       // A statement reads many columns, and only their table matters.
       boolean wanted =
           action == Action.READ
