@@ -219,6 +219,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/organization" }
         - { $ref: "#/components/parameters/prefix" }
+        - { name: id, in: query, schema: { type: string } }
         - { $ref: "#/components/parameters/limit" }
         - { $ref: "#/components/parameters/cursor" }
       responses:
@@ -650,10 +651,16 @@ paths:
   /v1/organizations/{org}/usage:
     get:
       operationId: getUsage
-      summary: Its usage
+      summary: Its usage, in all or in a period of whole hours
       tags: [Organization]
       security: [{ api: [] }]
-      parameters: [{ $ref: "#/components/parameters/org" }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - name: from
+          in: query
+          schema: { type: string, format: date-time }
+          example: "2027-01-01T00:00:00Z"
+        - { name: to, in: query, schema: { type: string, format: date-time } }
       responses:
         "200":
           description: Done.
@@ -666,7 +673,10 @@ paths:
                   organization:
                     type: object
                     required: [usage]
-                    properties: { usage: { $ref: "#/components/schemas/Usage" } }
+                    properties:
+                      usage: { $ref: "#/components/schemas/Usage" }
+                      from: { type: string, format: date-time }
+                      to: { type: string, format: date-time }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Failure" }
@@ -836,6 +846,9 @@ paths:
                 size_limit:
                   type: [string, integer]
                   description: Bytes, or a size such as 256mb.
+                expiration:
+                  type: string
+                  description: never, or a duration such as 7d, after which it is deleted.
                 seed:
                   type: object
                   required: [type]
@@ -873,6 +886,10 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/org" }
         - { name: group, in: query, schema: { type: string } }
+        - name: parent
+          in: query
+          description: Only the branches of the database with this DbId, which may be deleted.
+          schema: { type: string }
         - name: limit
           in: query
           schema: { type: integer, minimum: 1, maximum: 1000 }
@@ -881,23 +898,7 @@ paths:
       responses:
         "200":
           description: Done.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [databases]
-                properties:
-                  databases:
-                    type: array
-                    items: { $ref: "#/components/schemas/Database" }
-                  next_cursor:
-                    type: [string, "null"]
-                    description: Null at the end. A page may be short, or empty, before that.
-                  pagination:
-                    type: object
-                    required: [next]
-                    properties:
-                      next: { type: [string, "null"], description: The same as next_cursor. }
+          content: { application/json: { schema: { $ref: "#/components/schemas/DatabaseList" } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -948,6 +949,28 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/organizations/{org}/databases/{name}/branches:
+    get:
+      operationId: listOwnBranches
+      summary: List its branches, as databases are listed
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { name: group, in: query, schema: { type: string } }
+        - { $ref: "#/components/parameters/limit" }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/DatabaseList" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/organizations/{org}/databases/{name}/configuration:
     get:
       operationId: getConfiguration
@@ -985,6 +1008,7 @@ paths:
                 block_reads: { type: boolean }
                 block_writes: { type: boolean }
                 delete_protection: { type: boolean }
+                expiration: { type: string, description: "From now, or never." }
             example: { size_limit: 256mb }
       responses:
         "200":
@@ -1553,7 +1577,11 @@ components:
         rows_written: { type: integer }
         rows_read: { type: integer }
         storage_bytes: { type: integer }
-        history_bytes: { type: integer, description: "Kept for branches from the past. No part of storage_bytes." }
+        history_bytes:
+          {
+            type: integer,
+            description: "Kept for branches from the past. No part of storage_bytes.",
+          }
         databases: { type: integer }
     Group:
       type: object
@@ -1571,10 +1599,12 @@ components:
         block_reads: { type: boolean }
         block_writes: { type: boolean }
         delete_protection: { type: boolean }
+        expires_at: { type: string, format: date-time, description: Only if it expires. }
     Parent:
       type: object
-      required: [name, branched_at]
+      required: [id, name, branched_at]
       properties:
+        id: { type: [string, "null"], description: Null for a branch that release 0.1.0 made. }
         name: { type: string }
         branched_at: { type: string, format: date-time }
     Database:
@@ -1603,10 +1633,26 @@ components:
         block_reads: { type: boolean }
         block_writes: { type: boolean }
         delete_protection: { type: boolean }
+        expires_at: { type: string, format: date-time, description: Only if it expires. }
         history_from:
           type: string
           format: date-time
           description: The earliest time to branch from. Only a look-up of one database gives it.
+    DatabaseList:
+      type: object
+      required: [databases]
+      properties:
+        databases:
+          type: array
+          items: { $ref: "#/components/schemas/Database" }
+        next_cursor:
+          type: [string, "null"]
+          description: Null at the end. A page may be short, or empty, before that.
+        pagination:
+          type: object
+          required: [next]
+          properties:
+            next: { type: [string, "null"], description: The same as next_cursor. }
     DatabasePage:
       type: object
       required: [databases, next_cursor]
@@ -1751,6 +1797,7 @@ components:
         - roles
         - state
         - reachable
+        - url
         - feed_sequence
         - feed_lag
         - load
@@ -1763,6 +1810,7 @@ components:
           items: { type: string, enum: [edge, routing, host, control] }
         state: { type: string, enum: [active, draining, drained] }
         reachable: { type: boolean }
+        url: { type: [string, "null"], description: Where clients reach an edge that is up. }
         feed_sequence: { type: [integer, "null"] }
         feed_lag: { type: [integer, "null"] }
         load: { oneOf: [{ $ref: "#/components/schemas/Load" }, { type: "null" }] }

@@ -24,12 +24,14 @@ public record Terms(boolean readOnly, Optional<Duration> lifetime) {
           default ->
               throw Code.BAD_REQUEST.because("authorization must be full-access or read-only");
         };
-    return new Terms(
-        readOnly,
-        expiration.equals("never") ? Optional.empty() : Optional.of(lifetime(expiration)));
+    return new Terms(readOnly, lifetime(expiration));
   }
 
-  private static Duration lifetime(String expiration) {
+  /** Reads an {@code expiration}, which is empty if it says never. */
+  public static Optional<Duration> lifetime(String expiration) {
+    if (expiration.equals("never")) {
+      return Optional.empty();
+    }
     Matcher parts = LIFETIME.matcher(expiration);
     long seconds = 0;
     if (parts.matches()) {
@@ -42,6 +44,6 @@ public record Terms(boolean readOnly, Optional<Duration> lifetime) {
       throw Code.BAD_REQUEST.because(
           "expiration must be never, or a positive duration such as 2w1d30m (units w, d, h, m, s)");
     }
-    return Duration.ofSeconds(seconds);
+    return Optional.of(Duration.ofSeconds(seconds));
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.catalog;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
@@ -12,6 +13,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.feed.Horizon;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -100,12 +102,33 @@ public final class CatalogMap {
    * database alive or are in the tail. The scan runs in the background, since it may have to pass
    * any number of deleted names.
    */
-  public CompletableFuture<List<Entry>> databases(long account, String afterName, int limit) {
+  public CompletableFuture<List<Entry>> databases(
+      long account, String afterName, Predicate<Database> filter, int limit) {
     byte[] from = Keys.database(account, afterName + '\0');
     byte[] until = Key.after(Keys.database(account, ""));
     SortedMap<byte[], Entry> unpublished = new TreeMap<>(tail.subjects().subMap(from, until));
     long tailStart = tail.firstSequence();
-    Predicate<Entry> wanted = it -> Changes.isLiveDatabase(it) || it.getSequence() >= tailStart;
+    Predicate<Entry> wanted =
+        it ->
+            (Changes.isLiveDatabase(it) || it.getSequence() >= tailStart)
+                && filter.test(Changes.database(it));
+    return scan(from, until, unpublished, wanted, limit);
+  }
+
+  /** The live databases past {@code last} that have had an expiry, without the tail. */
+  public CompletableFuture<List<Database>> expiring(Database last, int limit) {
+    byte[] from = Bytes.concat(Keys.expiring(last), new byte[1]);
+    SortedMap<byte[], Entry> none = new TreeMap<>(Arrays::compareUnsigned);
+    return scan(from, Key.after(Keys.EXPIRING), none, Changes::isLiveDatabase, limit)
+        .thenApply(entries -> entries.stream().map(Changes::database).toList());
+  }
+
+  private CompletableFuture<List<Entry>> scan(
+      byte[] from,
+      byte[] until,
+      SortedMap<byte[], Entry> unpublished,
+      Predicate<Entry> wanted,
+      int limit) {
     Store.Snapshot snapshot = context.store().snapshot();
     return context.offload(() -> {
       try (snapshot;

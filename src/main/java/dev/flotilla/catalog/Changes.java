@@ -3,6 +3,7 @@ package dev.flotilla.catalog;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
 import org.jspecify.annotations.Nullable;
 
 /** What the kinds of entry have in common. */
@@ -27,6 +28,19 @@ public final class Changes {
       case MOVE_ENDED -> entry.getMoveEnded().getDatabase();
       default -> throw new IllegalArgumentException("not a database's entry");
     };
+  }
+
+  /**
+   * A branch of format 1 has only its parent's name. If it is older than {@code parent}, it came
+   * from an earlier database of that name.
+   */
+  public static boolean isBranchOf(Database database, Database parent) {
+    Seed seed = database.getSeed();
+    return seed.getParentId().isEmpty()
+        ? database.hasSeed()
+            && seed.getParent().equals(parent.getName())
+            && database.getCreatedAtMillis() >= parent.getCreatedAtMillis()
+        : seed.getParentId().equals(parent.getRoute().getId());
   }
 
   /** The route that an entry brings to its shard, if any. */

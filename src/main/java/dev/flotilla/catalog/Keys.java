@@ -7,6 +7,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -35,6 +36,7 @@ final class Keys {
   static final byte[] SHARD_NUMBERS = tag('r');
   static final byte[] NODES = tag('f');
   static final byte[] VOTERS = tag('v');
+  static final byte[] EXPIRING = tag('x');
 
   private Keys() {}
 
@@ -76,6 +78,10 @@ final class Keys {
     return new Key().tag('m').text(groupId + name).bytes();
   }
 
+  static byte[] expiring(Database database) {
+    return new Key().tag('x').int64(database.getAccount()).text(database.getName()).bytes();
+  }
+
   static byte[] placement(int shard) {
     return new Key().tag('p').int32(shard).bytes();
   }
@@ -115,10 +121,15 @@ final class Keys {
   }
 
   private static List<byte[]> subjects(Database database) {
-    byte[] name = database(database.getAccount(), database.getName());
-    return database.getGroupId().isEmpty()
-        ? List.of(name)
-        : List.of(name, inGroup(database.getGroupId(), database.getName()));
+    List<byte[]> keys = new ArrayList<>();
+    keys.add(database(database.getAccount(), database.getName()));
+    if (!database.getGroupId().isEmpty()) {
+      keys.add(inGroup(database.getGroupId(), database.getName()));
+    }
+    if (database.hasExpiry()) {
+      keys.add(expiring(database));
+    }
+    return keys;
   }
 
   private static List<byte[]> subjects(Group group) {

@@ -81,19 +81,16 @@ public final class Search {
           if (Changes.isLiveDatabase(entry) && isWanted(Changes.database(entry), search)) {
             found.addDatabases(Changes.database(entry));
           }
-          more = scan.next();
+          more = (search.getId().isEmpty() || found.getDatabasesCount() == 0) && scan.next();
         }
       }
     }
     return withOwners(found);
   }
 
-  /** A branch that is older than the parent came from an earlier database of the same name. */
   private static boolean isWanted(Database database, DatabaseSearch search) {
-    Database parent = search.getParent();
-    return !search.hasParent()
-        || (database.getSeed().getParent().equals(parent.getName())
-            && database.getCreatedAtMillis() >= parent.getCreatedAtMillis());
+    return (!search.hasParent() || Changes.isBranchOf(database, search.getParent()))
+        && (search.getId().isEmpty() || search.getId().equals(database.getRoute().getId()));
   }
 
   private Found withOwners(Found.Builder found) {

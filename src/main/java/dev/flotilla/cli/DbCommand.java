@@ -20,12 +20,14 @@ import picocli.CommandLine.Parameters;
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla db create shop",
-      "  flotilla db create shop-preview --from shop",
+      "  flotilla db create shop-preview --from shop --expiration 7d",
       "  flotilla db create shop-earlier --from shop --at 2027-01-05T09:30:00Z",
       "  flotilla db restore shop --from shop-preview",
       "  flotilla db list --json"
     })
 final class DbCommand {
+  private static final String EXPIRATION = "Delete it after this long, such as 7d, or never.";
+
   @Command(name = "create", description = "Create a database, empty or as a branch of another.")
   void create(
       @Parameters(paramLabel = "NAME", description = "Lower-case letters, digits and dashes.")
@@ -39,10 +41,13 @@ final class DbCommand {
               paramLabel = "TIME",
               description = "Branch it as it was at this RFC 3339 time.")
           @Nullable String time,
+      @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
+          @Nullable String expiration,
       @Mixin Target target)
       throws IOException {
     checkArgument(time == null || source != null, "--at needs --from, the database to branch");
-    ObjectNode body = Api.object().put("name", name).put("group", group);
+    ObjectNode body =
+        Api.object().put("name", name).put("group", group).put("expiration", expiration);
     if (source != null) {
       body.putObject("seed").put("type", "database").put("name", source).put("timestamp", time);
     }
@@ -61,6 +66,19 @@ final class DbCommand {
     target.print(answer, answer.path("databases").isEmpty() ? "There are no databases." : table);
   }
 
+  @Command(name = "branches", description = "List a database's branches.")
+  void branches(
+      @Parameters(paramLabel = "NAME", description = "The database.") String name,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode answer = target.account().at("databases", name, "branches").get();
+    Table table = new Table().row("NAME", "CREATED", "EXPIRES");
+    for (JsonNode branch : answer.path("databases")) {
+      table.row(text(branch, "Name"), text(branch, "created_at"), expiry(branch));
+    }
+    target.print(answer, answer.path("databases").isEmpty() ? name + " has no branches." : table);
+  }
+
   @Command(name = "show", description = "Show a database, and to an operator where it lives.")
   void show(
       @Parameters(paramLabel = "NAME", description = "The database.") String name,
@@ -75,6 +93,7 @@ final class DbCommand {
             .row("ID", text(database, "DbId"))
             .row("Group", text(database, "group"))
             .row("Created", text(database, "created_at"))
+            .row("Expires", expiry(database))
             .row("History from", text(database, "history_from"));
     if (database.hasNonNull("parent")) {
       table.row("Branch of", text(database.path("parent"), "name"));
@@ -103,6 +122,8 @@ final class DbCommand {
           @Nullable Boolean blockWrites,
       @Option(names = "--delete-protection", negatable = true, description = "Refuse to delete it.")
           @Nullable Boolean deleteProtection,
+      @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
+          @Nullable String expiration,
       @Mixin Target target)
       throws IOException {
     ObjectNode changes =
@@ -110,6 +131,7 @@ final class DbCommand {
             .put("block_reads", blockReads)
             .put("block_writes", blockWrites)
             .put("delete_protection", deleteProtection)
+            .put("expiration", expiration)
             .removeNulls();
     if (sizeLimit != null) {
       Long bytes = Sizes.parseLimit(sizeLimit);
@@ -124,7 +146,8 @@ final class DbCommand {
             .row("Size limit", limit == 0 ? "none" : Sizes.format(limit))
             .row("Block reads", text(answer, "block_reads"))
             .row("Block writes", text(answer, "block_writes"))
-            .row("Delete protection", text(answer, "delete_protection")));
+            .row("Delete protection", text(answer, "delete_protection"))
+            .row("Expires", expiry(answer)));
   }
 
   @Command(
@@ -154,6 +177,10 @@ final class DbCommand {
     Api database = target.account().at("databases", name);
     prompt.confirm("This deletes " + name + " and all its data, for good.", name);
     target.print(database.idempotent(HttpMethod.DELETE, null), "Deleted database " + name + ".");
+  }
+
+  private static String expiry(JsonNode database) {
+    return database.path("expires_at").asText("never");
   }
 
   private static String text(JsonNode json, String field) {

@@ -21,6 +21,7 @@ import java.util.TreeMap;
  */
 final class Checkpoints {
   private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration CLOCK_PERIOD = Duration.ofMinutes(1);
 
   /** The shards in one {@link LastEntries}, which then takes at most 15 KiB. */
   private static final int BLOCK_SHARDS = 1_000;
@@ -32,6 +33,8 @@ final class Checkpoints {
   private final CatalogLog log;
   private final Sequencer sequencer;
   private final Courier courier;
+  private long appendedAtMillis;
+  private boolean isClockDue;
 
   Checkpoints(Term term, Sequencer sequencer) {
     this.term = term;
@@ -44,6 +47,11 @@ final class Checkpoints {
     term.every(PERIOD, this::appendIfFurther);
   }
 
+  /** Has a checkpoint note the clock each minute. A new term loses the time after the last. */
+  void keepClock() {
+    isClockDue |= sequencer.clockMillis() - appendedAtMillis >= CLOCK_PERIOD.toMillis();
+  }
+
   private void appendIfFurther() {
     Entry previous = log.map().checkpoint();
     Checkpoint before =
@@ -51,10 +59,13 @@ final class Checkpoints {
     long delivered = courier.delivered(_ -> true);
     long assured = Math.max(delivered, before.getTrimmable());
     long trimmable = passStuckShards(assured);
-    if (trimmable == assured
+    if (!isClockDue
+        && trimmable == assured
         && before.getDelivered() >= Math.min(delivered, sequencer.lastChange())) {
       return;
     }
+    isClockDue = false;
+    appendedAtMillis = sequencer.clockMillis();
     appendLastEntries();
     sequencer.append(
         Sequencer.replacing(previous)

@@ -16,11 +16,13 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Expiry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +119,9 @@ final class Databases {
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());
     }
+    if (create.getLifetimeSeconds() != 0) {
+      database.setExpiry(expiryAfter(create.getLifetimeSeconds()));
+    }
     if (create.hasConfiguration()) {
       database.setConfiguration(create.getConfiguration());
     }
@@ -170,6 +175,8 @@ final class Databases {
       request.refuse(latest, noSuchDatabase(name));
     } else if (mayBeUnborn(latest)) {
       request.decideAfter(sequencer.settling(latest), () -> delete(request, delete));
+    } else if (delete.getOnlyIfExpired() && !hasExpired(Changes.database(latest))) {
+      request.refuse(latest, Code.CONFLICT.because(name + " has not expired"));
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
       request.refuse(latest, Code.FORBIDDEN.because(name + " has delete protection on"));
     } else if (Moves.isOpen(latest)) {
@@ -215,7 +222,26 @@ final class Databases {
     }
   }
 
-  private static Database changed(Database before, ChangeDatabase change) {
+  private Expiry expiryAfter(long seconds) {
+    long millis = Duration.ofSeconds(seconds).toMillis();
+    return seconds == 0
+        ? Expiry.getDefaultInstance()
+        : Expiry.newBuilder()
+            .setAtMillis(term.context.loop().wallMillis() + millis)
+            .setClockMillis(sequencer.clockMillis() + millis)
+            .build();
+  }
+
+  /** Delete protection holds an expiry off too. */
+  boolean hasExpired(Database database) {
+    Expiry expiry = database.getExpiry();
+    return expiry.getAtMillis() != 0
+        && expiry.getAtMillis() <= term.context.loop().wallMillis()
+        && expiry.getClockMillis() <= sequencer.clockMillis()
+        && !database.getConfiguration().getDeleteProtection();
+  }
+
+  private Database changed(Database before, ChangeDatabase change) {
     Configuration.Builder configuration = before.getConfiguration().toBuilder();
     if (change.hasSizeLimitBytes()) {
       configuration.setSizeLimitBytes(change.getSizeLimitBytes());
@@ -229,7 +255,11 @@ final class Databases {
     if (change.hasDeleteProtection()) {
       configuration.setDeleteProtection(change.getDeleteProtection());
     }
-    return before.toBuilder()
+    Database.Builder after = before.toBuilder();
+    if (change.hasLifetimeSeconds() && (before.hasExpiry() || change.getLifetimeSeconds() != 0)) {
+      after.setExpiry(expiryAfter(change.getLifetimeSeconds()));
+    }
+    return after
         .setConfiguration(configuration)
         .setTokenGeneration(before.getTokenGeneration() + (change.getRotateTokens() ? 1 : 0))
         .build();

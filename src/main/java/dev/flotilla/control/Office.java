@@ -41,6 +41,7 @@ final class Office {
     sequencer.courier().start(databases::deleteUnborn);
     steward.start();
     scrubber.start();
+    new Expiries(term, sequencer.checkpoints(), admission, databases).start();
     new StoreTrimmer(term, sequencer.writer(), storeHorizon).start();
   }
 

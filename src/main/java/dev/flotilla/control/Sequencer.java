@@ -25,6 +25,7 @@ final class Sequencer {
   private final Publisher publisher;
   private final Writer writer;
   private final Courier courier;
+  private final Checkpoints checkpoints;
   private final Watermark published;
 
   /** The last entry of each shard that has had one in this term. */
@@ -41,6 +42,7 @@ final class Sequencer {
     this.publisher = new Publisher(term, this::onPublished);
     this.writer = new Writer(term, publisher::onStored);
     this.courier = new Courier(term);
+    this.checkpoints = new Checkpoints(term, this);
     this.published = new Watermark(log.published().getSequence());
     this.clockOriginMillis =
         log.last().equals(log.published())
@@ -56,7 +58,7 @@ final class Sequencer {
     term.after(
         settling(append(Entry.newBuilder().setOpening(opening))),
         _ -> {
-          new Checkpoints(term, this).start();
+          checkpoints.start();
           onOpen.run();
         });
   }
@@ -76,13 +78,12 @@ final class Sequencer {
   Entry append(Entry.Builder change) {
     long sequence = log.last().getSequence() + 1;
     int shard = change.getShard();
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(term.nanoTime() - clockOriginNanos);
     Entry entry =
         change
             .setSequence(sequence)
             .setEpoch(term.epoch)
             .setPreviousInShard(lastInShard.getOrDefault(shard, log.tallies().of(shard).getLast()))
-            .setClockMillis(clockOriginMillis + elapsedMillis)
+            .setClockMillis(clockMillis())
             .build();
     if (entry.getSerializedSize() > CatalogStore.MAX_BYTES) {
       throw Code.TOO_LARGE.because("the change does not fit in one write to the central store");
@@ -108,6 +109,15 @@ final class Sequencer {
   /** The last entry of this term that is not about the log itself. */
   long lastChange() {
     return lastChange;
+  }
+
+  /** The catalog's clock, which never jumps. It counts from the last entry of the term before. */
+  long clockMillis() {
+    return clockOriginMillis + TimeUnit.NANOSECONDS.toMillis(term.nanoTime() - clockOriginNanos);
+  }
+
+  Checkpoints checkpoints() {
+    return checkpoints;
   }
 
   long nextSequence() {

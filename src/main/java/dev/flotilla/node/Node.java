@@ -149,6 +149,10 @@ public final class Node {
     Monitor monitor = new Monitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
     loop.execute(() -> roles.describeWith(monitor::describe));
+    if (self.has(Role.EDGE)) {
+      String url = fleet.edgeUrl(self).toString();
+      loop.execute(() -> roles.describeWith(status -> status.setUrl(url)));
+    }
     InetSocketAddress metricsAddress = self.listenAddress(self.metricsPort());
     try {
       MetricsServer.start(metrics, monitor, metricsAddress);

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Answers questions about accounts' databases, and shards. */
 final class Listings {
@@ -53,17 +54,45 @@ final class Listings {
           if (!complete) {
             throw Rounds.tooFewSites();
           }
-          return gather(
-              query.getAccount(), query.getAfterName(), limit + 1, new ArrayList<>(), limit);
+          return filterOf(query);
+        })
+        .thenCompose(filter ->
+            gather(
+                query.getAccount(),
+                query.getAfterName(),
+                filter,
+                limit + 1,
+                new ArrayList<>(),
+                limit));
+  }
+
+  /** A parent that has been deleted is known only by its id. */
+  private CompletableFuture<Predicate<Database>> filterOf(ListDatabases query) {
+    String id = query.getParentId();
+    if (id.isEmpty()) {
+      return completedFuture(_ -> true);
+    }
+    return map.databases(query.getAccount(), "", it -> it.getRoute().getId().equals(id), 1)
+        .thenApply(found -> {
+          Database parent =
+              found.isEmpty()
+                  ? Database.newBuilder().setRoute(Route.newBuilder().setId(id)).build()
+                  : Changes.database(found.getFirst());
+          return database -> Changes.isBranchOf(database, parent);
         });
   }
 
   /** Reads on, in ever larger batches, while names turn out to have no database. */
   private CompletableFuture<DatabasePage> gather(
-      long account, String afterName, int batch, List<Database> found, int limit) {
+      long account,
+      String afterName,
+      Predicate<Database> filter,
+      int batch,
+      List<Database> found,
+      int limit) {
     long published = log.published().getSequence();
     long delivered = map.delivered();
-    return map.databases(account, afterName, batch)
+    return map.databases(account, afterName, filter, batch)
         .thenCompose(entries -> {
           var answers =
               entries.stream()
@@ -77,7 +106,7 @@ final class Listings {
                   return completedFuture(page(found, limit));
                 }
                 String last = Changes.database(entries.getLast()).getName();
-                return gather(account, last, 2 * batch, found, limit);
+                return gather(account, last, filter, 2 * batch, found, limit);
               });
         });
   }

@@ -23,6 +23,8 @@ public final class Ledger {
         LedgerCalls.USAGE,
         (_, query) -> shards.apply(query.getLedgerShard()).usage(query.getAccount()));
     network.serve(
+        LedgerCalls.PERIOD, (_, query) -> shards.apply(query.getLedgerShard()).usage(query));
+    network.serve(
         LedgerCalls.FULLEST,
         (_, query) -> shards.apply(query.getLedgerShard()).fullest(query.getLimit()));
     network.serve(

@@ -6,6 +6,7 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
@@ -16,6 +17,9 @@ public final class LedgerCalls {
   /** An account that nothing has been reported for has all zeros. */
   public static final Method<UsageQuery, Usage> USAGE =
       new Method<>(600, "ledger.usage", Lane.REQUEST, UsageQuery.parser(), Usage.parser());
+
+  public static final Method<PeriodQuery, Usage> PERIOD =
+      new Method<>(681, "ledger.period", Lane.REQUEST, PeriodQuery.parser(), Usage.parser());
 
   public static final Method<FullestQuery, Fullest> FULLEST =
       new Method<>(680, "ledger.fullest", Lane.REQUEST, FullestQuery.parser(), Fullest.parser());

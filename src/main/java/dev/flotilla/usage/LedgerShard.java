@@ -13,6 +13,7 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
@@ -20,6 +21,7 @@ import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Balance;
+import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
@@ -51,15 +53,32 @@ public final class LedgerShard extends Shard {
   private static final int MAX_REPORTS_IN_FLIGHT = 1_024;
 
   private final OverLimitSet overLimit;
+  private final Hours hours;
   private int reportsInFlight;
 
   public LedgerShard(NodeContext context, Replica replica) {
     super(context, replica);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
+    this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
   }
 
   CompletableFuture<Usage> usage(long account) {
     return readLatest(() -> balance(account).getUsage());
+  }
+
+  /** A long period is thousands of records, so they are read in the background. */
+  CompletableFuture<Usage> usage(PeriodQuery period) {
+    return readLatest(() -> period.getAccount())
+        .thenCompose(account -> {
+          Balance balance = balance(account);
+          hours.checkReach(period, balance, context.loop().wallMillis());
+          Store.Snapshot snapshot = context.store().snapshot();
+          return context.offload(() -> {
+            try (snapshot) {
+              return hours.sum(snapshot, period, balance.getUsage());
+            }
+          });
+        });
   }
 
   CompletableFuture<Fullest> fullest(int limit) {
@@ -85,7 +104,8 @@ public final class LedgerShard extends Shard {
       return failedFuture(Code.OVERLOADED.because("the usage ledger is behind on its reports"));
     }
     reportsInFlight++;
-    return propose(Report.newBuilder().addAllTotals(news).build())
+    long nowMillis = context.loop().wallMillis();
+    return propose(Report.newBuilder().addAllTotals(news).setTimeMillis(nowMillis).build())
         .whenComplete((_, _) -> reportsInFlight--)
         .thenApply(_ -> Empty.getDefaultInstance());
   }
@@ -132,6 +152,11 @@ public final class LedgerShard extends Shard {
     Report report = Records.parse(Report.parser(), command);
     if (report.getAnew()) {
       overLimit.startAnew(index, batch);
+      hours.startAnew(batch);
+    }
+    long timeMillis = report.getTimeMillis();
+    if (timeMillis != 0) {
+      hours.open(timeMillis, batch);
     }
     // The store does not show this batch yet, so its own changes are tracked here.
     Map<Source, Total> totals = new LinkedHashMap<>();
@@ -143,10 +168,15 @@ public final class LedgerShard extends Shard {
         batch.put(Space.STATE, totalKey(total), total.toByteArray());
         Balance.Builder balance =
             balances.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());
-        balance.setUsage(replace(balance.getUsage(), counted.getUsage(), total.getUsage()));
+        balance.setUsage(Usages.replace(balance.getUsage(), counted.getUsage(), total.getUsage()));
       }
     }
-    balances.forEach((account, balance) -> settle(index, account, balance.build(), batch));
+    balances.forEach((account, balance) -> {
+      if (timeMillis != 0) {
+        hours.file(account, timeMillis, balance(account).getUsage(), balance, batch);
+      }
+      settle(index, account, balance.build(), batch);
+    });
   }
 
   @Override
@@ -163,16 +193,11 @@ public final class LedgerShard extends Shard {
     overLimit.set(index, account, over, batch);
   }
 
-  /** {@code sum}, with one of its terms changed from {@code old} to {@code now}. */
-  private static Usage replace(Usage sum, Usage old, Usage now) {
-    return Usage.newBuilder()
-        .setWrites(sum.getWrites() - old.getWrites() + now.getWrites())
-        .setRowsWritten(sum.getRowsWritten() - old.getRowsWritten() + now.getRowsWritten())
-        .setRowsRead(sum.getRowsRead() - old.getRowsRead() + now.getRowsRead())
-        .setStorageBytes(sum.getStorageBytes() - old.getStorageBytes() + now.getStorageBytes())
-        .setHistoryBytes(sum.getHistoryBytes() - old.getHistoryBytes() + now.getHistoryBytes())
-        .setDatabases(sum.getDatabases() - old.getDatabases() + now.getDatabases())
-        .build();
+  private boolean hasTotals() {
+    try (View.Scan scan =
+        context.store().scanPrefix(Space.STATE, key(replica.shard(), TOTAL).bytes())) {
+      return scan.next();
+    }
   }
 
   private Balance balance(long account) {

@@ -40,7 +40,6 @@ final class AccountApi {
     routes.forAccount(Endpoint.get("/v1/locations"), (_, _) -> locations());
     routes.forAccount(Endpoint.get("/v1/organizations"), (account, _) -> listOwn(account));
     routes.forAccount(Endpoint.get(ORGANIZATION), (account, _) -> get(account));
-    routes.forAccount(Endpoint.get(ORGANIZATION + "/usage"), (account, _) -> usage(account));
     routes.forAccount(Endpoint.get(GROUPS), (account, _) -> listGroups(account));
     routes.forAccount(
         Endpoint.post(GROUPS).with(Trait.TIMED),
@@ -72,13 +71,6 @@ final class AccountApi {
         .accounts()
         .get(account.slug())
         .thenApply(own -> Json.object("organization", Views.account(own)));
-  }
-
-  private CompletableFuture<?> usage(Claims.Api account) {
-    return management
-        .accounts()
-        .usage(account)
-        .thenApply(usage -> Json.object("organization", Json.object("usage", Views.usage(usage))));
   }
 
   private CompletableFuture<?> listGroups(Claims.Api account) {

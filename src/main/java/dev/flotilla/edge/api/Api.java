@@ -33,6 +33,7 @@ public final class Api {
     new MoveApi(edge.management()).addTo(routes);
     new NodeApi(edge.management()).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
+    new UsageApi(edge.management()).addTo(routes);
     new MintApi(edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);

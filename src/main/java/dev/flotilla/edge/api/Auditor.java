@@ -38,6 +38,7 @@ final class Auditor {
           "storage_limit_bytes",
           "history_seconds",
           "size_limit",
+          "expiration",
           "block_reads",
           "block_writes",
           "delete_protection");

@@ -23,12 +23,14 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class DatabaseApi {
       @Nullable String location,
       @Nullable Boolean token,
       Fields.@Nullable Size sizeLimit,
+      @Nullable String expiration,
       @Nullable Seed seed,
       Fields.@Nullable Unused schema,
       Fields.@Nullable Unused isSchema,
@@ -62,12 +65,15 @@ final class DatabaseApi {
       @Nullable Boolean blockReads,
       @Nullable Boolean blockWrites,
       @Nullable Boolean deleteProtection,
+      @Nullable String expiration,
       Fields.@Nullable Unused allowAttach,
       Fields.@Nullable Unused allowedIps,
       Fields.@Nullable Unused allowedAwsVpcIds) {}
 
   private static final String DATABASES = ORGANIZATION + "/databases";
   private static final String DATABASE = DATABASES + "/{name}";
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final Duration MAX_LIFETIME = Duration.ofDays(3_650);
 
   private final Databases databases;
   private final Restores restores;
@@ -84,14 +90,17 @@ final class DatabaseApi {
   void addTo(Routes routes) {
     routes.forAccount(
         Endpoint.post(DATABASES).with(Trait.TIMED, Trait.KEYED), Create.class, this::create);
-    routes.forAccount(Endpoint.get(DATABASES).taking("group", "limit", "cursor"), this::list);
+    routes.forAccount(
+        Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
+        (account, call) -> list(account, call, parentId(call)));
+    routes.forAccount(
+        Endpoint.get(DATABASE + "/branches").taking("group", "limit", "cursor"), this::branches);
     routes.forAccount(Endpoint.get(DATABASE), this::get);
     routes.forAccount(Endpoint.delete(DATABASE).with(Trait.TIMED, Trait.KEYED), this::delete);
     routes.forAccount(Endpoint.post(DATABASE + "/restore"), Restore.class, this::restore);
     routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);
     routes.forAccount(Endpoint.get(DATABASE + "/configuration"), this::configuration);
     routes.forAccount(Endpoint.patch(DATABASE + "/configuration"), Settings.class, this::configure);
-    routes.forAccount(Endpoint.get(DATABASE + "/usage"), this::usage);
   }
 
   private CompletableFuture<?> create(Claims.Api account, Call call, Create body) {
@@ -103,7 +112,8 @@ final class DatabaseApi {
             Configuration.newBuilder()
                 .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes())
                 .build(),
-            Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source));
+            Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
+            lifetime(requireNonNullElse(body.expiration(), "never")));
     return checkLocation(account, wanted.group(), nullToEmpty(body.location()))
         .thenCompose(_ -> databases.create(account, wanted))
         .thenApply(database -> {
@@ -152,10 +162,34 @@ final class DatabaseApi {
     };
   }
 
-  private CompletableFuture<Response> list(Claims.Api account, Call call) {
+  /** Zero for never. */
+  private static Duration lifetime(String expiration) {
+    Duration lifetime = Terms.lifetime(expiration).orElse(Duration.ZERO);
+    if (lifetime.compareTo(MAX_LIFETIME) > 0) {
+      throw Code.BAD_REQUEST.because("expiration must be at most " + MAX_LIFETIME.toDays() + "d");
+    }
+    return lifetime;
+  }
+
+  private static String parentId(Call call) {
+    Optional<String> id = call.parameter("parent");
+    if (id.isPresent() && !ID.matcher(id.get()).matches()) {
+      throw Code.BAD_REQUEST.because(
+          "parent must be a DbId; to go by a name, use /databases/{name}/branches");
+    }
+    return id.orElse("");
+  }
+
+  private CompletableFuture<?> branches(Claims.Api account, Call call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenCompose(parent -> list(account, call, parent.getDatabase().getRoute().getId()));
+  }
+
+  private CompletableFuture<Response> list(Claims.Api account, Call call, String parentId) {
     DatabaseList list =
         new DatabaseList(
-            (after, limit) -> databases.list(account, after, limit),
+            (after, limit) -> databases.list(account, parentId, after, limit),
             filter(call),
             database -> view(account, call.request(), database));
     Optional<String> limit = call.parameter("limit");
@@ -220,23 +254,10 @@ final class DatabaseApi {
     Optional.ofNullable(body.blockReads()).ifPresent(change::setBlockReads);
     Optional.ofNullable(body.blockWrites()).ifPresent(change::setBlockWrites);
     Optional.ofNullable(body.deleteProtection()).ifPresent(change::setDeleteProtection);
+    if (body.expiration() != null) {
+      change.setLifetimeSeconds(lifetime(body.expiration()).toSeconds());
+    }
     return databases.change(account, call.get("name"), change).thenApply(Views::configuration);
-  }
-
-  /** Turso's client reads {@code usage}, and its OpenAPI file says {@code total}. */
-  private CompletableFuture<?> usage(Claims.Api account, Call call) {
-    return databases
-        .describe(account, call.get("name"))
-        .thenApply(object -> {
-          ObjectNode usage = Views.usage(object.getUsage());
-          return Json.object(
-              "database",
-              Json.object()
-                  .put("uuid", object.getDatabase().getRoute().getId())
-                  .putPOJO("usage", usage)
-                  .putPOJO("total", usage)
-                  .putPOJO("instances", List.of()));
-        });
   }
 
   private ObjectNode view(Claims.Api account, Request request, Database database) {

@@ -34,7 +34,7 @@ final class SearchApi {
 
   void addTo(Routes routes) {
     routes.forOperator(paged("/organizations").taking("prefix", "order"), this::accounts);
-    routes.forOperator(paged("/databases").taking("prefix", "organization"), this::databases);
+    routes.forOperator(paged("/databases").taking("prefix", "organization", "id"), this::databases);
     routes.forOperator(paged("/organizations/{org}/databases/{name}/branches"), this::branches);
   }
 
@@ -72,7 +72,8 @@ final class SearchApi {
   }
 
   private CompletableFuture<?> databases(Call call) {
-    DatabaseSearch.Builder search = search(call).setNamePrefix(call.parameter("prefix", ""));
+    DatabaseSearch.Builder search =
+        search(call).setNamePrefix(call.parameter("prefix", "")).setId(call.parameter("id", ""));
     String slug = call.parameter("organization", "");
     CompletableFuture<DatabaseSearch.Builder> scoped =
         slug.isEmpty()

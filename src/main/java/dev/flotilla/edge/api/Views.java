@@ -1,6 +1,7 @@
 package dev.flotilla.edge.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Configuration;
@@ -60,11 +61,14 @@ final class Views {
 
   static ObjectNode configuration(Database database) {
     Configuration configuration = database.getConfiguration();
-    return Json.object()
-        .put("size_limit", Long.toString(configuration.getSizeLimitBytes()))
-        .put("block_reads", configuration.getBlockReads())
-        .put("block_writes", configuration.getBlockWrites())
-        .put("delete_protection", configuration.getDeleteProtection());
+    ObjectNode view =
+        Json.object()
+            .put("size_limit", Long.toString(configuration.getSizeLimitBytes()))
+            .put("block_reads", configuration.getBlockReads())
+            .put("block_writes", configuration.getBlockWrites())
+            .put("delete_protection", configuration.getDeleteProtection());
+    long expiresAtMillis = database.getExpiry().getAtMillis();
+    return expiresAtMillis == 0 ? view : view.put("expires_at", time(expiresAtMillis));
   }
 
   static ObjectNode usage(Usage usage) {
@@ -84,6 +88,7 @@ final class Views {
   /** A branch starts from a commit, so it is dated by that. */
   private static ObjectNode parent(Seed seed) {
     return Json.object()
+        .put("id", Strings.emptyToNull(seed.getParentId()))
         .put("name", seed.getParent())
         .put("branched_at", time(seed.getRevision().getTimeMillis()));
   }

@@ -121,7 +121,11 @@ final class Branches {
 
     private CompletableFuture<Seed> inTime(CompletableFuture<Seed> found, Supplier<Failure> late) {
       CompletableFuture<Seed> seed =
-          found.thenApply(chosen -> chosen.toBuilder().setParent(sourceName()).build());
+          found.thenApply(chosen ->
+              chosen.toBuilder()
+                  .setParent(sourceName())
+                  .setParentId(snapshot.join().getRoute().getId())
+                  .build());
       Loop.Timer timer =
           loop.schedule(
               PATIENCE.minusNanos(Math.min(PATIENCE.toNanos(), loop.nanoTime() - startNanos)),

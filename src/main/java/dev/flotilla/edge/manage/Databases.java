@@ -69,6 +69,7 @@ public final class Databases {
             .setName(wanted.name())
             .setGroup(Groups.checkName(wanted.group()))
             .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
+            .setLifetimeSeconds(wanted.lifetime().toSeconds())
             .setNearSite(context.self().site());
     if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
       request.setConfiguration(wanted.configuration());
@@ -178,6 +179,12 @@ public final class Databases {
 
   /** Up to {@code limit} databases whose names come after {@code afterName}, in order. */
   public CompletableFuture<DatabasePage> list(Claims.Api account, String afterName, int limit) {
+    return list(account, "", afterName, limit);
+  }
+
+  /** The same, of the branches of one database, unless {@code parentId} is empty. */
+  public CompletableFuture<DatabasePage> list(
+      Claims.Api account, String parentId, String afterName, int limit) {
     if (limit < 1 || limit > MAX_PAGE) {
       throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_PAGE);
     }
@@ -185,6 +192,7 @@ public final class Databases {
         RoutingCalls.LIST,
         ListDatabases.newBuilder()
             .setAccount(account.account())
+            .setParentId(parentId)
             .setAfterName(afterName)
             .setLimit(limit)
             .build());

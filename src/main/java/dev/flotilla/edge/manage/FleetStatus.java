@@ -34,6 +34,7 @@ public record FleetStatus(
    * One node. Only routing replicas and the sequencer have a place in the feed.
    *
    * @param state "active", "draining", or "drained", when it is no longer asked and may be stopped
+   * @param url where clients reach it, if it is an edge that answered
    */
   public record NodeState(
       String name,
@@ -42,6 +43,7 @@ public record FleetStatus(
       List<String> roles,
       String state,
       boolean reachable,
+      @Nullable String url,
       @Nullable Long feedSequence,
       @Nullable Long feedLag,
       @Nullable LoadSummary load) {}

@@ -2,6 +2,7 @@ package dev.flotilla.edge.manage;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
@@ -10,13 +11,15 @@ import java.util.Optional;
  *
  * @param idempotencyKey a repeat with the same one, unless it is empty, gives the first answer
  * @param source set for a branch
+ * @param lifetime after which it is deleted, unless it is zero
  */
 public record NewDatabase(
     String name,
     String group,
     String idempotencyKey,
     Configuration configuration,
-    Optional<Source> source) {
+    Optional<Source> source,
+    Duration lifetime) {
 
   /** The database to branch, as it is now or as it was at a time. */
   public record Source(String name, Optional<Instant> at) {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import dev.flotilla.edge.manage.FleetStatus.NodeState;
 import dev.flotilla.edge.manage.FleetStatus.ReplicaState;
 import dev.flotilla.edge.manage.FleetStatus.ShardState;
@@ -208,6 +209,7 @@ final class Reports {
         node.roles().stream().sorted().map(Role::label).toList(),
         Ascii.toLowerCase(topology.state(node.name()).name()),
         report != null,
+        report == null ? null : Strings.emptyToNull(report.getUrl()),
         sequence,
         sequence == null ? null : head - sequence,
         report == null ? null : LoadSummary.of(List.of(report)));

@@ -2,6 +2,7 @@ package dev.flotilla.edge.manage;
 
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.wire.catalog.Configuration;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
@@ -27,6 +28,11 @@ public final class NewDatabases {
 
   private static NewDatabase of(String name, String key, Optional<NewDatabase.Source> source) {
     return new NewDatabase(
-        name, AccountMap.DEFAULT_GROUP, key, Configuration.getDefaultInstance(), source);
+        name,
+        AccountMap.DEFAULT_GROUP,
+        key,
+        Configuration.getDefaultInstance(),
+        source,
+        Duration.ZERO);
   }
 }

@@ -1,0 +1,27 @@
+# Expiry, and usage by period
+
+Both add a wall clock to something that must not be wrong. The options were reasoned about, not measured.
+
+## Who finds an expired branch
+
+| Option | Verdict |
+|---|---|
+| Its shard, with a timer | Only a catalog entry may destroy data, so it would have to ask the sequencer anyway. |
+| An index by due time in the catalog's map | The map holds the last entry under each of its subjects. A changed expiry would leave a stale entry under the old time. |
+| A queue in the sequencer's memory | Each takeover would have to read every expiring database first. |
+| An index by name of those that have an expiry, walked round | Chosen. It holds no state, and a pass over a million takes at least 100 s. |
+
+A delete by the wall clock alone would let one clock's jump destroy every preview, so the catalog's clock must agree. **A first version
+missed** that this clock is stored only in entries: on a quiet fleet each new sequencer went back to the last one, and daily restarts
+would have put an expiry off for ever. A checkpoint now notes the clock each minute while anything is due to expire.
+
+## Which hour a write belongs to
+
+| Option | Verdict |
+|---|---|
+| The hour of its commit | Each total would carry a list of hours, and a bill could change after it was sent, when a partition heals. |
+| The running sum at the end of each hour | Two reads answer any period, but after a clock's jump ahead all later usage would stay in that hour. |
+| The change in each hour, by the time at which the ledger counts it | Chosen. A period is one scan of at most 10,000 keys. |
+
+Periods for a database or a group, and the top databases, need hosts to report by database. They report by account, which is what keeps
+the ledger's load apart from the number of databases. Those calls refuse `from` and `to` until that is designed.

@@ -1,0 +1,146 @@
+package dev.flotilla.usage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Balance;
+import dev.flotilla.wire.usage.PeriodQuery;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A ledger shard's record of how each account's usage changed in each hour, counted from 1970.
+ *
+ * <p>A change goes to the hour in which the ledger counts it. So an hour that is over stays as it
+ * was billed, the hours add up to the account's total, and a wrong clock can misplace usage but
+ * neither lose nor repeat it.
+ */
+final class Hours {
+  /** Over a year of them. The oldest goes by this count, so no clock can make it go early. */
+  static final int KEPT_HOURS = 10_000;
+
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  /** Then the account and the hour. The value is the change, as a {@link Usage}. */
+  private static final char HOUR = 'h';
+
+  /** The first hour from which the shard's record is whole. */
+  private static final char WHOLE_FROM = 'w';
+
+  /** The shard has had usage that belongs to no hour, and the next report says until when. */
+  private static final long UNDATED = -1;
+
+  private final View store;
+  private final int shard;
+  private final BooleanSupplier hasUsage;
+
+  Hours(View store, int shard, BooleanSupplier hasUsage) {
+    this.store = store;
+    this.shard = shard;
+    this.hasUsage = hasUsage;
+  }
+
+  /** A ledger that is founded anew hears all past usage at once. */
+  void startAnew(Batch batch) {
+    batch.put(Space.STATE, wholeFromKey(), Longs.toByteArray(UNDATED));
+  }
+
+  /** Call it for each report that has a time, before its changes. */
+  void open(long timeMillis, Batch batch) {
+    byte[] stored = store.get(Space.STATE, wholeFromKey());
+    if (stored == null || Longs.fromByteArray(stored) == UNDATED) {
+      batch.put(Space.STATE, wholeFromKey(), Longs.toByteArray(wholeFrom(timeMillis)));
+    }
+  }
+
+  /**
+   * Files the change from {@code before} to the balance's usage, once for an account in a batch.
+   */
+  void file(long account, long timeMillis, Usage before, Balance.Builder balance, Batch batch) {
+    byte[] key = hourKey(account, timeMillis / HOUR_MILLIS);
+    Usage sofar = Records.get(store, Space.STATE, key, Usage.parser());
+    if (sofar == null && balance.getHoursKept() < KEPT_HOURS) {
+      balance.setHoursKept(balance.getHoursKept() + 1);
+    } else if (sofar == null) {
+      dropOldest(account, balance, batch);
+    }
+    Usage change =
+        Usages.replace(requireNonNullElse(sofar, Usages.NONE), before, balance.getUsage());
+    batch.put(Space.STATE, key, change.toByteArray());
+  }
+
+  private void dropOldest(long account, Balance.Builder balance, Batch batch) {
+    try (View.Scan scan = scanFrom(store, account, 0)) {
+      if (scan.next()) {
+        batch.delete(Space.STATE, scan.key());
+        balance.setHoursFrom(Math.max(balance.getHoursFrom(), hourOf(scan.key()) + 1));
+      }
+    }
+  }
+
+  /** Throws {@code BAD_REQUEST} if the record does not reach back to the period. */
+  void checkReach(PeriodQuery period, Balance balance, long nowMillis) {
+    long first = Math.max(wholeFrom(nowMillis), balance.getHoursFrom());
+    if ((period.hasFromHour() ? period.getFromHour() : period.getToHour()) < first) {
+      throw Code.BAD_REQUEST.because(
+          "usage by the hour is known only from " + Instant.ofEpochMilli(first * HOUR_MILLIS));
+    }
+  }
+
+  /** The period's counts, and the sizes at its end. For any thread. */
+  Usage sum(View snapshot, PeriodQuery period, Usage total) {
+    Usage during = Usages.NONE;
+    Usage atEnd = total;
+    long start = period.hasFromHour() ? period.getFromHour() : period.getToHour();
+    try (View.Scan scan = scanFrom(snapshot, period.getAccount(), start)) {
+      while (scan.next()) {
+        Usage change = Records.parse(Usage.parser(), scan.value());
+        if (hourOf(scan.key()) < period.getToHour()) {
+          during = Usages.replace(during, Usages.NONE, change);
+        } else {
+          atEnd = Usages.replace(atEnd, change, Usages.NONE);
+        }
+      }
+    }
+    return !period.hasFromHour()
+        ? atEnd
+        : atEnd.toBuilder()
+            .setWrites(during.getWrites())
+            .setRowsWritten(during.getRowsWritten())
+            .setRowsRead(during.getRowsRead())
+            .build();
+  }
+
+  /** Undated usage, of format 1 or of a lost ledger, has a whole hour in which to arrive. */
+  private long wholeFrom(long nowMillis) {
+    byte[] stored = store.get(Space.STATE, wholeFromKey());
+    long hour =
+        stored != null ? Longs.fromByteArray(stored) : hasUsage.getAsBoolean() ? UNDATED : 0;
+    return hour == UNDATED ? nowMillis / HOUR_MILLIS + 2 : hour;
+  }
+
+  private View.Scan scanFrom(View view, long account, long hour) {
+    return view.scan(Space.STATE, hourKey(account, hour), hourKey(account, Long.MAX_VALUE));
+  }
+
+  private byte[] hourKey(long account, long hour) {
+    return Shard.key(shard, HOUR).int64(account).int64(hour).bytes();
+  }
+
+  private static long hourOf(byte[] key) {
+    return Longs.fromByteArray(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length));
+  }
+
+  private byte[] wholeFromKey() {
+    return Shard.key(shard, WHOLE_FROM).bytes();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.flotilla.usage;
+
+import static dev.flotilla.usage.LedgerRig.total;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.wire.shard.Command;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.PeriodQuery;
+import dev.flotilla.wire.usage.Report;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HoursTest {
+  private static final long ACCOUNT = 7;
+
+  private final LedgerRig rig = new LedgerRig();
+  private final long firstHour =
+      Duration.ofMillis(rig.world.context("ledger").loop().wallMillis()).toHours();
+
+  @Test
+  void theHoursAddUpToTheTotalHoweverReportsRepeat() {
+    rig.report(total(1000, ACCOUNT, 1, 5, 100));
+    jump(1);
+    rig.report(total(1000, ACCOUNT, 1, 5, 100), total(1001, ACCOUNT, 1, 2, 50));
+    rig.report(total(1000, ACCOUNT, 2, 6, 30), total(1000, 8, 1, 99, 99));
+    jump(2);
+    rig.report(total(1000, ACCOUNT, 3, 16, 0));
+
+    assertThat(usage(-9, 0)).isEqualTo(of(0, 0));
+    assertThat(usage(0, 1)).isEqualTo(of(5, 100));
+    assertThat(usage(1, 2)).isEqualTo(of(3, 80));
+    assertThat(usage(2, 3)).isEqualTo(of(0, 80));
+    assertThat(usage(3, 4)).isEqualTo(of(10, 50));
+    assertThat(usage(-9, 9)).isEqualTo(rig.usage(ACCOUNT));
+    assertThat(rig.world.await(rig.ledger.usage(until(2).build()))).isEqualTo(of(8, 80));
+  }
+
+  @Test
+  void aClockThatJumpsMisplacesOnlyTheUsageOfItsTime() {
+    rig.report(total(1000, ACCOUNT, 1, 1, 0));
+    jump(100_000);
+    rig.report(total(1000, ACCOUNT, 2, 3, 0));
+    jump(-100_000);
+    rig.report(total(1000, ACCOUNT, 3, 7, 0));
+
+    assertThat(usage(0, 1).getWrites()).isEqualTo(5);
+  }
+
+  @Test
+  void usageOfFormat1IsInNoHour() {
+    log(Report.newBuilder().addTotals(total(1000, ACCOUNT, 1, 50, 10)));
+    assertRefused(0);
+    rig.report(total(1000, ACCOUNT, 2, 51, 10));
+    jump(2);
+    rig.report(total(1000, ACCOUNT, 3, 54, 10));
+
+    assertRefused(1);
+    assertThat(usage(2, 3)).isEqualTo(of(3, 10));
+  }
+
+  @Test
+  void aLedgerThatIsFoundedAnewDoesNotBillThePastAgain() {
+    log(Report.newBuilder().setAnew(true));
+    rig.report(total(1000, ACCOUNT, 9, 5_000, 10));
+
+    assertRefused(0);
+    assertThat(usage(2, 9)).isEqualTo(of(0, 10));
+  }
+
+  @Test
+  void theOldestHourGoesAndIsThenRefused() {
+    for (int hour = 1; hour <= Hours.KEPT_HOURS + 2; hour++) {
+      rig.report(total(1000, ACCOUNT, hour, hour, 0));
+      jump(1);
+    }
+
+    assertRefused(1);
+    assertThat(usage(2, 99_999).getWrites()).isEqualTo(Hours.KEPT_HOURS);
+  }
+
+  private void jump(int hours) {
+    rig.world.machine("ledger").jumpWallClock(Duration.ofHours(hours));
+  }
+
+  private void log(Report.Builder report) {
+    Command command = Command.newBuilder().setOwn(report.build().toByteString()).build();
+    rig.world.await(rig.propose(command.toByteString()));
+  }
+
+  private PeriodQuery.Builder until(long to) {
+    return PeriodQuery.newBuilder().setAccount(ACCOUNT).setToHour(firstHour + to);
+  }
+
+  private CompletableFuture<Usage> ask(long from, long to) {
+    return rig.ledger.usage(until(to).setFromHour(firstHour + from).build());
+  }
+
+  private Usage usage(long from, long to) {
+    return rig.world.await(ask(from, to));
+  }
+
+  private void assertRefused(long from) {
+    assertThat(rig.world.awaitFailure(ask(from, 99_999))).hasMessageContaining("known only from");
+  }
+
+  private static Usage of(long writes, long storageBytes) {
+    return Usage.newBuilder().setWrites(writes).setStorageBytes(storageBytes).build();
+  }
+}
