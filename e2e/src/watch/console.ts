@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type { Page, Route } from "playwright-core";
+import type { Created } from "../support/account.js";
 import { inConsole, signIn } from "../support/browser.js";
 import { ok } from "../support/http.js";
 import { eventually, sleep } from "../support/wait.js";
@@ -16,8 +17,11 @@ async function runSql(page: Page, sql: string): Promise<void> {
 describe("the console", () => {
   it("opens only for the admin token, and forgets it on signing out", () =>
     inConsole(cluster, async (page) => {
-      await signIn(page, (await cluster.newAccount()).token);
-      assert.match(await page.getByRole("alert").innerText(), /needs the admin token/);
+      for (const wrong of [(await cluster.newAccount()).token, "pässwörd…"]) {
+        await page.reload();
+        await signIn(page, wrong);
+        assert.match(await page.getByRole("alert").innerText(), /not this fleet's admin token/);
+      }
       await signIn(page, cluster.file.admin_token);
       await page.getByText("Nothing is stuck.").waitFor();
       await page.getByRole("button", { name: "Sign out" }).click();
@@ -51,10 +55,11 @@ describe("the console", () => {
       await page.getByRole("link", { name: "Accounts" }).click();
       await page.getByLabel("Order").selectOption("fullest");
       await eventually(async () => {
-        await page.reload();
         const first = await page.locator("tbody tr").first().innerText();
         assert.match(first, new RegExp(`^${account.slug}\\s+Over its limit`));
       });
+      await page.goto(`${cluster.edge(0)}/console#database?organization=${account.slug}&name=app`);
+      await page.getByText("Its account is over its storage limit.").waitFor();
     }));
 
   it("goes by keyboard from a search to a database, its branches and its rows, shown as text", () =>
@@ -129,6 +134,71 @@ describe("the console", () => {
       await page.getByRole("button", { name: "Try again" }).click();
       await page.getByText("1 row changed").waitFor();
       assert.deepEqual(await database.column("SELECT a FROM t"), [1, 2]);
+    }));
+
+  it("keeps each page fresh, and finds who deleted a database", () =>
+    inConsole(cluster, async (page) => {
+      const account = await cluster.newAccount();
+      const go = (hash: string) => page.goto(`${cluster.edge(0)}/console#${hash}`);
+      await go(`databases?q=${account.slug}/`);
+      await signIn(page, cluster.file.admin_token);
+      await page.getByText("No database matches.").waitFor();
+      const shop = await account.create("shop");
+      await page.getByRole("link", { name: "shop" }).click();
+      await page.getByText("0 B", { exact: true }).first().waitFor();
+      await shop.column("CREATE TABLE t (a)");
+      await page.getByText("8.19 kB").first().waitFor();
+
+      await page.getByRole("link", { name: "Calls" }).click();
+      await page.getByLabel("Method").selectOption("DELETE");
+      await page.getByText("No call matches.").waitFor();
+      ok(await account.tryDelete("shop"));
+      await page.getByText("token default").waitFor();
+      assert.equal(await page.locator("tbody tr").count(), 1);
+    }));
+
+  it("shows each value whole, and with its type", () =>
+    inConsole(cluster, async (page) => {
+      const { slug } = (await cluster.newDatabase()).account;
+      await page.goto(`${cluster.edge(0)}/console#database?organization=${slug}&name=app`);
+      await signIn(page, cluster.file.admin_token);
+      await runSql(
+        page,
+        "SELECT x'deadbeef', 1, 1.0, '1', NULL, 'NULL', hex(zeroblob(400)) || 'z'",
+      );
+      await page.getByText("show all").click();
+      const cells = await page.getByRole("region", { name: "SQL" }).locator("td").allInnerTexts();
+      assert.deepEqual(cells.slice(0, -1), ["x'deadbeef'", "1", "1.0", "'1'", "NULL", "'NULL'"]);
+      assert.match(cells.at(-1) ?? "", /'0{800}z'/);
+    }));
+
+  it("finds a pasted URL or id, and does not take a later database for a branch's source", () =>
+    inConsole(cluster, async (page) => {
+      const account = await cluster.newAccount();
+      await account.create("source");
+      const body = { name: "twig", seed: { type: "database", name: "source" } };
+      const { DbId, Url } = ok(await account.call<Created>("/databases", { body })).database;
+      ok(await account.tryDelete("source"));
+      await account.create("source");
+      await signIn(page, cluster.file.admin_token);
+      for (const pasted of [
+        `${Url}v2/pipeline`,
+        `libsql://twig--${account.slug}.db.example`,
+        DbId,
+      ]) {
+        await page.getByRole("link", { name: "Nodes" }).click();
+        await page.getByLabel("Find a database").fill(pasted);
+        await page.keyboard.press("Enter");
+        await page.getByRole("link", { name: "twig" }).waitFor();
+      }
+      await page.getByRole("link", { name: "source" }).click();
+      await page.getByText("This database has been deleted.").waitFor();
+      assert.ok(await page.getByLabel("Statement").isHidden());
+
+      await page.setViewportSize({ width: 390, height: 844 });
+      await page.getByRole("link", { name: "a later database" }).click();
+      const fact = await page.locator("dd").first().boundingBox();
+      assert.ok(fact && fact.width > 180, "a phone has room for the facts");
     }));
 
   it("follows the system's theme until it is switched", () =>

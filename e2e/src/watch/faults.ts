@@ -42,6 +42,28 @@ describe("as nodes fail", () => {
       );
     }));
 
+  it("the console says what is down for users, and when its own edge is", () =>
+    inConsole(cluster, async (page) => {
+      const centre = cluster.withRole("control");
+      const headline = (text: string) => page.locator(".verdict").getByText(text).waitFor();
+      await signIn(page, cluster.file.admin_token);
+      await Promise.all(centre.map((node) => node.kill()));
+      await headline("Creates are down; queries are fine");
+
+      await first.kill();
+      const warning = page.getByRole("alert").filter({ hasText: "Go to another edge" });
+      const elsewhere = await warning.getByRole("link", { name: second.name }).getAttribute("href");
+      assert.equal(elsewhere, `${cluster.edge(1)}/console`);
+      assert.ok(await page.locator(".verdict").isHidden());
+      await first.start();
+
+      await Promise.all([second.kill(), third.kill()]);
+      await headline("Every query fails");
+      assert.match(await page.getByRole("region", { name: "Databases" }).innerText(), /Unknown/);
+      await Promise.all([second, third, ...centre].map((node) => node.start()));
+      await cluster.healthy();
+    }));
+
   it("a node without a majority is healthy but not ready, and logs each failure by its id", async () => {
     const database = await cluster.newDatabase();
     await assertAnswers(first, "/ready", /^200 ok/);

@@ -27,7 +27,7 @@ export const ACCOUNT_COLUMNS: Record<
   audit: { title: "Audit", cell: ({ slug }) => link("Calls", "audit", { organization: slug }) },
 };
 
-export function accounts() {
+export function accounts(_: URLSearchParams, signal: AbortSignal) {
   const prefix = searchField("prefix", "Name starts with");
   const order = choice("order", "Order", { slug: "By name", fullest: "Closest to their limits" });
 
@@ -42,18 +42,20 @@ export function accounts() {
     return { rows: page.organizations, cursor: page.next_cursor };
   }
 
-  const list = pagedTable(Object.values(ACCOUNT_COLUMNS), load, "No account matches.", [
+  const list = pagedTable(Object.values(ACCOUNT_COLUMNS), load, "No account matches.", signal, [
     prefix,
     order,
   ]);
   return [heading("Accounts", prefix, order), box("panel", list)];
 }
 
-function state({ usage, storage_limit_bytes: limit }: Account) {
-  if (!usage) {
+export function isOverLimit({ usage, storage_limit_bytes: limit }: Account) {
+  return usage !== null && limit !== null && usage.storage_bytes > limit;
+}
+
+function state(account: Account) {
+  if (!account.usage) {
     return badge("warn", "Usage unknown");
   }
-  return limit !== null && usage.storage_bytes > limit
-    ? badge("bad", "Over its limit")
-    : badge("good", "Within");
+  return isOverLimit(account) ? badge("bad", "Over its limit") : badge("good", "Within");
 }

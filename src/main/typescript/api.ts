@@ -2,12 +2,21 @@
 
 const TOKEN = "flotilla-admin-token";
 
+/** Longer than a statement may run. */
+const PATIENCE_MS = 40_000;
+
 export const session = {
   isOpen: () => sessionStorage.getItem(TOKEN) !== null,
 
   /** Throws unless the edge takes the token. */
   async open(token: string) {
-    await call("/admin/v1/routes", token, {});
+    const wrong = new Error("That is not this fleet's admin token.");
+    if (!/^[!-~]+$/.test(token)) {
+      throw wrong;
+    }
+    await call("/admin/v1/routes", token, {}).catch((error: unknown) => {
+      throw error instanceof Refusal && error.status === 401 ? wrong : error;
+    });
     sessionStorage.setItem(TOKEN, token);
   },
 
@@ -30,8 +39,15 @@ export class Refusal extends Error {
 export async function call<T>(path: string, token: string, request: RequestInit): Promise<T> {
   const headers = new Headers(request.headers);
   headers.set("authorization", `Bearer ${token}`);
-  const response = await fetch(path, { ...request, headers });
-  const body: unknown = await response.json();
+  const signal = request.signal ?? AbortSignal.timeout(PATIENCE_MS);
+  let response: Response;
+  let body: unknown;
+  try {
+    response = await fetch(path, { ...request, headers, signal });
+    body = await response.json();
+  } catch (cause) {
+    throw new Error("This edge does not answer.", { cause });
+  }
   if (!response.ok) {
     throw new Refusal(response, (body as { message: string }).message);
   }

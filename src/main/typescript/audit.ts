@@ -32,20 +32,35 @@ const COLUMNS: Column<AuditPage["entries"][number]>[] = [
   { title: "Request id", cell: (it) => html("code", { class: "faint" }, it.request_id) },
 ];
 
-export function audit() {
+export function audit(_: URLSearchParams, signal: AbortSignal) {
   const organization = searchField("organization", "Account, then Enter");
+  const database = searchField("database", "Database, then Enter");
   // Every edge may have to read its whole list, which is too much for each key press.
-  organization.dataset.appliesOn = "change";
+  organization.dataset.appliesOn = database.dataset.appliesOn = "change";
+  organization.size = database.size = 20;
   const caller = choice("caller", "Caller", {
     "": "Every caller",
     operator: "Operators",
     account: "Accounts",
     denied: "Denied",
   });
+  const method = choice("method", "Method", {
+    "": "Every method",
+    POST: "POST",
+    PUT: "PUT",
+    PATCH: "PATCH",
+    DELETE: "DELETE",
+  });
+  const fields = [organization, database, method, caller];
   const gaps = html("div", { class: "notice warn", hidden: true });
 
   async function load(cursor: string) {
-    const filters = { organization: organization.value.trim(), caller: caller.value };
+    const filters = {
+      organization: organization.value.trim().toLowerCase(),
+      database: database.value.trim().toLowerCase(),
+      method: method.value,
+      caller: caller.value,
+    };
     const page: AuditPage = await admin(["audit"], { ...filters, cursor });
     gaps.hidden = page.unreachable.length === 0;
     patch(
@@ -55,8 +70,8 @@ export function audit() {
     return { rows: page.entries, cursor: page.next_cursor };
   }
 
-  const list = pagedTable(COLUMNS, load, "No call matches.", [organization, caller]);
-  return [heading("Audit", organization, caller), gaps, box("panel", list)];
+  const list = pagedTable(COLUMNS, load, "No call matches.", signal, fields);
+  return [heading("Audit", ...fields), gaps, box("panel", list)];
 }
 
 function twoLines(first: Node | string, second: string) {

@@ -1,37 +1,94 @@
 // One database: what it is, where it lives, its branches, and a SQL box.
-import type { LocatedDatabase } from "#api";
-import { admin } from "./api.js";
-import { databaseLink, databaseTable } from "./databases.js";
+import type { LocatedDatabase, OrganizationPage } from "#api";
+import { isOverLimit } from "./accounts.js";
+import { admin, Refusal } from "./api.js";
+import { databaseTable, parentLink } from "./databases.js";
 import { html, patch } from "./dom.js";
 import { bytes, count, time } from "./format.js";
-import { badge, box, facts, failure, heading, link, note, panel } from "./parts.js";
+import { keepFresh } from "./live.js";
+import { badge, box, facts, failure, heading, link, note, notice, panel } from "./parts.js";
 import { shardLink } from "./shards.js";
 import { sqlBox } from "./sql.js";
 
-export function database(parameters: URLSearchParams) {
+export function database(parameters: URLSearchParams, signal: AbortSignal) {
   const organization = parameters.get("organization") ?? "";
   const name = parameters.get("name") ?? "";
   const path = ["organizations", organization, "databases", name];
-  const summary = box("columns tiles", note("Loading…"));
+  const warnings = box("stack");
+  const summary = box("columns cards", note("Loading…"));
+  const tools = box(
+    "stack",
+    sqlBox(organization, name, () => void refresh()),
+    panel("Branches", databaseTable([...path, "branches"], "It has no branches.", signal)),
+  );
+
+  // A name can pass to another database, and the page keeps to the one that it was opened for.
+  let id = parameters.get("id");
+  const before = parameters.get("before");
+  const isMeant = (it: LocatedDatabase) =>
+    id ? it.id === id : !before || Date.parse(it.created_at) <= Date.parse(before);
+
+  function showGone(successor?: LocatedDatabase) {
+    const later =
+      successor && link("a later database", "database", { organization, name, id: successor.id });
+    const title = (id ?? before) ? "This database has been deleted." : "There is no such database.";
+    patch(
+      warnings,
+      notice("warn", title, later && "Its name now belongs to ", later, later && "."),
+    );
+    summary.hidden = tools.hidden = true;
+  }
 
   async function refresh() {
     try {
-      patch(summary, ...describe(await admin(path)));
+      const [found, blocked] = await Promise.all([
+        admin<LocatedDatabase>(path),
+        blockOf(organization),
+      ]);
+      if (!isMeant(found)) {
+        showGone(found);
+        return;
+      }
+      id = found.id;
+      patch(warnings, blocked);
+      patch(summary, ...describe(found));
+      summary.hidden = tools.hidden = false;
     } catch (error) {
-      patch(summary, failure(error));
+      if (error instanceof Refusal && error.status === 404) {
+        showGone();
+      } else {
+        patch(warnings, failure(error));
+        summary.hidden = true;
+      }
     }
   }
 
   void refresh();
-  return [
-    heading(`${organization} / ${name}`, link("Account", "accounts", { prefix: organization })),
-    summary,
-    sqlBox(organization, name, () => void refresh()),
-    panel("Branches", databaseTable([...path, "branches"], "It has no branches.")),
+  void keepFresh(refresh, signal);
+  const links = [
+    link("Account", "accounts", { prefix: organization }),
+    link("Calls", "audit", { organization, database: name }),
   ];
+  return [heading(`${organization} / ${name}`, ...links), warnings, summary, tools];
 }
 
-function describe({ usage, configuration, parent, ...it }: LocatedDatabase) {
+async function blockOf(slug: string) {
+  const page: OrganizationPage = await admin(["organizations"], { prefix: slug, limit: "1" });
+  const account = page.organizations.find((it) => it.slug === slug);
+  return (
+    account &&
+    isOverLimit(account) &&
+    notice(
+      "bad",
+      "Its account is over its storage limit.",
+      `${slug} uses ${bytes(account.usage?.storage_bytes)} of ${bytes(account.storage_limit_bytes)}. `,
+      "Writes that grow are refused. Reads and deletes work.",
+    )
+  );
+}
+
+function describe(it: LocatedDatabase) {
+  const { usage, configuration } = it;
   const guards = [
     configuration.block_reads && badge("bad", "Reads blocked"),
     configuration.block_writes && badge("warn", "Writes blocked"),
@@ -45,7 +102,8 @@ function describe({ usage, configuration, parent, ...it }: LocatedDatabase) {
         ["Id", html("code", {}, it.id)],
         ["Group", it.group],
         ["Created", time(it.created_at)],
-        ["Branch of", parent ? databaseLink(it.organization, parent.name) : "nothing"],
+        ["Expires", configuration.expires_at ? time(configuration.expires_at) : "never"],
+        ["Branch of", parentLink(it) ?? "nothing"],
       ]),
       guards.some(Boolean) && box("row", ...guards),
     ),

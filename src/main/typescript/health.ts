@@ -42,3 +42,23 @@ export function shardHealth(shard: ShardState): Health {
     ? { tone: "warn", text: `${voters.length} of ${shard.members.length} copies` }
     : { tone: "good", text: "Healthy" };
 }
+
+/** What the fleet's users can do, in a line. Null if they can do everything. */
+export function impact({ shards, sequencer, stuck }: Status): Health | null {
+  const data = shards.filter(({ kind }) => kind === "data");
+  const down = data.filter(({ leader }) => leader === null).length;
+  const noCreates = sequencer === null || stuck.some((it) => it.includes("changes are refused"));
+  if (down === data.length) {
+    return { tone: "bad", text: "Every query fails" };
+  }
+  if (down > 0) {
+    const creates = noCreates ? ", and creates are down" : "";
+    return { tone: "bad", text: `Queries fail on ${down} of ${data.length} shards${creates}` };
+  }
+  if (noCreates) {
+    return { tone: "warn", text: "Creates are down; queries are fine" };
+  }
+  return shards.some(({ leader }) => leader === null)
+    ? { tone: "warn", text: "Usage is not being counted; queries are fine" }
+    : null;
+}

@@ -12,6 +12,9 @@ const PERIOD_MS = 2_000;
 /** Each status costs the edge a call to every node, so a large fleet is asked less often. */
 const PERIOD_MS_A_NODE = 5;
 
+const REST_FACTOR = 10;
+const LONGEST_REST_MS = 30_000;
+
 const HISTORY_MS = 5 * 60_000;
 
 export const live = {
@@ -34,10 +37,28 @@ export function watch(show: (status: Status) => void, signal: AbortSignal) {
   listener();
 }
 
+/** Calls `refresh` again and again while the tab is in view. A slow one gets a long rest. */
+export async function keepFresh(refresh: () => Promise<unknown>, signal: AbortSignal) {
+  for (let tookMs = 0; ;) {
+    await new Promise((resolve) => setTimeout(resolve, Math.max(period(), REST_FACTOR * tookMs)));
+    if (signal.aborted) {
+      return;
+    }
+    const start = performance.now();
+    if (!document.hidden) {
+      await refresh();
+    }
+    tookMs = Math.min(performance.now() - start, LONGEST_REST_MS / REST_FACTOR);
+  }
+}
+
+function period() {
+  return Math.max(PERIOD_MS, PERIOD_MS_A_NODE * (live.status?.nodes.length ?? 0));
+}
+
 export async function poll(onAttempt: () => void) {
   for (;;) {
-    const period = Math.max(PERIOD_MS, PERIOD_MS_A_NODE * (live.status?.nodes.length ?? 0));
-    const next = new Promise((resolve) => setTimeout(resolve, period));
+    const next = new Promise((resolve) => setTimeout(resolve, period()));
     if (!document.hidden) {
       await refresh();
       onAttempt();

@@ -5,11 +5,12 @@ import { audit } from "./audit.js";
 import { database } from "./database.js";
 import { databases } from "./databases.js";
 import { html, patch } from "./dom.js";
-import { counted } from "./format.js";
+import { counted, time } from "./format.js";
+import { impact } from "./health.js";
 import { live, poll } from "./live.js";
 import { nodes } from "./nodes.js";
 import { overview } from "./overview.js";
-import { address, badge, box, failure, note } from "./parts.js";
+import { address, badge, box, failure, note, notice } from "./parts.js";
 import { shards } from "./shards.js";
 
 /** Makes a page's content. The signal aborts when the page is left. */
@@ -17,6 +18,7 @@ export type Page = (parameters: URLSearchParams, signal: AbortSignal) => Node[];
 
 const MENU = { overview, nodes, shards, accounts, databases, audit };
 const PAGES = new Map(Object.entries({ ...MENU, database }));
+const OTHER_EDGES = 5;
 const THEME = "flotilla-theme";
 
 document.documentElement.dataset.theme = localStorage.getItem(THEME) ?? "";
@@ -76,12 +78,13 @@ function showConsole() {
   });
   const form = html("form", { role: "search" }, search, html("kbd", {}, "/"));
   const pulse = html("div", { role: "status" });
+  const outage = html("div", { class: "outage", role: "alert", hidden: true });
   const main = html("main", { tabindex: -1 });
   document.body.replaceChildren(
     box(
       "frame",
       html("aside", { class: "side" }, menu),
-      html("header", { class: "top" }, form, pulse),
+      html("header", { class: "top" }, form, pulse, outage),
       main,
     ),
   );
@@ -112,6 +115,9 @@ function showConsole() {
   listenForShortcuts(search, links, main);
   void poll(() => {
     patch(pulse, fleetState());
+    patch(outage, live.error && edgeOutage());
+    outage.hidden = !live.error;
+    main.classList.toggle("stale", live.error !== null);
   });
 }
 
@@ -133,12 +139,27 @@ function listenForShortcuts(search: HTMLElement, links: HTMLElement[], main: HTM
 
 function fleetState() {
   if (live.error || !live.status) {
-    return badge("bad", "This edge does not answer, so the figures are old");
+    return badge("bad", "Not live");
   }
-  const { stuck, ready } = live.status;
+  const { stuck } = live.status;
+  const trouble = impact(live.status);
   return stuck.length
-    ? badge(ready ? "warn" : "bad", `${counted(stuck.length, "thing")} stuck`)
+    ? badge(trouble?.tone ?? "warn", trouble?.text ?? `${counted(stuck.length, "thing")} stuck`)
     : badge("good", "Live");
+}
+
+function edgeOutage() {
+  const last = live.history.at(-1);
+  const others = (live.status?.nodes ?? [])
+    .flatMap(({ name, url }) => (url && url !== location.origin ? [{ name, url }] : []))
+    .slice(0, OTHER_EDGES)
+    .map(({ name, url }) => html("a", { href: `${url}/console${location.hash}` }, name));
+  return notice(
+    "bad",
+    "This edge does not answer.",
+    last && `All below is as of ${time(new Date(last.time).toISOString())}, and may be wrong now.`,
+    others.length > 0 && box("row", "Go to another edge:", ...others),
+  );
 }
 
 function switchTheme() {

@@ -5,7 +5,7 @@ import { admin } from "./api.js";
 import { chart } from "./chart.js";
 import { html, patch } from "./dom.js";
 import { bytes, count, counted, millis, sum } from "./format.js";
-import { nodeHealth, type Health } from "./health.js";
+import { impact, nodeHealth, type Health } from "./health.js";
 import { live, watch } from "./live.js";
 import {
   badge,
@@ -16,6 +16,7 @@ import {
   heading,
   link,
   note,
+  notice,
   panel,
   type Tone,
 } from "./parts.js";
@@ -33,10 +34,10 @@ export function overview(_: URLSearchParams, signal: AbortSignal) {
   watch((status) => {
     patch(
       fleet,
-      verdict(status),
-      notice("bad", "In quarantine", status.quarantined),
-      notice("warn", "Warnings", status.warnings),
-      notice("idle", "Under way", status.changes),
+      box("verdict", verdict(status)),
+      listed("bad", "In quarantine", status.quarantined),
+      listed("warn", "Warnings", status.warnings),
+      listed("idle", "Under way", status.changes),
       charts(status.load),
       tiles(status),
       sites(status),
@@ -60,32 +61,20 @@ export function overview(_: URLSearchParams, signal: AbortSignal) {
   ];
 }
 
-function verdict({ ready, stuck, nodes, shards, sequencer }: Status) {
+function verdict(status: Status) {
+  const { stuck, nodes, shards, sequencer } = status;
   if (stuck.length === 0) {
     const size = `${counted(nodes.filter((node) => node.reachable).length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
-    return box(
-      "notice good",
-      html("strong", {}, "Nothing is stuck. "),
-      `${size}, and ${sequencer ?? ""} is the sequencer.`,
-    );
+    return notice("good", "Nothing is stuck.", `${size}, and ${sequencer ?? ""} is the sequencer.`);
   }
-  return box(
-    `notice ${ready ? "warn" : "bad"}`,
-    html("strong", {}, `${counted(stuck.length, "thing")} stuck. `),
-    ready
-      ? "Every shard has a leader, and a sequencer is active."
-      : "Some calls are being refused.",
-    list(stuck),
-  );
+  const { tone, text } = impact(status) ?? { tone: "warn", text: "Queries and creates work" };
+  return notice(tone, `${text}.`, `${counted(stuck.length, "thing")} stuck:`, list(stuck));
 }
 
-function notice(tone: Tone, title: string, sentences: string[]) {
-  return html(
-    "div",
-    { class: `notice ${tone}`, hidden: sentences.length === 0 },
-    html("strong", {}, title),
-    list(sentences),
-  );
+function listed(tone: Tone, title: string, sentences: string[]) {
+  const element = notice(tone, title, list(sentences));
+  element.hidden = sentences.length === 0;
+  return element;
 }
 
 function list(sentences: string[]) {
@@ -125,15 +114,10 @@ function charts(now: Load) {
 
 function tiles({ load, shards, feed_lag, feed_sequence }: Status) {
   const [spent, budget] = [load.store_operations_per_second, load.store_budget_per_second];
-  const stored = bytes(sum(shards, (shard) => shard.bytes));
   const lateUsage = load.usage_lag_millis > PROMISED_USAGE_LAG_MS;
   return box(
     "columns tiles",
-    panel(
-      "Databases",
-      figure(count(sum(shards, (shard) => shard.databases))),
-      note(`${stored}, ${count(load.awake_databases)} awake`),
-    ),
+    panel("Databases", ...holdings(shards, load)),
     panel(
       "Management calls",
       figure(count(load.management_calls_per_second)),
@@ -152,6 +136,19 @@ function tiles({ load, shards, feed_lag, feed_sequence }: Status) {
       note("the promise is 5 s"),
     ),
   );
+}
+
+/** Only a shard's leader counts its databases. */
+function holdings(shards: Status["shards"], load: Load) {
+  const data = shards.filter(({ kind }) => kind === "data");
+  const silent = data.filter(({ leader }) => leader === null).length;
+  if (silent > 0 || data.length === 0) {
+    return [figure("Unknown", "idle"), note(`${counted(silent, "shard")} cannot say`)];
+  }
+  return [
+    figure(count(sum(data, (shard) => shard.databases))),
+    note(`${bytes(sum(data, (shard) => shard.bytes))}, ${count(load.awake_databases)} awake`),
+  ];
 }
 
 function sites(status: Status) {

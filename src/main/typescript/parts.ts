@@ -30,6 +30,10 @@ export function badge(tone: Tone, text: string) {
   return html("span", { class: `badge ${tone}` }, text);
 }
 
+export function notice(tone: Tone, title: string, ...children: Child[]) {
+  return box(`notice ${tone}`, html("strong", {}, `${title} `), ...children);
+}
+
 export function failure(error: unknown) {
   const text = error instanceof Error ? error.message : String(error);
   return html("div", { class: "notice bad", role: "alert" }, text);

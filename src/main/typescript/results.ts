@@ -1,7 +1,7 @@
 // A statement's result. Each value is written as SQL would have it, so that its type shows.
 import type { StatementResult, Value } from "#api";
 import { html } from "./dom.js";
-import { count, counted, millis } from "./format.js";
+import { counted, millis } from "./format.js";
 import { note } from "./parts.js";
 import { table } from "./table.js";
 
@@ -32,7 +32,7 @@ function cell(value: Value) {
   if (text.length <= SHORT_CHARACTERS) {
     return html("span", { class: value.type === "null" && "faint", title: value.type }, text);
   }
-  const more = html("span", { class: "faint" }, `… all ${count(text.length)} characters`);
+  const more = html("span", { class: "faint" }, "… show all");
   return html(
     "details",
     { title: value.type },

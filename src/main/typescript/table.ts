@@ -1,6 +1,7 @@
 // Tables. However long a list is, the page holds only the rows that somebody has asked for.
 import { html, patch, type Child } from "./dom.js";
 import { count } from "./format.js";
+import { keepFresh } from "./live.js";
 import { box, failure, note } from "./parts.js";
 
 export interface Column<T> {
@@ -18,6 +19,7 @@ interface Page<T> {
 }
 
 const PAGE_ROWS = 100;
+const STEP_ROWS = 25;
 const TYPING_MS = 150;
 const COLLATOR = new Intl.Collator("en", { numeric: true });
 
@@ -86,51 +88,79 @@ export function sortedTable<T>(columns: Column<T>[], urgency: (row: T) => number
   return { element: box("panel", frame(head, body), box("row spread", summary, more)), show };
 }
 
-/** A table whose rows come from the edge a page at a time. A change to a field starts it again. */
+/**
+ * A table whose rows come from the edge a page at a time, and are read again until `signal` aborts.
+ * A change to a field starts it anew.
+ */
 export function pagedTable<T>(
   columns: Column<T>[],
   load: (cursor: string) => Promise<Page<T>>,
   ifEmpty: string,
+  signal: AbortSignal,
   fields: HTMLElement[] = [],
 ) {
-  let shown: Page<T> = { rows: [], cursor: "" };
+  const start: Page<T> = { rows: [], cursor: "" };
+  let shown = start;
   let latest = 0;
+  let reading = false;
   let typing = 0;
   const content = box("stack", note("Loading…"));
+  const trouble = html("div", { hidden: true });
   const more = html("button", { hidden: true }, "Show more");
 
-  /** A search of a large catalog gives short pages, so this goes on until it has enough. */
-  async function extend() {
-    const [mine, wanted] = [++latest, shown.rows.length + PAGE_ROWS / 4];
-    more.hidden ||= shown.rows.length === 0;
-    try {
-      while (shown.cursor !== null && shown.rows.length < wanted) {
-        const page = await load(shown.cursor);
-        if (mine !== latest || !content.isConnected) {
-          return;
-        }
-        shown = { rows: [...shown.rows, ...page.rows], cursor: page.cursor };
-        patch(content, table(columns, shown.rows, page.cursor === null ? ifEmpty : "Searching…"));
-      }
-      more.hidden = shown.cursor === null;
-    } catch (error) {
-      if (mine === latest) {
-        patch(content, failure(error));
-      }
-    }
+  function show(page: Page<T>) {
+    shown = page;
+    patch(content, table(columns, page.rows, page.cursor === null ? ifEmpty : "Searching…"));
   }
 
-  more.addEventListener("click", () => void extend());
+  /** A search of a large catalog gives short pages, so this goes on until it has enough. */
+  async function read(from: Page<T>, wanted: number, onPage?: (page: Page<T>) => void) {
+    const mine = ++latest;
+    reading = true;
+    try {
+      let all = from;
+      while (all.cursor !== null && all.rows.length < wanted) {
+        const page = await load(all.cursor);
+        if (mine !== latest || signal.aborted) {
+          return;
+        }
+        all = { rows: [...all.rows, ...page.rows], cursor: page.cursor };
+        onPage?.(all);
+      }
+      show(all);
+      more.hidden = all.cursor === null;
+      trouble.hidden = true;
+    } catch (error) {
+      if (mine !== latest) {
+        return;
+      }
+      trouble.hidden = false;
+      patch(trouble, failure(error), shown.rows.length > 0 && note("These rows may be old."));
+      if (shown === start) {
+        patch(content);
+      }
+    }
+    reading = false;
+  }
+
+  const extend = () => void read(shown, shown.rows.length + STEP_ROWS, show);
+  more.addEventListener("click", extend);
   for (const field of fields) {
     field.addEventListener(field.dataset.appliesOn ?? "input", () => {
       latest++;
-      shown = { rows: [], cursor: "" };
+      shown = start;
+      reading = more.hidden = true;
       clearTimeout(typing);
-      typing = setTimeout(() => void extend(), TYPING_MS);
+      typing = setTimeout(extend, TYPING_MS);
     });
   }
-  void extend();
-  return box("stack", content, html("div", { class: "more" }, more));
+  extend();
+  void keepFresh(async () => {
+    if (!reading) {
+      await read(start, Math.max(STEP_ROWS, shown.rows.length));
+    }
+  }, signal);
+  return box("stack", trouble, content, html("div", { class: "more" }, more));
 }
 
 function compare(a: number | string, b: number | string) {
