@@ -8,7 +8,6 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.Roles;
-import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
@@ -18,7 +17,6 @@ import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.host.ObjectRecord;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants drift in every replica of a shard, in a whole fleet of the production roles. */
-class DriftTest implements ShardState.Listener {
+class DriftTest implements DeafListener {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final World world = new World(1, Topologies.fleet(3, 1, 1));
@@ -123,22 +121,4 @@ class DriftTest implements ShardState.Listener {
   private Management management() {
     return roles.get("site-1-a").edge().orElseThrow().management();
   }
-
-  @Override
-  public void onTotal(Totals.Running total) {}
-
-  @Override
-  public void onCommit(CommitEntry commit) {}
-
-  @Override
-  public void onChanged(Database changed) {}
-
-  @Override
-  public void onDeleted(ObjectRecord last) {}
-
-  @Override
-  public void onRejected(CommitEntry commit) {}
-
-  @Override
-  public void onGarbage() {}
 }

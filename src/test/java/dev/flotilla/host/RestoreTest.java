@@ -1,19 +1,28 @@
 package dev.flotilla.host;
 
 import static dev.flotilla.host.HostRig.GRANT;
+import static dev.flotilla.host.HostRig.HOSTS;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.CopyTemplate;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends OneDatabase {
   private static final String SOUND =
@@ -118,6 +127,57 @@ class RestoreTest extends OneDatabase {
 
     assertThat(world.awaitFailure(restore(larger)).code()).isEqualTo(Code.BLOCKED);
     assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  /** The disks are so small that history is cut all the while. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void amongCrashesAndCutsARestoreIsWholeOrAbsentAndHistoryReadsBack(long seed) {
+    Random random = new Random(seed);
+    HOSTS.forEach(host -> world.machine(host).disk().setRoom(32 << 20, 32 << 20));
+    rig.run(database, fill(200));
+    Map<Snapshot, Long> contents = new LinkedHashMap<>();
+    int restored = 0;
+    for (int step = 0; step < 60; step++) {
+      rig.run(
+          database,
+          "UPDATE t SET v = hex(randomblob(%d)) WHERE rowid %% %d = 0"
+              .formatted(random.nextInt(1, 4_000), random.nextInt(1, 9)),
+          step % 9 == 0 ? "VACUUM" : INSERT);
+      long before = content(database);
+      contents.put(rig.snapshot(database), before);
+      Snapshot wanted =
+          List.copyOf(contents.keySet()).get(Math.max(0, contents.size() - random.nextInt(1, 9)));
+
+      CompletableFuture<?> restore = restore(wanted);
+      if (random.nextBoolean()) {
+        world.runFor(Duration.ofNanos(random.nextLong(8_000_000)));
+        Machine victim = world.machine(HOSTS.get(random.nextInt(HOSTS.size())));
+        victim.crash();
+        victim.restart();
+      }
+      Failure failure =
+          world
+              .await(restore.handle((_, thrown) -> Optional.ofNullable(thrown)))
+              .map(Failure::of)
+              .orElse(null);
+      world.runFor(Duration.ofSeconds(step % 10 == 9 ? 65 : 5));
+
+      if (failure == null) {
+        restored++;
+        assertThat(content(database)).isEqualTo(contents.get(wanted));
+      } else {
+        assertThat(content(database))
+            .isIn(before, failure.mayHaveApplied() ? contents.get(wanted) : before);
+      }
+    }
+    assertThat(restored).isGreaterThan(20);
+    assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  private long content(Database of) {
+    return rig.number(
+        of, "SELECT sum(rowid * (length(v) + unicode(v) + unicode(substr(v, -1)))) FROM t");
   }
 
   private CompletableFuture<?> restore(Snapshot content) {
