@@ -8,6 +8,7 @@ import dev.flotilla.pages.History;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ final class HistorySweeper {
   /** History may outstay its period by this share, so that a busy database is pruned in bulk. */
   private static final int SLACK_DIVISOR = 4;
 
+  /** Between rounds, or less for a short period. It keeps an idle shard's cost down. */
+  private static final Duration REST = Duration.ofSeconds(10);
+
   private final NodeContext context;
   private final Retention retention;
   private final HistoryClock clock;
@@ -27,6 +31,8 @@ final class HistorySweeper {
   private final Floors floors;
   private final LoadMeter load;
   private long sweptUpTo;
+  private long roundNanos;
+  private long restMillis;
 
   HistorySweeper(Services services, DataShard shard, Floors floors, LoadMeter load) {
     this.context = services.context();
@@ -35,10 +41,11 @@ final class HistorySweeper {
     this.shard = shard;
     this.floors = floors;
     this.load = load;
+    this.roundNanos = context.loop().nanoTime();
   }
 
   CompletableFuture<?> run() {
-    if (shard.state.summary().getDatabases() == 0) {
+    if (sweptUpTo == 0 && !startRound()) {
       return completedFuture(null);
     }
     long after = sweptUpTo;
@@ -53,12 +60,28 @@ final class HistorySweeper {
         .thenCompose(floors::raise);
   }
 
+  private boolean startRound() {
+    long now = context.loop().nanoTime();
+    if (shard.state.summary().getDatabases() == 0 || (now - roundNanos) / 1_000_000 < restMillis) {
+      return false;
+    }
+    roundNanos = now;
+    restMillis = REST.toMillis();
+    return true;
+  }
+
   /** By this host's clock and the periods that it remembers, which costs no call. */
   private CompletableFuture<List<ObjectRecord>> dueAmong(List<ObjectRecord> records) {
+    if (records.isEmpty()) {
+      return completedFuture(records);
+    }
     long now = context.loop().wallMillis();
     return retention
         .recent(records)
-        .thenCompose(periods -> context.offload(() -> newFloors(records, periods, now)))
+        .thenCompose(periods -> {
+          periods.values().forEach(it -> restMillis = Math.min(restMillis, it / SLACK_DIVISOR));
+          return context.offload(() -> newFloors(records, periods, now));
+        })
         .thenApply(due -> records.stream().filter(it -> due.containsKey(sequenceOf(it))).toList());
   }
 

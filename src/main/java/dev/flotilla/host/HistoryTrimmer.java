@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
  * a bound may have been passed. Only then does it read the records, and raise floors.
  */
 final class HistoryTrimmer {
+  /** A smaller history is judged by its stored record, which may lack the latest commits. */
+  private static final long NOTABLE_BYTES = 256 << 10;
+
   private record Cut(long account, long sequence, Revision floor) {}
 
   private record Plan(HistoryBounds bounds, List<Cut> cuts) {}
@@ -58,7 +61,11 @@ final class HistoryTrimmer {
     }
     due = false;
     Map<Long, ObjectRecord> latest =
-        shard.state.records.changed().collect(toMap(ObjectRecords::sequenceOf, it -> it));
+        shard
+            .state
+            .records
+            .changedWithHistory(NOTABLE_BYTES)
+            .collect(toMap(ObjectRecords::sequenceOf, it -> it));
     return context.offload(() -> plan(latest, allowance)).thenCompose(this::carryOut);
   }
 

@@ -47,9 +47,7 @@ final class ObjectRecords {
     return shard;
   }
 
-  /**
-   * It loads nothing into memory, so that reads do not crowd out the databases that are written.
-   */
+  /** It keeps nothing in memory, so that upkeep does not crowd out the databases in use. */
   Optional<ObjectRecord> get(long sequence) {
     ObjectState object = cache.peek(sequence);
     return object == null ? stored.get(sequence) : Optional.of(object.toRecord());
@@ -64,9 +62,12 @@ final class ObjectRecords {
     cache.markChanged(object);
   }
 
-  /** The records that the store does not have as they are. */
-  Stream<ObjectRecord> changed() {
-    return cache.changed().map(ObjectState::toRecord);
+  /** The records with much history that the store does not have as they are. */
+  Stream<ObjectRecord> changedWithHistory(long leastBytes) {
+    return cache
+        .changed()
+        .filter(it -> it.volume != null && it.volume.historyBytes() >= leastBytes)
+        .map(ObjectState::toRecord);
   }
 
   void checkpoint(Batch batch) {
@@ -75,7 +76,8 @@ final class ObjectRecords {
 
   /** The database that a route means, if it is here and has been born. */
   Optional<ObjectRecord> find(Route route) {
-    return get(route.getSequence())
+    return Optional.ofNullable(state(route.getSequence()))
+        .map(ObjectState::toRecord)
         .filter(ObjectRecord::hasVolume)
         .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
   }
