@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Page;
@@ -37,6 +38,9 @@ final class Restore {
   /** For a move's cut-over or an upload to end, and the object's last commits to settle. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** For requests under way, and open transactions, to end before the object is stopped. */
+  private static final Duration DRAIN = Duration.ofMillis(250);
+
   /** Queries wait for this long. Those of a longer restore are refused. */
   private static final Duration HOLD = Duration.ofSeconds(2);
 
@@ -58,6 +62,7 @@ final class Restore {
   private int nextPage = 1;
   private boolean holding;
   private boolean queriesWait;
+  private long closedNanos;
 
   Restore(Services services, DataShard shard, Leadership leadership, RestoreDatabase request) {
     this.context = services.context();
@@ -131,9 +136,16 @@ final class Restore {
     if (leadership.uploads.holds(sequence) || (!queriesWait && turnstile.isClosed(sequence))) {
       return false;
     }
-    queriesWait = true;
-    turnstile.close(sequence);
-    holding = leadership.putToSleep(sequence);
+    long now = context.loop().nanoTime();
+    if (!queriesWait) {
+      queriesWait = true;
+      closedNanos = now;
+      turnstile.close(sequence);
+    }
+    boolean drained =
+        now - closedNanos >= DRAIN.toNanos()
+            || leadership.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
+    holding = drained && leadership.putToSleep(sequence);
     return holding;
   }
 

@@ -13,7 +13,9 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.CopyTemplate;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,13 +74,15 @@ class RestoreTest extends OneDatabase {
         rig.branch(world.await(rig.call(copy.getShard(), CopyCalls.TEMPLATE, copy)));
 
     CompletableFuture<?> restore = restore(rig.snapshot(elsewhere));
+    List<CompletableFuture<Answer>> updates = new ArrayList<>();
     int row = 0;
     while (!restore.isDone()) {
-      rig.send(rig.query(database, "UPDATE t SET v = upper(v) WHERE rowid = " + ++row));
+      updates.add(
+          rig.send(rig.query(database, "UPDATE t SET v = upper(v) WHERE rowid = " + ++row)));
       world.runFor(Duration.ofNanos(300_000));
     }
     world.await(restore);
-    world.runFor(Duration.ofSeconds(1));
+    updates.forEach(world::await);
 
     // Those that are left came after the restore.
     String changed = " FROM t WHERE v GLOB 'X*'";
