@@ -133,12 +133,15 @@ final class Leader implements Role {
       return;
     }
     sendHeartbeats();
-    if (mayChangeMembers() && log.membership().getChanging()) {
+    if (mayChangeMembers()
+        && (!Memberships.isAtRest(log.membership())
+            || followers.values().stream().anyMatch(Progress::isAway))) {
       Memberships.nextStep(
               log.membership(),
               leader(),
               node -> progressOf(node).fitTicks() > 0,
-              node -> !node.equals(leader()) && progressOf(node).isSilent())
+              node -> !node.equals(leader()) && progressOf(node).isSilent(),
+              node -> !node.equals(leader()) && progressOf(node).isAway())
           .ifPresent(this::changeMembers);
     }
     handover.tick();
@@ -176,17 +179,21 @@ final class Leader implements Role {
       return Optional.of("is short of a copy, with no answer from " + String.join(" or ", absent));
     }
     List<String> behind =
-        followers.values().stream()
-            .filter(Progress::isBehind)
-            .map(Progress::follower)
-            .filter(node -> Memberships.isVoter(log.membership(), node))
-            .toList();
+        followers.values().stream().filter(this::isLacking).map(Progress::follower).toList();
     return behind.isEmpty()
         ? Optional.empty()
         : Optional.of(
             "is short of a copy, while it waits for "
                 + String.join(" and ", behind)
                 + " to catch up");
+  }
+
+  /** A learner is missed only while the voters are fewer than they should be. */
+  private boolean isLacking(Progress progress) {
+    Membership membership = log.membership();
+    return Memberships.isVoter(membership, progress.follower())
+        ? progress.isBehind()
+        : membership.getVotersCount() < membership.getTargetCount();
   }
 
   private void sendHeartbeats() {

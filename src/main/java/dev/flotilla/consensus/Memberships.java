@@ -76,33 +76,67 @@ final class Memberships {
    * promotion. A silent one leaves before it, because a group of four with one member dead would
    * stop if the newcomer failed too.
    *
+   * <p>A voter that is long away becomes a learner, while two others remain, and is promoted again
+   * when it returns. A member that restarts must hear from every voter, so after a power cut the
+   * two would otherwise wait for one that may be destroyed.
+   *
    * <p>The last step changes nobody. Until it is committed, the leader alone may know that the one
    * before it was, and a member that restarts may still need to hear from those who have left.
    */
   static Optional<Membership> nextStep(
+      Membership now,
+      String leader,
+      Predicate<String> isFit,
+      Predicate<String> isSilent,
+      Predicate<String> isAway) {
+    return towardTarget(now, leader, isFit, isSilent)
+        .or(() -> withoutAbsentee(now, isAway))
+        .map(step -> step.toBuilder().setChanging(true).build())
+        .or(() ->
+            Optional.of(now)
+                .filter(Membership::getChanging)
+                .map(it -> it.toBuilder().clearChanging().build()))
+        .filter(step ->
+            step.getVotersList().stream().filter(isSilent.negate()).count() >= quorum(step));
+  }
+
+  /** Whether the voters are the target, and every disk that has this membership can tell so. */
+  static boolean isAtRest(Membership membership) {
+    return !membership.getChanging()
+        && membership.getVotersCount() == membership.getTargetCount()
+        && membership.getTargetList().containsAll(membership.getVotersList());
+  }
+
+  private static Optional<Membership> towardTarget(
       Membership now, String leader, Predicate<String> isFit, Predicate<String> isSilent) {
     List<String> leavers = leavers(now).filter(node -> !node.equals(leader)).toList();
     Optional<String> silentLeaver = leavers.stream().filter(isSilent).findFirst();
-    Optional<Membership> next;
-    if (!hasLearners(now) && leavers(now).findAny().isEmpty()) {
-      next = Optional.of(now.toBuilder().clearChanging().build());
-    } else if (!hasLearners(now)) {
-      next = silentLeaver.or(() -> leavers.stream().findFirst()).map(node -> without(now, node));
-    } else if (now.getNominee().isEmpty()) {
-      next =
-          learners(now)
-              .filter(isFit)
-              .findFirst()
-              .map(node -> now.toBuilder().setNominee(node).build());
-    } else if (!isFit.test(now.getNominee())) {
-      next = Optional.empty();
-    } else if (silentLeaver.isPresent() && now.getVotersCount() > 2) {
-      next = Optional.of(without(now, silentLeaver.get()));
-    } else {
-      next = Optional.of(now.toBuilder().addVoters(now.getNominee()).clearNominee().build());
+    if (!hasLearners(now)) {
+      return silentLeaver.or(() -> leavers.stream().findFirst()).map(node -> without(now, node));
     }
-    return next.filter(
-        step -> step.getVotersList().stream().filter(isSilent.negate()).count() >= quorum(step));
+    if (now.getNominee().isEmpty()) {
+      return learners(now)
+          .filter(isFit)
+          .findFirst()
+          .map(node -> now.toBuilder().setNominee(node).build());
+    }
+    if (!isFit.test(now.getNominee())) {
+      return Optional.empty();
+    }
+    if (silentLeaver.isPresent() && now.getVotersCount() > 2) {
+      return Optional.of(without(now, silentLeaver.get()));
+    }
+    return Optional.of(now.toBuilder().addVoters(now.getNominee()).clearNominee().build());
+  }
+
+  private static Optional<Membership> withoutAbsentee(Membership now, Predicate<String> isAway) {
+    if (!now.getNominee().isEmpty() && isAway.test(now.getNominee())) {
+      return Optional.of(now.toBuilder().clearNominee().build());
+    }
+    return now.getVotersList().stream()
+        .filter(node -> now.getVotersCount() > 2 && isAway.test(node))
+        .findFirst()
+        .map(node -> without(now, node));
   }
 
   private static Stream<String> learners(Membership membership) {

@@ -16,6 +16,9 @@ final class Progress {
   /** After this long without a reply to an append, the leader asks where the follower stands. */
   private static final int QUIET_TICKS = 2;
 
+  /** A voter that is silent for this long loses its vote. It outlasts a restart of the process. */
+  private static final int AWAY_TICKS = 150;
+
   private record Flight(long lastIndex, int bytes) {}
 
   private final Raft raft;
@@ -71,6 +74,10 @@ final class Progress {
 
   boolean isSilent() {
     return silentTicks > Timing.SILENCE_TICKS;
+  }
+
+  boolean isAway() {
+    return silentTicks > AWAY_TICKS;
   }
 
   int fitTicks() {

@@ -53,11 +53,6 @@ final class Drains {
                     + " is draining"
                     + (duties.isEmpty() ? "" : ": it ")
                     + String.join(", and ", duties)));
-    for (Node replica : term.context.topology().active(Role.ROUTING)) {
-      if (!term.log.map().fleet().mayVote(replica.name())) {
-        status.addChanges(replica.name() + " is joining: it votes once it has copied the catalog");
-      }
-    }
   }
 
   /**

@@ -9,16 +9,20 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.catalog.Voters;
+import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the voters equal to the active routing replicas. A newcomer is nominated once it has caught
- * up, and votes from the next entry on. See {@link Quorums} for why a change is safe.
+ * Keeps the voters equal to the active routing replicas that are not long away. A newcomer is
+ * nominated once it has caught up, and votes from the next entry on. See {@link Quorums} for why a
+ * change is safe.
  */
 final class Electorate {
   private static final Logger LOG = LoggerFactory.getLogger(Electorate.class);
@@ -27,9 +31,18 @@ final class Electorate {
   /** With voters in fewer sites, the loss of one stops all changes. */
   private static final int ENOUGH = 3;
 
+  /**
+   * After a power cut the replicas wait for nearly all voters, so one that may be destroyed must
+   * not stay a voter.
+   */
+  private static final Duration AWAY = Duration.ofSeconds(15);
+
   private final Term term;
   private final Sequencer sequencer;
   private final Publisher publisher;
+
+  /** By replica, since when it has not answered or counted. */
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
 
   Electorate(Term term, Sequencer sequencer) {
     this.term = term;
@@ -47,11 +60,32 @@ final class Electorate {
     }
   }
 
+  void describe(NodeStatus.Builder status) {
+    Quorum voters = term.log.map().fleet().quorums().all().getLast();
+    boolean hasSpare = voters.getVotersCount() > Quorums.fence(voters);
+    for (Node replica : term.context.topology().active(Role.ROUTING)) {
+      String name = replica.name();
+      if (voters.getVotersList().contains(name)) {
+        continue;
+      }
+      if (!hasSpare) {
+        status.addStuck(
+            name
+                + " has no vote until it has the catalog, and no other routing replica can be"
+                + " spared");
+      }
+      if (!isAway(name) || publisher.held(name) == 0) {
+        status.addChanges(name + " is joining: it votes once it has copied the catalog");
+      }
+    }
+  }
+
   /** A replica has caught up if it holds the entry {@code recent}. */
   private void review(long recent) {
     Entry latest = requireNonNull(term.log.map().fleet().voters());
     Voters now = latest.getVoters();
     Predicate<String> ready = it -> publisher.isAnswering(it) && publisher.held(it) >= recent;
+    noteSilence();
     Quorum next = next(now, ready);
     List<String> nominees =
         term.context.topology().active(Role.ROUTING).stream()
@@ -85,9 +119,27 @@ final class Electorate {
     if (sites(wanted) < Math.min(ENOUGH, sites(active))) {
       return now.getCurrent();
     }
+    // With more away, the fault is likelier in the centre's own links.
+    List<Node> present = wanted.stream().filter(node -> !isAway(node.name())).toList();
+    boolean fewAway = present.size() >= Quorums.fence(Quorums.among(active)) && sites(present) > 1;
     // An unpublished change binds every later sequencer, so the new voters must be able to act.
-    Quorum next = Quorums.among(wanted);
+    Quorum next = Quorums.among(fewAway ? present : wanted);
     return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
+  }
+
+  private void noteSilence() {
+    for (Node replica : term.context.topology().with(Role.ROUTING)) {
+      if (publisher.isAnswering(replica.name())) {
+        silentSinceNanos.remove(replica.name());
+      } else {
+        silentSinceNanos.putIfAbsent(replica.name(), term.nanoTime());
+      }
+    }
+  }
+
+  private boolean isAway(String replica) {
+    return term.nanoTime() - silentSinceNanos.getOrDefault(replica, term.nanoTime())
+        > AWAY.toNanos();
   }
 
   private static long sites(List<Node> nodes) {

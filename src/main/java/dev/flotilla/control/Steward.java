@@ -47,6 +47,7 @@ final class Steward {
 
   void describe(NodeStatus.Builder status) {
     drains.describe(status);
+    electorate.describe(status);
     placer.describe(status);
     healer.describe(status);
   }

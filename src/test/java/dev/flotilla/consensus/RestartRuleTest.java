@@ -320,4 +320,43 @@ final class RestartRuleTest {
     rig.machine(node).disk().restore(old);
     rig.machine(node).restart();
   }
+
+  @Test
+  void twoMembersRecoverWithoutOneThatWasLongAwayThoughOneOfTheirDisksIsLost() {
+    Rig rig = Rig.ofThree();
+    rig.machine("c").powerLoss();
+    rig.runSeconds(20);
+    rig.write(3);
+
+    rig.machine("b").powerLoss();
+    rig.restartEmpty("a");
+    rig.machine("b").restart();
+    rig.write(3);
+
+    rig.machine("c").restart();
+    rig.world.runUntil(() ->
+        rig.replica("c").getRole().equals("follower") && rig.replica("c").getMembersCount() == 3);
+    rig.awaitAgreement("a", "b", "c");
+  }
+
+  @Test
+  void aMemberThatWasLongAwayFormsNoMajorityWithAnOldDisk() {
+    Rig rig = Rig.ofThree();
+    Image old = rig.machine("a").disk().synced();
+    rig.machine("c").crash();
+    rig.runSeconds(20);
+    rig.write(3);
+
+    rig.machine("b").crash();
+    rig.machine("a").crash();
+    rig.machine("a").disk().restore(old);
+    rig.machine("a").restart();
+    rig.machine("c").restart();
+    rig.runSeconds(30);
+    assertThat(rig.leader()).isEmpty();
+
+    rig.machine("b").restart();
+    rig.write(1);
+    rig.awaitAgreement("a", "b", "c");
+  }
 }

@@ -113,7 +113,10 @@ class PlacementTest {
     rig.runSeconds(30);
 
     assertThat(changing(rig)).isZero();
-    assertThat(rig.stuck()).singleElement().asString().startsWith("site-2-a is lost");
+    assertThat(rig.stuck())
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("site-2-a has no vote"),
+            line -> assertThat(line).startsWith("site-2-a is lost"));
   }
 
   private static CatalogRig halfFounded() {
