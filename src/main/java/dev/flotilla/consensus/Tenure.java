@@ -49,7 +49,7 @@ final class Tenure {
   }
 
   CompletableFuture<Void> confirm(long now) {
-    if (now < leader.leaseEnd() && reads.isEmpty()) {
+    if (hasLease(now) && reads.isEmpty()) {
       return completedFuture(null);
     }
     reads.add(new Waiter(now, new CompletableFuture<>()));

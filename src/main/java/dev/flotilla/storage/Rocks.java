@@ -44,11 +44,12 @@ final class Rocks implements AutoCloseable {
     }
   }
 
-  private final RocksOptions settings = new RocksOptions();
+  private final RocksOptions settings;
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final RocksDB db;
 
   Rocks(Path folder, Access access, WALRecoveryMode recovery) throws RocksDBException {
+    settings = new RocksOptions(folder.resolveSibling("").toFile().getTotalSpace());
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Space space : Space.values()) {
       byte[] name =

@@ -4,7 +4,6 @@ import dev.flotilla.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
-import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -33,6 +32,14 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache = own(new LRUCache(MemoryBudget.STORE_CACHE.bytes()));
   private final Filter bloom = own(new BloomFilter(10));
 
+  /** The size of a table, from which those of memtables, levels and compactions follow. */
+  private final long tableBytes;
+
+  /** A compaction needs room for all that it writes, so a small disk gets small ones. */
+  RocksOptions(long capacityBytes) {
+    this.tableBytes = Math.clamp(capacityBytes / 256, 4 * MIB, 64 * MIB);
+  }
+
   DBOptions database() {
     Properties withoutSetters = new Properties();
     // A log file that has gone missing is then corruption, and not a silent hole in the history.
@@ -57,11 +64,11 @@ final class RocksOptions implements AutoCloseable {
 
   ColumnFamilyOptions family(Space space) {
     return switch (space) {
-      case LOG -> common(inOrderAfter(1 + Integer.BYTES), busyMemtableBytes());
+      case LOG -> common(inOrderAfter(1 + Integer.BYTES), Math.min(4 * tableBytes, 64 * MIB));
       case ROUTING, CONTROL -> catalog();
       case STORE, AUDIT, QUARANTINE -> common(4 * MIB);
       case STATE ->
-          withMemtableBloom(common(busyMemtableBytes()))
+          withMemtableBloom(common(Math.min(4 * tableBytes, 64 * MIB)))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)
               // Each read after a new range tombstone sorts all of those in the memtable again.
               .setMemtableMaxRangeDeletions(1_000);
@@ -87,11 +94,6 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxSizeAmplificationPercent(150));
   }
 
-  /** Replicas take the same writes, so at equal sizes they would all flush at the same moment. */
-  private static long busyMemtableBytes() {
-    return ThreadLocalRandom.current().nextLong(40 * MIB, 64 * MIB);
-  }
-
   /** Keys that start alike come in order, so each is inserted where the last one went. */
   private static ColumnFamilyOptions inOrderAfter(int prefixBytes) {
     Properties withoutSetters = new Properties();
@@ -107,6 +109,9 @@ final class RocksOptions implements AutoCloseable {
   private ColumnFamilyOptions common(ColumnFamilyOptions start, long memtableBytes) {
     return own(start)
         .setWriteBufferSize(memtableBytes)
+        .setTargetFileSizeBase(tableBytes)
+        .setMaxBytesForLevelBase(4 * tableBytes)
+        .setMaxCompactionBytes(12 * tableBytes)
         // A stall soon holds back the log, so bursts are given room.
         .setMaxWriteBufferNumber(5)
         .setLevel0SlowdownWritesTrigger(48)

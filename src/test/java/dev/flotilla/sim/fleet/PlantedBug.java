@@ -31,13 +31,31 @@ enum PlantedBug {
   VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
   RECOVERY_FORGETS_FLOOR(
       "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
-  LEASE_IS_NOT_CHECKED("consensus/Tenure", "now < leader.leaseEnd() && reads.isEmpty()", "true"),
+  LEASE_IS_NOT_CHECKED("consensus/Tenure", "return now < leader.leaseEnd();", "return true;"),
   LEASE_OUTLASTS_ELECTION(
       "consensus/Progress",
       "getSentNanos() + Timing.LEASE_NANOS",
       "getSentNanos() + 4 * Timing.LEASE_NANOS"),
   RESTART_FORGETS_LEASE(
       "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
+  LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),
+  LOG_IS_CUT_ABOVE_NEEDED_ENTRIES(
+      "consensus/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
+  TABLES_RUN_AHEAD_OF_THE_LOG(
+      "storage/Checkpointer",
+      "Futures.on(parts.loop(), log.sync(), _ -> write(layer, checkpoint, flush));",
+      "write(layer, checkpoint, flush);"),
+  STALE_FRAME_IS_REPLAYED(
+      "storage/LogRecovery",
+      "if (!belongsAt(position, header)",
+      "if (header.logId() != checkpoint.logId()"),
+  CHECKPOINT_MISSES_STATE_IN_MEMORY(
+      "consensus/Checkpoints",
+      "member.stageState(); oldest",
+      "oldest",
+      "member.stageState() && driver.now() > deadline",
+      "false"),
+  LEADER_SERVES_BEFORE_APPLYING("consensus/Leader", "log.applied() >= firstIndex", "true"),
   OUTPUT_GATE_IS_OPEN(
       "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
   READS_PASS_THE_GATE(
