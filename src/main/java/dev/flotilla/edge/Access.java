@@ -17,8 +17,8 @@ public final class Access {
   private final int groupGeneration;
   private final Tokens.@Nullable Verified token;
 
-  /** Belongs to the node's loop. */
-  @Nullable Route lastRoute;
+  /** Only the node's loop writes it. */
+  volatile @Nullable Route lastRoute;
 
   /**
    * @param route carried by a database token; with a group token the name is looked up

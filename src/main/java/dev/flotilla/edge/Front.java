@@ -1,5 +1,8 @@
 package dev.flotilla.edge;
 
+import org.jspecify.annotations.Nullable;
+import dev.flotilla.runtime.QueryScheduler;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.NodeContext;
@@ -15,13 +18,18 @@ import java.util.concurrent.CompletableFuture;
  * the node's own.
  */
 public final class Front {
+  record Reading(QueryCall.Reader reader, QueryScheduler scheduler) {}
+
   final Queries queries;
   final Ration ration;
   final QueryMeter meter;
+
+  /** For the reads that it answers itself. Null if it is the node's loop. */
+  final @Nullable Reading reading;
+
   private final NodeContext context;
   private final Bridge bridge;
   private final Budget budget;
-  private final boolean onNodeLoop;
 
   /** One for each of {@code contexts}, whose loops serve clients. They share all limits. */
   public static List<Front> open(Edge edge, List<NodeContext> contexts) {
@@ -37,7 +45,10 @@ public final class Front {
     this.bridge = new Bridge(context.loop(), edge.context().loop());
     this.budget = new Budget(context, pool);
     this.queries = edge.queries();
-    this.onNodeLoop = context.loop().equals(edge.context().loop());
+    this.reading =
+        context.loop().equals(edge.context().loop())
+            ? null
+            : new Reading(queries.deliveries.port.newReader(), new QueryScheduler(context.loop()));
     this.meter = new QueryMeter(context);
   }
 
@@ -70,9 +81,5 @@ public final class Front {
     FutureClient client = new FutureClient(context.loop(), caller);
     new FrontQuery(this, client).start(access, baton, requests, caller.idempotencyKey());
     return client.result;
-  }
-
-  boolean isOnNodeLoop() {
-    return onNodeLoop;
   }
 }

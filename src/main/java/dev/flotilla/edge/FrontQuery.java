@@ -1,5 +1,9 @@
 package dev.flotilla.edge;
 
+import dev.flotilla.wire.catalog.Route;
+import static java.util.Objects.requireNonNull;
+import dev.flotilla.runtime.QueryScheduler;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -7,8 +11,9 @@ import dev.flotilla.runtime.Pool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one pipeline after another from a {@link Front} to the node's loop, and brings its outcome
- * back. If those are one loop, no task stands between them. Use it on the front's loop only.
+ * Runs one pipeline after another for a {@link Front}. A front with a loop of its own answers a
+ * short read itself if it can, and sends the rest across to the node's loop. Use it on the front's
+ * loop only.
  */
 public final class FrontQuery {
   private final Front front;
@@ -20,7 +25,7 @@ public final class FrontQuery {
   public FrontQuery(Front front, QueryClient client) {
     this.front = front;
     this.client = client;
-    this.crossing = front.isOnNodeLoop() ? null : new Crossing(front.bridge());
+    this.crossing = front.reading == null ? null : new Crossing(front.bridge(), front.reading);
     this.routed = new RoutedQuery(front.queries, crossing == null ? new Direct() : crossing);
   }
 
@@ -35,7 +40,7 @@ public final class FrontQuery {
     if (crossing == null) {
       routed.submit(startNanos);
     } else {
-      front.bridge().send(crossing.submit);
+      crossing.start(access, baton, requests, idempotencyKey);
     }
   }
 
@@ -71,17 +76,78 @@ public final class FrontQuery {
     }
   }
 
-  /** Holds the outcome on its way back. */
+  /** The attempt to answer on the front's own loop. */
+  private final class Read extends QueryCall implements QueryScheduler.Entry {
+    private final QueryCall.Reader reader;
+    private final Runnable otherwise;
+    private @Nullable Access access;
+
+    Read(QueryCall.Reader reader, Runnable otherwise) {
+      this.reader = reader;
+      this.otherwise = otherwise;
+    }
+
+    @Override
+    public long account() {
+      return grant.getAccount();
+    }
+
+    @Override
+    public boolean continuesStream() {
+      return false;
+    }
+
+    @Override
+    public void run() {
+      Route ready = front.queries.readyRoute(requireNonNull(access));
+      route = ready == null ? route : ready;
+      if (ready == null || !reader.tryRead(this)) {
+        otherwise.run();
+      }
+    }
+
+    @Override
+    public void refuse(Failure overloaded) {
+      fail(overloaded);
+    }
+
+    @Override
+    public void succeed(Buffer answer) {
+      answer(route.getId(), answer);
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      FrontQuery.this.fail(failure);
+    }
+  }
+
+  /** Takes a pipeline to the node's loop, and holds its outcome on the way back. */
   private final class Crossing implements QueryClient, Runnable {
     private final Runnable submit = this::submit;
     private final Bridge bridge;
+    private final QueryScheduler scheduler;
+    private final Read read;
     private final Buffer small = new Buffer();
     private Buffer answer = small;
     private String databaseId = "";
     private @Nullable Failure failure;
 
-    Crossing(Bridge bridge) {
+    Crossing(Bridge bridge, Front.Reading reading) {
       this.bridge = bridge;
+      this.scheduler = reading.scheduler();
+      this.read = new Read(reading.reader(), () -> bridge.send(submit));
+    }
+
+    void start(Access access, String baton, Buffer requests, String idempotencyKey) {
+      if (baton.isEmpty() && idempotencyKey.isEmpty()) {
+        read.access = access;
+        read.grant = access.grant();
+        read.requests = requests;
+        scheduler.submit(read, startNanos);
+      } else {
+        bridge.send(submit);
+      }
     }
 
     private void submit() {

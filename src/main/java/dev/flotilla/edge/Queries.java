@@ -1,5 +1,6 @@
 package dev.flotilla.edge;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.auth.Claims;
@@ -104,13 +105,16 @@ public final class Queries {
     return client.result;
   }
 
-  /** Whether it is known, with no waiting, that the token has not been revoked with its group's. */
-  boolean needsNoCheck(Access access) {
+  /**
+   * Where a query can go with no waiting: the last route, unless the token may have been revoked
+   * with its group's. Any thread may ask.
+   */
+  @Nullable Route readyRoute(Access access) {
     if (access.route() != null) {
-      return true;
+      return access.lastRoute;
     }
     Group group = accounts.freshGroup(access.grant().getAccount(), access.grant().getGroup());
-    return group != null && !isRotated(access, group);
+    return group == null || isRotated(access, group) ? null : access.lastRoute;
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */

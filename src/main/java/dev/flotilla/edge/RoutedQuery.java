@@ -78,8 +78,8 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
 
   @Override
   public void run() {
-    Route route = access().lastRoute;
-    if (route != null && queries.needsNoCheck(access())) {
+    Route route = queries.readyRoute(access());
+    if (route != null) {
       delivery.send(route, loop.nanoTime());
     } else {
       search();

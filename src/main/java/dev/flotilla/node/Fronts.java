@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The loops that serve an edge's clients. With none, the node's own loop does that too. */
 final class Fronts {
+  /** The node's loop could not keep up with the writes and remote queries of more. */
+  private static final int MAX_COUNT = 8;
+
   private final SequencedMap<NettyLoop, HttpServer> servers = new LinkedHashMap<>();
   private final NettyLoop acceptor;
 
@@ -53,12 +56,12 @@ final class Fronts {
   }
 
   /**
-   * A query takes a front about twice as long as it takes the node's loop. On one or two cores,
-   * handing it over costs more than the second thread gains.
+   * Fronts answer most reads themselves, and the node's loop keeps a core for the rest. On one or
+   * two cores, handing queries over costs more than a second thread gains.
    */
   private static int usualCount() {
     int cores = Runtime.getRuntime().availableProcessors();
-    return cores <= 2 ? 0 : Math.clamp(cores / 2, 2, 4);
+    return cores <= 2 ? 0 : Math.min(cores - 1, MAX_COUNT);
   }
 
   ChannelFuture listen(InetSocketAddress address, @Nullable SslContext tls) {

@@ -1,5 +1,8 @@
 package dev.flotilla.node;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import io.micrometer.core.instrument.FunctionCounter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -32,6 +35,11 @@ final class MetricsServer {
       throws IOException {
     new JvmMemoryMetrics().bindTo(metrics);
     new JvmGcMetrics().bindTo(metrics);
+    FunctionCounter.builder(
+            "flotilla.heap.allocated.bytes",
+            ManagementFactory.getPlatformMXBean(ThreadMXBean.class),
+            ThreadMXBean::getTotalThreadAllocatedBytes)
+        .register(metrics);
     new JvmThreadMetrics().bindTo(metrics);
     new FileDescriptorMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);

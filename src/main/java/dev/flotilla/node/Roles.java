@@ -140,6 +140,7 @@ public final class Roles {
               quotas);
       host.start();
       port.serve(host.queries());
+      port.serveReads(host::newReader);
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
       describers.add(directory::describeMissingReplicas);

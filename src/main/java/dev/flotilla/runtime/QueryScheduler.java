@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Shares a node's loop among the accounts whose queries start on it. Use it on the loop only.
+ * Shares a loop among the accounts whose queries start on it. Use it on the loop only.
  *
  * <p>A query starts at once, unless this turn of the loop has had its slice of them. It then waits
  * in its account's line, and later turns serve the lines in rotation, each for the same time. So

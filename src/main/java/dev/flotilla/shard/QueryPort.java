@@ -1,5 +1,6 @@
 package dev.flotilla.shard;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.BytesValue;
@@ -28,6 +29,7 @@ public final class QueryPort {
   private final QueryCodec codec = new QueryCodec();
   private final Pool<Remote> pool = new Pool<>(Remote::new);
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
+  private Supplier<QueryCall.Reader> readers = () -> _ -> false;
 
   public QueryPort(NodeContext context) {
     this.context = context;
@@ -39,6 +41,16 @@ public final class QueryPort {
     host = handler;
     context.network().serveFlat(ShardCalls.QUERY, this::onRemote);
     context.network().serve(ShardCalls.DETOUR, this::onDetour);
+  }
+
+  /** Lets threads other than the loop answer reads. */
+  public void serveReads(Supplier<QueryCall.Reader> source) {
+    readers = source;
+  }
+
+  /** For one thread. */
+  public QueryCall.Reader newReader() {
+    return readers.get();
   }
 
   public EdgeInquiries inquiries() {

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.locate;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -45,15 +46,17 @@ public final class AccountCache {
 
   private static final class Known {
     @Nullable ApiTokens apiTokens;
-    final Map<String, Group> groups = new HashMap<>();
-    CompletableFuture<?> refresh = completedFuture(null);
-    long askedAtNanos;
+
+    // Other threads read these, and hasAllGroups.
+    final Map<String, Group> groups = new ConcurrentHashMap<>();
+    volatile CompletableFuture<?> refresh = completedFuture(null);
+    volatile long askedAtNanos;
 
     /** Until then, every revocation that {@link #apiTokens} may lack is within the bound. */
     long trustedUntilNanos;
 
     /** A replica has listed the groups, so one that is missing here does not exist. */
-    boolean hasAllGroups;
+    volatile boolean hasAllGroups;
 
     Known(long askedAtNanos) {
       this.askedAtNanos = askedAtNanos;
@@ -134,14 +137,16 @@ public final class AccountCache {
     return refreshed(account, known, !known.knowsGroup(name)).thenApply(_ -> known.group(name));
   }
 
-  /** What {@link #group} would give at once and without asking anyone, or else null. */
+  /** What {@link #group} would give at once and without asking anyone, or else null. Any thread may ask. */
   public @Nullable Group freshGroup(long account, String name) {
     Known known = accounts.getIfPresent(account);
-    if (known == null || !known.knowsGroup(name)) {
+    if (known == null) {
       return null;
     }
+    // The age is read first, so that the group is no older.
     Duration oldest = known.refresh.isDone() ? FRESH : USABLE;
-    return loop.nanoTime() - known.askedAtNanos < oldest.toNanos() ? known.group(name) : null;
+    boolean isFresh = loop.nanoTime() - known.askedAtNanos < oldest.toNanos();
+    return isFresh && known.knowsGroup(name) ? known.group(name) : null;
   }
 
   /** A list by which to judge the token {@code serial}. Fails if there is none new enough. */

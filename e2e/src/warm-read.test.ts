@@ -1,0 +1,78 @@
+import assert from "node:assert/strict";
+import { Agent, request } from "node:http";
+import { text } from "node:stream/consumers";
+import { it } from "node:test";
+import type { Database } from "./support/account.js";
+import { Cluster } from "./support/cluster.js";
+
+const CLIENTS = 32;
+const READS = 30_000;
+const ALLOCATED = "flotilla_heap_allocated_bytes_total";
+const READ = JSON.stringify({
+  requests: [
+    {
+      type: "execute",
+      stmt: { sql: "SELECT x FROM t WHERE id = ?", args: [{ type: "integer", value: "1" }] },
+    },
+    { type: "close" },
+  ],
+});
+
+const options = process.env["FLOTILLA_JAVA_OPTS"] ?? "";
+
+async function readMany(database: Database, edge: number): Promise<void> {
+  const agent = new Agent({ keepAlive: true });
+  const url = `${database.url(edge)}v2/pipeline`;
+  const headers = { authorization: `Bearer ${database.token}` };
+  const read = () =>
+    new Promise<string>((resolve, reject) => {
+      request(url, { method: "POST", agent, headers }, (answer) => {
+        resolve(text(answer));
+      })
+        .on("error", reject)
+        .end(READ);
+    });
+  await Promise.all(
+    Array.from({ length: CLIENTS }, async () => {
+      for (let count = 0; count < READS / CLIENTS; count++) {
+        assert.match(await read(), /"value":"warm"/);
+      }
+    }),
+  );
+  agent.destroy();
+}
+
+for (const fronts of [0, 2]) {
+  it(`a warm read, with ${fronts} fronts,`, async (suite) => {
+    process.env["FLOTILLA_JAVA_OPTS"] = `${options} -Dflotilla.fronts=${fronts}`;
+    const cluster = await Cluster.start("warm-read");
+    const database = await cluster.newDatabase(
+      "CREATE TABLE t (id INTEGER PRIMARY KEY, x); INSERT INTO t VALUES (1, 'warm'), (2, 0)",
+    );
+    const leader = await cluster.leaderOf(database);
+    const home = cluster.edgeAt(leader);
+    const byGroup = database.withToken(await database.account.groupToken());
+
+    await suite.test("allocates under 500 bytes", async (test) => {
+      for (const reader of [database, byGroup]) {
+        await readMany(reader, home);
+        const before = await leader.metric(ALLOCATED);
+        await readMany(reader, home);
+        const bytes = ((await leader.metric(ALLOCATED)) - before) / READS;
+        test.diagnostic(`${bytes.toFixed(0)} bytes, with all else that the node did`);
+        assert.ok(bytes < 500);
+      }
+    });
+
+    await suite.test("sees each write, and refuses a rotated token", async () => {
+      for (let value = 1; value <= 200; value++) {
+        await database.column("UPDATE t SET x = ? WHERE id = 2", value, [value]);
+        assert.deepEqual(await byGroup.column("SELECT x FROM t WHERE id = 2", home), [value]);
+      }
+      await database.account.call(`/databases/${database.name}/auth/rotate`, { method: "POST" });
+      assert.equal((await database.probe(home)).status, 401);
+      await database.account.call("/groups/default/auth/rotate", { method: "POST" }, home);
+      assert.equal((await byGroup.probe(home)).status, 401);
+    });
+  });
+}

@@ -1,0 +1,93 @@
+package dev.flotilla.edge.http;
+
+import dev.flotilla.runtime.Buffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes one loop's sockets that have no TLS through two buffers of its own. Netty's
+ * allocator and its queue of writes would cost a small query more than parsing its head does.
+ */
+final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final ByteBuf in =
+      Unpooled.unreleasableBuffer(Unpooled.directBuffer(BUFFER_BYTES, BUFFER_BYTES));
+  private final ByteBuffer out = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
+  PlainSockets(int readsPerTurn) {
+    super(readsPerTurn);
+  }
+
+  /**
+   * Gives the channel's socket, if it is plain. What is then read from it is valid only until the
+   * handler returns.
+   */
+  @Nullable Socket adopt(Channel channel) {
+    if (channel instanceof EpollSocketChannel epoll
+        && channel.pipeline().get(SslHandler.class) == null) {
+      channel.config().setRecvByteBufAllocator(this);
+      return (Socket) epoll.fd();
+    }
+    return null;
+  }
+
+  /** Lets the handlers of an adopted channel keep what they are given. */
+  static void copyReads(Channel channel) {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                ByteBuf bytes = (ByteBuf) message;
+                context.fireChannelRead(
+                    context.alloc().ioBuffer(bytes.readableBytes()).writeBytes(bytes));
+              }
+            });
+  }
+
+  /**
+   * Sends as much as the kernel takes at once, and gives the count. Nothing may be waiting in the
+   * channel's queue. The rest goes there, which also reports any error.
+   */
+  int send(Socket socket, Buffer first, Buffer second) {
+    int length = first.size() + second.size();
+    // A closed socket's descriptor may be another's by now.
+    if (length > BUFFER_BYTES || !socket.isOpen()) {
+      return 0;
+    }
+    out.put(0, first.array(), 0, first.size()).put(first.size(), second.array(), 0, second.size());
+    try {
+      return socket.send(out, 0, length);
+    } catch (IOException reportedByTheChannel) {
+      return 0;
+    }
+  }
+
+  @Override
+  public ExtendedHandle newHandle() {
+    return new MaxMessageHandle() {
+      @Override
+      public int guess() {
+        return BUFFER_BYTES;
+      }
+
+      @Override
+      public ByteBuf allocate(ByteBufAllocator unused) {
+        return in.clear();
+      }
+    };
+  }
+}
