@@ -18,8 +18,6 @@ const READ = JSON.stringify({
   ],
 });
 
-const options = process.env["FLOTILLA_JAVA_OPTS"] ?? "";
-
 async function readMany(database: Database, edge: number): Promise<void> {
   const agent = new Agent({ keepAlive: true });
   const url = `${database.url(edge)}v2/pipeline`;
@@ -44,7 +42,7 @@ async function readMany(database: Database, edge: number): Promise<void> {
 
 for (const fronts of [0, 2]) {
   it(`a warm read, with ${fronts} fronts,`, async (suite) => {
-    process.env["FLOTILLA_JAVA_OPTS"] = `${options} -Dflotilla.fronts=${fronts}`;
+    process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${fronts}`;
     const cluster = await Cluster.start("warm-read");
     const database = await cluster.newDatabase(
       "CREATE TABLE t (id INTEGER PRIMARY KEY, x); INSERT INTO t VALUES (1, 'warm'), (2, 0)",
@@ -54,11 +52,14 @@ for (const fronts of [0, 2]) {
     const byGroup = database.withToken(await database.account.groupToken());
 
     await suite.test("allocates under 500 bytes", async (test) => {
+      await leader.metric(ALLOCATED);
       for (const reader of [database, byGroup]) {
         await readMany(reader, home);
+        const first = await leader.metric(ALLOCATED);
         const before = await leader.metric(ALLOCATED);
+        const scrape = before - first; // Asking for the metrics allocates megabytes.
         await readMany(reader, home);
-        const bytes = ((await leader.metric(ALLOCATED)) - before) / READS;
+        const bytes = ((await leader.metric(ALLOCATED)) - before - scrape) / READS;
         test.diagnostic(`${bytes.toFixed(0)} bytes, with all else that the node did`);
         assert.ok(bytes < 500);
       }

@@ -1,17 +1,17 @@
 package dev.flotilla.edge;
 
-import org.jspecify.annotations.Nullable;
-import dev.flotilla.runtime.QueryScheduler;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.QueryScheduler;
 import dev.flotilla.runtime.Ration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edge as one of the loops that serve its clients sees it. Use it on that loop only. It may be

@@ -1,6 +1,5 @@
 package dev.flotilla.edge;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.auth.Claims;
@@ -18,6 +17,7 @@ import dev.flotilla.wire.shard.Grant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Takes pipelines to their databases. Nothing here calls the central region. */
 public final class Queries {

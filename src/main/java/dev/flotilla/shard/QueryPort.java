@@ -1,6 +1,5 @@
 package dev.flotilla.shard;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.BytesValue;
@@ -16,6 +15,7 @@ import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

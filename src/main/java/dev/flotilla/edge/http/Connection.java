@@ -4,14 +4,12 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
@@ -41,6 +39,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   private final HttpServer server;
   private final Channel channel;
+  private final @Nullable Socket plain;
   private final boolean admitted;
   private final Patience patience;
   private final ShortExchange shortExchange;
@@ -57,15 +56,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   private boolean inputEnded;
   private @Nullable HangUpProbe probe;
 
-  /** Of a shortcut's answer, which is charged to the budget if the client is slow to take it. */
-  private int untakenBytes;
-
   private boolean resetOnClose;
   private Occupant occupant = this;
 
   Connection(HttpServer server, Channel channel, boolean admitted) {
     this.server = server;
     this.channel = channel;
+    this.plain = server.plainSockets().adopt(channel);
     this.admitted = admitted;
     this.patience = new Patience(server.loop());
     this.shortExchange = new ShortExchange(server, this);
@@ -156,8 +153,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     }
   }
 
-  ByteBuf allocate(int bytes) {
-    return channel.alloc().ioBuffer(bytes);
+  /** Gives the number of a response's bytes that could go straight to the kernel. */
+  int sendAtOnce(Buffer head, Buffer body) {
+    return plain == null || probe != null ? 0 : server.plainSockets().send(plain, head, body);
   }
 
   /** Writes the first bytes of a response, which the caller flushes. */
@@ -167,31 +165,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
       probe = null;
     }
     channel.write(bytes, channel.voidPromise());
-  }
-
-  /** Sends a shortcut's answer. The socket nearly always takes it at once. */
-  void sendWhole(ByteBuf response, boolean isLast) {
-    int length = response.readableBytes();
-    beginResponse(response);
-    channel.flush();
-    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
-    if (!isLast && (backlog == null || backlog.isEmpty())) {
-      onFinished();
-      return;
-    }
-    untakenBytes = length;
-    server.service().budget().hold(length);
-    patience.awaitTaking();
-    ChannelFuture taken = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
-    taken.addListener(_ -> {
-      server.service().budget().release(length);
-      untakenBytes = 0;
-      if (isLast || !taken.isSuccess()) {
-        close();
-      } else {
-        onFinished();
-      }
-    });
   }
 
   /** Leaves the channel to another protocol, whose handshake needs Netty's codec. */
@@ -208,6 +181,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     pauseReading(false);
     channel.pipeline().remove(this).addLast(new HttpServerCodec());
     occupant = upgrade.take(channel, request.toHandshake());
+    if (plain != null) {
+      PlainSockets.copyReads(channel);
+    }
   }
 
   void timeOut() {
@@ -228,7 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   @Override
   public boolean holdsMemory() {
-    return untakenBytes > 0 || (current != null && current.holdsMemory());
+    return shortExchange.holdsMemory() || (current != null && current.holdsMemory());
   }
 
   @Override
@@ -352,7 +328,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   private void onInputEnded(boolean wantsBytes) {
     if (wantsBytes) {
       close();
-    } else if (probe == null && (current == null ? untakenBytes == 0 : current.awaitsAnswer())) {
+    } else if (probe == null && (current == null ? !holdsMemory() : current.awaitsAnswer())) {
       probe = new HangUpProbe(server.loop(), channel);
     }
   }

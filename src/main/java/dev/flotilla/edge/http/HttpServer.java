@@ -38,6 +38,7 @@ public final class HttpServer {
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
 
   // What the connections take turns to use, so that it stays in the processor's cache.
+  private final PlainSockets plainSockets = new PlainSockets(READS_PER_TURN);
   private final Head parser = new Head();
   private final Buffer input = new Buffer();
   private final Buffer body = new Buffer();
@@ -100,6 +101,10 @@ public final class HttpServer {
 
   RequestLog log() {
     return log;
+  }
+
+  PlainSockets plainSockets() {
+    return plainSockets;
   }
 
   Head parser() {

@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ final class ShortExchange implements Shortcut.Responder {
 
   private boolean awaitsAnswer;
   private boolean hasOrigin;
+  private boolean untaken;
 
   ShortExchange(HttpServer server, Connection connection) {
     this.server = server;
@@ -91,15 +95,52 @@ final class ShortExchange implements Shortcut.Responder {
       head.put("connection: close\r\n".getBytes(US_ASCII));
     }
     head.put(END_OF_LINE);
-    ByteBuf bytes = connection.allocate(head.size() + body.size());
-    bytes.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size());
-    connection.sendWhole(bytes, isLast);
+    int length = head.size() + body.size();
+    int sent = connection.sendAtOnce(head, body);
+    if (sent == length && !isLast) {
+      connection.onFinished();
+      return;
+    }
+    ByteBuf rest = connection.channel().alloc().ioBuffer(length);
+    rest.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size());
+    enqueue(rest.skipBytes(sent), isLast);
   }
 
   @Override
   public void send(Response response) {
     onAnswer();
     connection.open(ownHead()).answer(response);
+  }
+
+  /** Whether the client has yet to take an answer, which is charged to the budget meanwhile. */
+  boolean holdsMemory() {
+    return untaken;
+  }
+
+  private void enqueue(ByteBuf response, boolean isLast) {
+    int length = response.readableBytes();
+    Channel channel = connection.channel();
+    connection.beginResponse(response);
+    channel.flush();
+    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
+    if (!isLast && (backlog == null || backlog.isEmpty())) {
+      connection.onFinished();
+      return;
+    }
+    untaken = true;
+    server.service().budget().hold(length);
+    connection.patience().awaitTaking();
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(taken -> {
+          server.service().budget().release(length);
+          untaken = false;
+          if (isLast || !taken.isSuccess()) {
+            connection.close();
+          } else {
+            connection.onFinished();
+          }
+        });
   }
 
   private void onAnswer() {

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.locate;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -17,10 +16,10 @@ import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountQuery;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +136,10 @@ public final class AccountCache {
     return refreshed(account, known, !known.knowsGroup(name)).thenApply(_ -> known.group(name));
   }
 
-  /** What {@link #group} would give at once and without asking anyone, or else null. Any thread may ask. */
+  /**
+   * What {@link #group} would give at once and without asking anyone, or else null. Any thread may
+   * ask.
+   */
   public @Nullable Group freshGroup(long account, String name) {
     Known known = accounts.getIfPresent(account);
     if (known == null) {
