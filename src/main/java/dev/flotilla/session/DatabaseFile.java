@@ -67,6 +67,7 @@ final class DatabaseFile implements VfsFile {
   private boolean changesSchema;
 
   private long cachedContent;
+  private int pagesCached;
 
   /**
    * SQLite keeps its cached pages while the header's change counter is the same, but another
@@ -153,6 +154,7 @@ final class DatabaseFile implements VfsFile {
     int number = (int) (offset / PAGE_BYTES) + 1;
     if (cacheIsSuspect && offset == Header.CHANGE_COUNTER) {
       cacheIsSuspect = false;
+      onCacheDropped();
       MemorySegment.copy(IMPOSSIBLE_COUNTERS, 0, memory, JAVA_BYTE, at, bytes);
       return bytes;
     }
@@ -162,6 +164,7 @@ final class DatabaseFile implements VfsFile {
     }
     if (bytes == PAGE_BYTES) {
       gate.beforeRead();
+      pagesCached++;
       if (!writing || (number <= backing.pageCount() && !staged.containsKey(number))) {
         backing.read(number, memory, at);
         return bytes;
@@ -198,6 +201,7 @@ final class DatabaseFile implements VfsFile {
       allowance.take(PAGE_BYTES);
     }
     staged.put(number, from.toArray(JAVA_BYTE));
+    pagesCached += Math.max(0, number - pageCount);
     pageCount = Math.max(pageCount, number);
   }
 
@@ -366,6 +370,15 @@ final class DatabaseFile implements VfsFile {
     boolean result = strayed;
     strayed = false;
     return result;
+  }
+
+  /** The pages that SQLite has read or added since it last emptied its cache. */
+  int pagesCached() {
+    return pagesCached;
+  }
+
+  void onCacheDropped() {
+    pagesCached = 0;
   }
 
   boolean holdsSnapshot() {

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * client's own ROLLBACK.
  */
 final class Runner {
-  // An idle connection drops its cached pages once it has grown by this much.
-  private static final int IDLE_BYTES = 9 * Backing.PAGE_BYTES;
-  private static final int IDLE_BYTES_WITH_ROOM = 1 << 20;
+  // An idle connection drops its cached pages once it has more than this many.
+  private static final int IDLE_PAGES = 6;
+  private static final int IDLE_PAGES_WITH_ROOM = 256;
 
   private static final int OWN_HEAP_BYTES = 2048;
 
@@ -44,9 +44,6 @@ final class Runner {
 
   /** False while the stream has only run queries that were cached, which can set nothing. */
   private boolean used;
-
-  /** The least memory that it has had since it last dropped its pages. */
-  private long leanBytes;
 
   private Runner(Sessions.Shared shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
@@ -69,7 +66,6 @@ final class Runner {
     this.freshness = new Freshness(connection, file, statements, bucket);
     this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
     this.execution = new Execution(connection, file, tally);
-    this.leanBytes = sandbox.memoryBytes();
   }
 
   /** A connection for a new stream, from the pool if that has one for the database's schema. */
@@ -119,7 +115,7 @@ final class Runner {
       used = false;
     }
     Bucket bucket = freshness.detach();
-    shed(pool.hasRoom() ? IDLE_BYTES_WITH_ROOM : IDLE_BYTES);
+    shed(pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : IDLE_PAGES);
     sandbox.trim();
     return bucket;
   }
@@ -376,16 +372,15 @@ final class Runner {
   void rest(boolean finished) {
     if (finished && connection.isAutocommit()) {
       freshness.endTransaction();
-      shed(IDLE_BYTES);
+      shed(IDLE_PAGES);
     }
     sandbox.trim();
   }
 
-  private void shed(int allowedBytes) {
-    leanBytes = Math.min(leanBytes, sandbox.memoryBytes());
-    if (sandbox.memoryBytes() - leanBytes > allowedBytes) {
+  private void shed(int allowedPages) {
+    if (file.pagesCached() > allowedPages) {
       connection.releaseMemory();
-      leanBytes = sandbox.memoryBytes();
+      file.onCacheDropped();
     }
   }
 

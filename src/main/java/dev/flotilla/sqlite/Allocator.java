@@ -1,75 +1,79 @@
 package dev.flotilla.sqlite;
 
 import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.Memory.WORD_BYTES;
 
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /**
- * SQLite's allocator: the C library's, with each block charged to the connection that asked for it.
- * SQLite's own heap limit is shared by all connections, and takes a global mutex.
+ * Stands in front of a library's own allocator, and charges each block to the connection that asked
+ * for it. SQLite's own heap limit is shared by all connections, and takes a global mutex.
+ *
+ * <p>The sizes are those that SQLite asked for. What {@code malloc} really gave depends on the
+ * process's past, and SQLite would grow into it, so no simulation could be replayed.
  */
-final class Allocator {
-  private static final NativeFunction MALLOC = NativeFunction.libc("malloc");
-  private static final NativeFunction REALLOC = NativeFunction.libc("realloc");
-  private static final NativeFunction FREE = NativeFunction.libc("free");
-  private static final NativeFunction SIZE = NativeFunction.libc("malloc_usable_size");
+record Allocator(
+    NativeFunction ownAllocate,
+    NativeFunction ownFree,
+    NativeFunction ownReallocate,
+    NativeFunction size) {
+  /** The fields of a {@code sqlite3_mem_methods}, whose first are this record's. */
+  static final int FIELDS = 8;
 
-  /** A {@code sqlite3_mem_methods}. */
-  static final long METHODS = methods();
+  /** About what the two allocators' headers add to a block. */
+  private static final int OVERHEAD_BYTES = 24;
 
-  private Allocator() {}
-
-  private static long methods() {
+  /** Changes the library's {@code sqlite3_mem_methods} so that they come through here. */
+  static void intercept(long methods) {
+    Allocator allocator =
+        new Allocator(field(methods, 0), field(methods, 1), field(methods, 2), field(methods, 3));
     Upcalls upcalls = new Upcalls(MethodHandles.lookup());
-    long nothingToDo = upcalls.pointer("initialize");
-    // Sizes are not rounded up, and abs is the identity on them that costs no upcall.
-    long roundUp = NativeFunction.libc("abs").address().address();
-    return Memory.constant(
-        upcalls.pointer("allocate"),
-        upcalls.pointer("free"),
-        upcalls.pointer("reallocate"),
-        SIZE.address().address(),
-        roundUp,
-        nothingToDo,
-        nothingToDo,
-        NULL);
+    Memory.putLong(methods, upcalls.pointer(allocator, "allocate"));
+    Memory.putLong(methods + WORD_BYTES, upcalls.pointer(allocator, "free"));
+    Memory.putLong(methods + 2L * WORD_BYTES, upcalls.pointer(allocator, "reallocate"));
   }
 
-  static int initialize() {
-    return ResultCode.OK;
+  private static NativeFunction field(long methods, long index) {
+    return new NativeFunction(
+        MemorySegment.ofAddress(Memory.getLong(methods + index * WORD_BYTES)));
   }
 
-  static long allocate(int bytes) {
+  long allocate(int bytes) {
     Connection connection = CallingThread.current().connection;
     if (connection == null) {
-      return MALLOC.callLeaf(bytes, 0);
+      return ownAllocate.callLeaf(bytes, 0);
     }
     connection.beforeAllocating(bytes);
-    long block = MALLOC.callLeaf(bytes, 0);
-    connection.supervisor().allocated(SIZE.callLeaf(block, 0));
+    long block = ownAllocate.callLeaf(bytes, 0);
+    connection.supervisor().allocated(bytesOf(block));
     return block;
   }
 
-  static long reallocate(long block, int bytes) {
+  long reallocate(long block, int bytes) {
     Connection connection = CallingThread.current().connection;
     if (connection == null) {
-      return REALLOC.call(block, bytes);
+      return ownReallocate.call(block, bytes);
     }
-    long before = SIZE.callLeaf(block, 0);
-    connection.beforeAllocating(bytes - before);
-    long moved = REALLOC.call(block, bytes);
+    long before = bytesOf(block);
+    connection.beforeAllocating(bytes + OVERHEAD_BYTES - before);
+    long moved = ownReallocate.call(block, bytes);
     if (moved != NULL) {
-      connection.supervisor().allocated(SIZE.callLeaf(moved, 0) - before);
+      connection.supervisor().allocated(bytesOf(moved) - before);
     }
     return moved;
   }
 
-  static void free(long block) {
-    long bytes = SIZE.callLeaf(block, 0);
-    FREE.callLeaf(block, 0);
+  void free(long block) {
+    long bytes = bytesOf(block);
+    ownFree.callLeaf(block, 0);
     Connection connection = CallingThread.current().connection;
     if (connection != null) {
       connection.supervisor().allocated(-bytes);
     }
+  }
+
+  private long bytesOf(long block) {
+    return block == NULL ? 0 : (long) (int) size.callLeaf(block, 0) + OVERHEAD_BYTES;
   }
 }

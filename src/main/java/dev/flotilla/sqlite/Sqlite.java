@@ -20,7 +20,14 @@ public final class Sqlite {
   /** The version of Turso's libSQL. SQL that is written for it must not mean less here. */
   private static final int OLDEST_VERSION = 3_045_000;
 
+  // Each connection has pages and small blocks of its own, enough for a point read to allocate
+  // nothing. SQLite's defaults would come to over 100 KiB.
+  private static final int OWN_PAGES = 4;
+  private static final int LOOKASIDE_SLOT_BYTES = 768;
+  private static final int LOOKASIDE_SLOTS = 8;
+
   private static final int CONFIG_MALLOC = 4;
+  private static final int CONFIG_GETMALLOC = 5;
   private static final int CONFIG_PAGECACHE = 7;
   private static final int CONFIG_MEMSTATUS = 9;
   private static final int CONFIG_LOOKASIDE = 13;
@@ -39,12 +46,14 @@ public final class Sqlite {
       throw new IllegalArgumentException("it was built without threads");
     }
     CallingThread.current().connection = null;
-    configure(CONFIG_MALLOC, Allocator.METHODS);
+    long allocator = Memory.constant(new long[Allocator.FIELDS]);
+    configure(CONFIG_GETMALLOC, allocator);
+    Allocator.intercept(allocator);
+    configure(CONFIG_MALLOC, allocator);
     configure(CONFIG_MEMSTATUS, 0);
     configure(CONFIG_URI, 0);
-    // By default each connection starts with over 100 KiB in these two pools.
-    configure(CONFIG_PAGECACHE, NULL);
-    configure(CONFIG_LOOKASIDE, 0);
+    check(api.config.callVariadic(CONFIG_PAGECACHE, NULL, 0, OWN_PAGES));
+    check(api.config.callVariadic(CONFIG_LOOKASIDE, LOOKASIDE_SLOT_BYTES, LOOKASIDE_SLOTS, 0));
     check(api.initialize.call(0));
     check(api.vfsRegister.call(Vfs.create(api.vfsFind.call(NULL)), /* as the default */ 1));
   }

@@ -15,14 +15,20 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 
 /**
- * Turns a class's static methods into C function pointers. An exception that escaped into C would
- * end the process, so each pointer catches everything, leaves it with the calling connection, and
- * returns the value that tells SQLite of a failure.
+ * Turns a class's methods into C function pointers. An exception that escaped into C would end the
+ * process, so each pointer catches everything, leaves it with the calling connection, and returns
+ * the value that tells SQLite of a failure.
  */
 record Upcalls(MethodHandles.Lookup owner) {
   /** A pointer to a method that returns nothing, or zero when it fails. */
   long pointer(String name) {
     MethodHandle target = find(name);
+    return link(target, MethodHandles.zero(target.type().returnType()));
+  }
+
+  /** The same for a method of one object. */
+  long pointer(Object receiver, String name) {
+    MethodHandle target = find(name).bindTo(receiver);
     return link(target, MethodHandles.zero(target.type().returnType()));
   }
 
