@@ -21,8 +21,10 @@ final class Checkpoints implements EntryLog.Owner {
   public boolean stageSomeState() {
     long deadline = driver.now() + RaftDriver.SLICE_NANOS;
     for (Member member : members) {
-      if (member.stageState() && driver.now() > deadline) {
-        return false;
+      while (member.stageSomeState()) {
+        if (driver.now() > deadline) {
+          return false;
+        }
       }
     }
     return true;

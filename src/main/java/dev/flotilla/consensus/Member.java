@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -178,6 +179,17 @@ final class Member implements Replica {
     machine.checkpoint(batch);
     context.store().entryLog().stage(batch);
     return true;
+  }
+
+  /** The same, a slice at a time. Returns whether there was anything. */
+  boolean stageSomeState() {
+    if (machine == null || !hasUnstagedState) {
+      return false;
+    }
+    Batch batch = new Batch();
+    boolean more = machine.checkpointSome(batch);
+    context.store().entryLog().stage(batch);
+    return more || stageState();
   }
 
   /** Reads the state as it is now. */

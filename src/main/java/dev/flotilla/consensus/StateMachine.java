@@ -37,6 +37,14 @@ public interface StateMachine {
    */
   default void checkpoint(Batch batch) {}
 
+  /**
+   * Adds a few of those changes, ahead of a checkpoint that would hold the loop for too long.
+   * Returns whether there are more.
+   */
+  default boolean checkpointSome(Batch batch) {
+    return false;
+  }
+
   /** This member leads, and has applied every entry of earlier terms. */
   void onLeading();
 

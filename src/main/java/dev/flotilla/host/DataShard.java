@@ -126,6 +126,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
+  public boolean checkpointSome(Batch batch) {
+    return state.checkpointSome(batch);
+  }
+
+  @Override
   protected void applyEntry(long index, Entry entry, Batch batch) {
     Route joining = Changes.joining(entry);
     if (joining != null && entry.getSequence() <= state.summary().getLostThrough()) {

@@ -70,8 +70,9 @@ final class ObjectRecords {
         .map(ObjectState::toRecord);
   }
 
-  void checkpoint(Batch batch) {
-    cache.checkpoint(batch);
+  /** See {@link WriteBackCache#store}. */
+  boolean store(int limit, Batch batch) {
+    return cache.store(limit, batch);
   }
 
   /** The database that a route means, if it is here and has been born. */

@@ -44,6 +44,9 @@ final class ShardState {
     void onGarbage();
   }
 
+  /** About a fifth of a millisecond. */
+  private static final int STORED_AT_A_TIME = 64;
+
   final ObjectRecords records;
   final Volumes volumes;
   final Totals totals;
@@ -73,9 +76,14 @@ final class ShardState {
 
   /** Stores what has changed in memory. */
   void checkpoint(Batch batch) {
-    records.checkpoint(batch);
-    totals.checkpoint(batch);
+    records.store(Integer.MAX_VALUE, batch);
+    totals.store(Integer.MAX_VALUE, batch);
     sums.checkpoint(batch);
+  }
+
+  /** Stores a little of that, and says whether much is left. */
+  boolean checkpointSome(Batch batch) {
+    return records.store(STORED_AT_A_TIME, batch) || totals.store(STORED_AT_A_TIME, batch);
   }
 
   void create(long index, Database database, Batch batch) {

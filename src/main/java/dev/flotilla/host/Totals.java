@@ -99,8 +99,9 @@ final class Totals {
     cache.changed().map(Running::toTotal).forEach(action);
   }
 
-  void checkpoint(Batch batch) {
-    cache.checkpoint(batch);
+  /** See {@link WriteBackCache#store}. */
+  boolean store(int limit, Batch batch) {
+    return cache.store(limit, batch);
   }
 
   private @Nullable Running load(long account) {

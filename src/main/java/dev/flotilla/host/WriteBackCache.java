@@ -1,10 +1,10 @@
 package dev.flotilla.host;
 
 import dev.flotilla.storage.Batch;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
@@ -26,7 +26,7 @@ final class WriteBackCache<V extends WriteBackCache.Value> {
   private final LongFunction<@Nullable V> loader;
   private final IntSupplier capacity;
   private final SequencedMap<Long, V> values = new LinkedHashMap<>();
-  private final List<V> changed = new ArrayList<>();
+  private final Queue<V> changed = new ArrayDeque<>();
 
   WriteBackCache(LongFunction<@Nullable V> loader, IntSupplier capacity) {
     this.loader = loader;
@@ -82,13 +82,15 @@ final class WriteBackCache<V extends WriteBackCache.Value> {
     return changed.stream().filter(value -> value.changed);
   }
 
-  void checkpoint(Batch batch) {
-    for (V value : changed) {
+  /** Writes back up to {@code limit} changed values, and says whether there are more. */
+  boolean store(int limit, Batch batch) {
+    for (int left = limit; left > 0 && !changed.isEmpty(); left--) {
+      V value = changed.remove();
       if (value.changed) {
         value.changed = false;
         value.store(batch);
       }
     }
-    changed.clear();
+    return !changed.isEmpty();
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkpointer {
   /** The owner gets this many turns of the loop to stage its state in slices. */
-  private static final int MAX_SLICES = 16;
+  private static final int MAX_SLICES = 256;
 
   private final LoggedStore.Parts parts;
   private final Overlay overlay;
