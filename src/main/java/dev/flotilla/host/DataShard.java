@@ -222,12 +222,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public void onCommit(CommitEntry commit) {
+  public void onCommit(long account, CommitEntry commit) {
     ByteString receipt = commit.receipt();
     if (!receipt.isEmpty()) {
       recentWrites.add(receipt);
     }
     if (leadership != null) {
+      leadership.restrictions.onWritten(account, commit.size());
       leadership.moves.departures.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
     }

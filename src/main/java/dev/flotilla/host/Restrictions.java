@@ -7,7 +7,9 @@ import dev.flotilla.session.Restriction.Kind;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.placer.DiskReport.Pressure;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a shard's databases may grow, or be written at all. Any thread may ask. */
@@ -22,6 +24,11 @@ final class Restrictions {
           Kind.NO_GROWTH,
           "a disk that holds the database is nearly full, so it cannot grow until there is room "
               + "again");
+  private static final Restriction DISK_SHORT =
+      new Restriction(
+          Kind.ONLY_DELETES,
+          "a disk that holds the database is short of room, and the account is writing fast; "
+              + "try again in a few seconds");
   private static final Restriction HISTORY_HELD =
       new Restriction(
           Kind.ONLY_DELETES,
@@ -33,9 +40,19 @@ final class Restrictions {
           "the account is over its storage limit, so its databases cannot grow; "
               + "delete some data or raise the limit");
 
+  /** An account with this much lately in the log writes about half as much a second. */
+  private static final long HEAVY_BYTES = 2 << 20;
+
+  /** A smaller commit is not counted, so that most cost nothing here. */
+  private static final long NOTABLE_BYTES = 8 << 10;
+
   private final Quotas quotas;
   private final DiskWatch disks;
   private final Replica replica;
+
+  /** By account. Each tick halves it. */
+  private final Map<Long, Long> writtenBytes = new ConcurrentHashMap<>();
+
   private volatile List<String> members;
   private volatile Set<Long> holdingHistory = Set.of();
 
@@ -51,6 +68,10 @@ final class Restrictions {
     Pressure pressure = disks.among(members);
     if (pressure == Pressure.CRITICAL) {
       return DISK_CRITICAL;
+    }
+    // Those who fill the disk are refused first, which mostly spares the others.
+    if (pressure != Pressure.NONE && writtenBytes.getOrDefault(account, 0L) >= HEAVY_BYTES) {
+      return DISK_SHORT;
     }
     if (!holdingHistory.isEmpty() && holdingHistory.contains(account)) {
       return HISTORY_HELD;
@@ -82,7 +103,15 @@ final class Restrictions {
     holdingHistory = Set.copyOf(accounts);
   }
 
+  void onWritten(long account, long bytes) {
+    if (bytes >= NOTABLE_BYTES) {
+      writtenBytes.merge(account, bytes, Long::sum);
+    }
+  }
+
   void tick() {
+    writtenBytes.replaceAll((_, bytes) -> bytes / 2);
+    writtenBytes.values().removeIf(bytes -> bytes < NOTABLE_BYTES);
     members = replica.members();
   }
 }

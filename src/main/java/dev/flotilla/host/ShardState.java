@@ -32,7 +32,7 @@ final class ShardState {
   interface Listener {
     void onTotal(Totals.Running total);
 
-    void onCommit(CommitEntry commit);
+    void onCommit(long account, CommitEntry commit);
 
     void onChanged(Database database);
 
@@ -160,7 +160,7 @@ final class ShardState {
     if (commit.isKeyed()) {
       receipts.keep(commit.layer(), Receipts.of(commit), batch);
     }
-    listener.onCommit(commit);
+    listener.onCommit(object.account, commit);
   }
 
   void apply(long index, DataCommand command, Batch batch) {

@@ -10,7 +10,7 @@ interface DeafListener extends ShardState.Listener {
   default void onTotal(Totals.Running total) {}
 
   @Override
-  default void onCommit(CommitEntry commit) {}
+  default void onCommit(long account, CommitEntry commit) {}
 
   @Override
   default void onChanged(Database changed) {}

@@ -36,6 +36,17 @@ class DiskRoomTest extends OneDatabase {
   }
 
   @Test
+  void anAccountThatWritesFastIsRefusedFirstAndOnlyForAMoment() {
+    rig.run(database, INSERT);
+    setRoom("c", 250 * MIB, 1_000 * MIB);
+    rig.run(database, INSERT, "UPDATE t SET v = randomblob(2500000)");
+
+    assertThat(refusal(INSERT)).contains("BLOCKED", "writing fast");
+    world.runFor(Duration.ofSeconds(3));
+    rig.run(database, INSERT);
+  }
+
+  @Test
   void aNewLeaderKnowsOfAFullFollower() {
     setRoom("c", 150 * MIB, 1_000 * MIB);
     world.machine("a").crash();
