@@ -70,7 +70,7 @@ public final class CatalogLog {
           .forEach(tallies::count);
     }
     scan(header.getPublished().getSequence(), Long.MAX_VALUE - 1, Integer.MAX_VALUE)
-        .forEach(tail::add);
+        .forEach(entry -> tail.add(new Tail.Item(entry)));
   }
 
   public CatalogMap map() {
@@ -146,7 +146,8 @@ public final class CatalogLog {
   public List<Entry> entries(long after, long through, int limit) {
     long published = published().getSequence();
     List<Entry> entries = scan(after, Math.min(through, published), limit);
-    for (Entry entry : tail.after(after)) {
+    for (Tail.Item item : tail.after(after)) {
+      Entry entry = item.entry();
       if (entries.size() == limit || entry.getSequence() > through) {
         break;
       }
@@ -218,15 +219,16 @@ public final class CatalogLog {
   /** Adds the sequencer's own next entry. Its tail is never needed again, so it skips the disk. */
   public void append(Entry entry) {
     checkState(entry.getSequence() == last().getSequence() + 1, "appended out of order");
-    tail.add(entry);
+    tail.add(new Tail.Item(entry));
   }
 
   /** Publishes entries that were given to {@link #append}, and returns them. */
   public List<Entry> publishOwn(long through) {
     Batch batch = new Batch();
-    List<Entry> entries = publish(through, batch);
-    for (Entry entry : entries) {
-      batch.put(space, Keys.entry(entry.getSequence()), entry.toByteArray());
+    List<Entry> entries = new ArrayList<>();
+    for (Tail.Item item : publish(through, batch)) {
+      entries.add(item.entry());
+      batch.put(space, Keys.entry(item.entry().getSequence()), item.encoded());
     }
     write(batch);
     return entries;
@@ -340,38 +342,41 @@ public final class CatalogLog {
   }
 
   private void add(Entry entry, Batch batch) {
-    tail.add(entry);
-    batch.put(space, Keys.entry(entry.getSequence()), entry.toByteArray());
+    Tail.Item item = new Tail.Item(entry);
+    tail.add(item);
+    batch.put(space, Keys.entry(entry.getSequence()), item.encoded());
     listener.accept(entry);
   }
 
   private void truncate(long after, Batch batch) {
-    for (Entry dropped : tail.removeAfter(after)) {
-      batch.delete(space, Keys.entry(dropped.getSequence()));
+    for (Tail.Item dropped : tail.removeAfter(after)) {
+      batch.delete(space, Keys.entry(dropped.entry().getSequence()));
     }
   }
 
-  private List<Entry> publish(long through, Batch batch) {
-    List<Entry> entries = tail.removeThrough(through);
-    for (Entry entry : entries) {
-      map.apply(entry, horizon(), batch);
+  private List<Tail.Item> publish(long through, Batch batch) {
+    List<Tail.Item> items = tail.removeThrough(through);
+    for (Tail.Item item : items) {
+      Entry entry = item.entry();
+      map.apply(item, horizon(), batch);
       tallies.count(entry);
       if (entry.getShard() != 0) {
         batch.put(space, Keys.inShard(entry.getShard(), entry.getSequence()), NOTHING);
       }
     }
-    if (!entries.isEmpty()) {
-      header.setPublished(Positions.of(entries.getLast()));
-      header.setPublishedClockMillis(entries.getLast().getClockMillis());
+    if (!items.isEmpty()) {
+      Entry last = items.getLast().entry();
+      header.setPublished(Positions.of(last));
+      header.setPublishedClockMillis(last.getClockMillis());
       publishedAtNanos = loop.nanoTime();
       if (header.getUntallied() == 0) {
-        header.setUntallied(entries.getFirst().getSequence());
+        header.setUntallied(items.getFirst().entry().getSequence());
       }
       if (published().getSequence() - header.getUntallied() >= MAX_UNTALLIED_ENTRIES) {
         saveTallies(batch);
       }
     }
-    return entries;
+    return items;
   }
 
   private void saveTallies(Batch batch) {

@@ -181,10 +181,11 @@ public final class CatalogMap {
   }
 
   /** Folds in a published entry. One behind the horizon leaves what sweeping it would have. */
-  void apply(Entry entry, Horizon horizon, Batch batch) {
-    byte[] value = entry.toByteArray();
+  void apply(Tail.Item item, Horizon horizon, Batch batch) {
+    Entry entry = item.entry();
+    byte[] value = item.encoded();
     boolean gone = Changes.leavesNothing(entry) && entry.getSequence() <= horizon.getTrimmed();
-    for (byte[] subject : Keys.subjects(entry)) {
+    for (byte[] subject : item.subjects()) {
       if (gone) {
         batch.delete(space, subject);
       } else {

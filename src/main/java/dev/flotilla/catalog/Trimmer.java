@@ -14,6 +14,10 @@ public final class Trimmer {
   private static final Duration EXPIRY_AGE = Duration.ofDays(1);
   private static final Duration HOLD = Duration.ofSeconds(10);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
+
+  /** The longest wait for an entry to come of age, since the feed's clock can leap. */
+  private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
+
   private static final Duration BUSY_PAUSE = Duration.ofMillis(4);
   private static final int STEP_SEQUENCES = 200;
 
@@ -74,6 +78,16 @@ public final class Trimmer {
     long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);
     Duration pause = IDLE_PAUSE;
     if (through > cursor && log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {
+      long waitMillis =
+          log.entries(cursor, through, 1).stream()
+              .mapToLong(first -> millisUntilDue(sweep, first))
+              .sum();
+      if (waitMillis > 0) {
+        loop.schedule(
+            Duration.ofMillis(Math.clamp(waitMillis, IDLE_PAUSE.toMillis(), LONG_PAUSE.toMillis())),
+            () -> step(sweep));
+        return;
+      }
       List<Entry> next = log.entries(cursor, through, STEP_SEQUENCES);
       List<Entry> due = due(sweep, horizon, next);
       if (due.size() < next.size()) {

@@ -48,7 +48,7 @@ final class Admission {
     this.sequencer = sequencer;
     this.places = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
     this.shed = term.context.metrics().counter("flotilla.catalog.shed");
-    term.every(SWEEP_PERIOD, this::sweep);
+
     term.onEnd(_ -> abandonAll());
   }
 
@@ -64,6 +64,9 @@ final class Admission {
     Request<A> request = new Request<>(term, sequencer);
     openByAccount.add(account);
     request.answer().whenComplete((_, _) -> openByAccount.remove(account));
+    if (byDeadline.isEmpty()) {
+      term.after(SWEEP_PERIOD, this::sweep);
+    }
     byDeadline.add(new Open(request, term.nanoTime() + DEADLINE.toNanos()));
     request.decide(() -> decision.accept(request));
     return request.answer();
@@ -82,6 +85,9 @@ final class Admission {
             || now - byDeadline.getFirst().deadlineNanos() >= 0)) {
       Request<?> request = byDeadline.removeFirst().request();
       fail(request, request.sequence() != 0, "the change was not confirmed in time");
+    }
+    if (!byDeadline.isEmpty()) {
+      term.after(SWEEP_PERIOD, this::sweep);
     }
   }
 

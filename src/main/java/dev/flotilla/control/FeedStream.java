@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** The sequencer's pipeline of entries to one routing replica. */
 final class FeedStream {
@@ -24,7 +25,9 @@ final class FeedStream {
     BY_PEER
   }
 
-  /** Between heartbeats to a replica that publishing does not wait for. */
+  /**
+   * Between heartbeats to a replica that publishing does not wait for, or that has no news coming.
+   */
   private static final Duration SLOW_HEARTBEAT = Duration.ofMillis(250);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -40,6 +43,7 @@ final class FeedStream {
   private final CatalogLog log;
   private final String replica;
   private final Stretches stretches;
+  private final BooleanSupplier isAnnouncing;
   private final Runnable onProgress;
 
   /** When each unanswered message left. */
@@ -54,6 +58,7 @@ final class FeedStream {
   private long round;
   private long sent;
   private long sentRound;
+  private long sentPublished;
   private long held;
   private long knownPublished;
   private long confirmedRound;
@@ -67,7 +72,14 @@ final class FeedStream {
   private boolean answering = true;
   private boolean copying;
 
-  FeedStream(Term term, String replica, long stored, Stretches stretches, Runnable onProgress) {
+  FeedStream(
+      Term term,
+      String replica,
+      long stored,
+      Stretches stretches,
+      BooleanSupplier isAnnouncing,
+      Runnable onProgress) {
+    this.isAnnouncing = isAnnouncing;
     this.stretches = stretches;
     this.term = term;
     this.log = term.log;
@@ -125,8 +137,10 @@ final class FeedStream {
   }
 
   void heartbeat() {
+    boolean hasNews = !flowing || sentPublished < log.published().getSequence();
     boolean due =
-        feeding == Feeding.AT_ONCE || term.nanoTime() - sentNanos >= SLOW_HEARTBEAT.toNanos();
+        (feeding == Feeding.AT_ONCE && hasNews)
+            || term.nanoTime() - sentNanos >= SLOW_HEARTBEAT.toNanos();
     if (!due || !inFlight.isEmpty()) {
       return;
     }
@@ -149,6 +163,7 @@ final class FeedStream {
   private void send(int limit) {
     long published = log.published().getSequence();
     Append.Builder append = Append.newBuilder().setPublished(published);
+    sentPublished = published;
     Position previous = canContinue() ? log.position(sent) : null;
     if (previous == null || copying) {
       append.setTooFarBehind(true);
@@ -175,6 +190,7 @@ final class FeedStream {
   }
 
   private void call(Append.Builder append) {
+    append.setAnnouncing(isAnnouncing.getAsBoolean());
     sentRound = round;
     sentNanos = term.nanoTime();
     inFlight.add(sentNanos);

@@ -96,7 +96,10 @@ final class Publisher {
     streams.keySet().retainAll(Set.copyOf(replicas));
     for (String replica : replicas) {
       streams.computeIfAbsent(
-          replica, _ -> new FeedStream(term, replica, stored, stretches, this::onProgress));
+          replica,
+          _ ->
+              new FeedStream(
+                  term, replica, stored, stretches, announced::isAwaited, this::onProgress));
     }
   }
 

@@ -95,7 +95,7 @@ final class Sequencer {
       lastChange = sequence;
     }
     log.append(entry);
-    writer.wake();
+    writer.onAppended(entry);
     return entry;
   }
 

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Standby {
   private static final Duration PERIOD = Duration.ofMillis(200);
 
+  /** While there is a sequencer. The sites take a second to miss it in any case. */
+  private static final Duration CALM_PERIOD = Duration.ofMillis(400);
+
   /** How many more surveys each node waits than the one before it, so that they seldom collide. */
   private static final int SURVEYS_PER_RANK = 2;
 
@@ -74,7 +77,11 @@ final class Standby {
 
   private void surveyLater() {
     long jitterNanos = context.random().nextLong(PERIOD.toNanos() / 4);
-    pause = context.loop().schedule(PERIOD.plusNanos(jitterNanos), this::survey);
+    pause =
+        context
+            .loop()
+            .schedule(
+                (sequencer.isEmpty() ? PERIOD : CALM_PERIOD).plusNanos(jitterNanos), this::survey);
   }
 
   /** What would hold a takeover up, or empty. */

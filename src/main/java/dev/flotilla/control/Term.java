@@ -5,6 +5,7 @@ import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -60,8 +61,8 @@ final class Term {
         failure -> unlessOver(() -> otherwise.accept(failure)));
   }
 
-  void after(Duration delay, Runnable task) {
-    context.loop().schedule(delay, () -> unlessOver(task));
+  Loop.Timer after(Duration delay, Runnable task) {
+    return context.loop().schedule(delay, () -> unlessOver(task));
   }
 
   void every(Duration period, Runnable task) {

@@ -3,12 +3,14 @@ package dev.flotilla.control;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the sequencer's new entries to the central store, in batches. */
 final class Writer {
@@ -17,6 +19,18 @@ final class Writer {
    * ones keep this far apart for each of those.
    */
   private static final Duration PAUSE_PER_REPLICA = Duration.ofMillis(1);
+
+  /**
+   * A batch costs the fleet about as much as twenty entries. So while calls overlap, batches keep
+   * this far apart. A caller who is alone would gain nothing by waiting.
+   */
+  private static final Duration CROWDED_PAUSE = Duration.ofMillis(6);
+
+  /** Nobody's first query waits for a delete, so those wait longer for a create to go with. */
+  private static final Duration DELETES_PAUSE = Duration.ofMillis(18);
+
+  /** How long calls are expected to overlap, after two have. */
+  private static final Duration CROWD_MEMORY = Duration.ofMillis(250);
 
   /** Statements that follow each other without waiting for the loop, which may be busy. */
   private static final int MAX_STATEMENTS = 4;
@@ -33,7 +47,14 @@ final class Writer {
   private long stored;
   private long maybeStored;
   private long startedNanos;
-  private boolean busy;
+  private long crowdedUntilNanos;
+
+  /** The last entry that is no delete. */
+  private long lastUrgent;
+
+  private Loop.@Nullable Timer timer;
+  private long dueNanos;
+  private boolean writing;
 
   Writer(Term term, LongConsumer onStored) {
     this.term = term;
@@ -41,6 +62,7 @@ final class Writer {
     this.onStored = onStored;
     this.stored = log.last().getSequence();
     this.maybeStored = stored;
+    this.crowdedUntilNanos = term.nanoTime();
     this.startedNanos = term.nanoTime() - pauseNanos();
     term.every(PROBE_PERIOD, this::probe);
   }
@@ -54,14 +76,30 @@ final class Writer {
     return log.last().getSequence() - maybeStored >= CatalogStore.MAX_ROWS;
   }
 
-  /** Call it when the log has grown, or more of it has been published. */
+  void onAppended(Entry entry) {
+    if (!entry.hasDatabaseDeleted()) {
+      lastUrgent = entry.getSequence();
+    }
+    if (entry.getSequence() > log.published().getSequence() + 1) {
+      crowdedUntilNanos = term.nanoTime() + CROWD_MEMORY.toNanos();
+    }
+    wake();
+  }
+
+  /** Call it when more of the log has been published. */
   void wake() {
-    if (busy || stored == log.last().getSequence() || mustWaitForSites()) {
+    if (writing || stored == log.last().getSequence() || mustWaitForSites()) {
       return;
     }
-    busy = true;
-    long leftNanos = hasFullBatch() ? 0 : startedNanos + pauseNanos() - term.nanoTime();
-    term.after(Duration.ofNanos(Math.max(0, leftNanos)), this::write);
+    long now = term.nanoTime();
+    long waitNanos = hasFullBatch() ? 0 : Math.max(0, startedNanos + pauseNanos() - now);
+    if (timer == null || dueNanos - (now + waitNanos) > 0) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      dueNanos = now + waitNanos;
+      timer = term.after(Duration.ofNanos(waitNanos), this::write);
+    }
   }
 
   /** The opening never waits, because nothing is published before it is. */
@@ -71,10 +109,17 @@ final class Writer {
   }
 
   private long pauseNanos() {
-    return PAUSE_PER_REPLICA.toNanos() * log.map().fleet().quorums().all().getLast().getWrite();
+    long least =
+        PAUSE_PER_REPLICA.toNanos() * log.map().fleet().quorums().all().getLast().getWrite();
+    if (term.nanoTime() - crowdedUntilNanos >= 0) {
+      return least;
+    }
+    return Math.max(least, (lastUrgent > stored ? CROWDED_PAUSE : DELETES_PAUSE).toNanos());
   }
 
   private void write() {
+    timer = null;
+    writing = true;
     long after = stored;
     List<Entry> entries =
         log.entries(after, Long.MAX_VALUE, MAX_STATEMENTS * CatalogStore.MAX_ROWS);
@@ -103,7 +148,7 @@ final class Writer {
 
   private void onWritten() {
     stored = maybeStored;
-    busy = false;
+    writing = false;
     onStored.accept(stored);
     wake();
   }
@@ -116,7 +161,7 @@ final class Writer {
   }
 
   private void probe() {
-    if (busy || term.nanoTime() - startedNanos < PROBE_PERIOD.toNanos()) {
+    if (writing || timer != null || term.nanoTime() - startedNanos < PROBE_PERIOD.toNanos()) {
       return;
     }
     long expected = stored;

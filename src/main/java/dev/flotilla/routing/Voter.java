@@ -36,6 +36,10 @@ final class Voter {
   private final CatalogLog log;
   private final FeedReader reader;
   private Promise promise;
+
+  /** The last standing that a sequencer was given. All of it is on disk. */
+  private Standing durable = Standing.getDefaultInstance();
+
   private String sequencer = "";
   private long heardNanos;
   private long acceptedNanos;
@@ -107,7 +111,23 @@ final class Voter {
         accepted = accept(append);
       }
     }
-    return onceDurable(Appended.newBuilder().setAccepted(accepted).setStanding(standing()).build());
+    Standing now = standing().build();
+    Appended.Builder answer = Appended.newBuilder().setAccepted(accepted);
+    // That more is published need not be on disk yet, so a heartbeat costs no fsync.
+    boolean onlyPublished =
+        accepted
+            && !append.getAnnouncing()
+            && now.toBuilder().setPublished(durable.getPublished()).build().equals(durable);
+    if (onlyPublished || now.equals(durable)) {
+      return completedFuture(answer.setStanding(durable).build());
+    }
+    return context
+        .store()
+        .sync()
+        .thenApply(_ -> {
+          durable = now;
+          return answer.setStanding(now).build();
+        });
   }
 
   /** Takes what the sequencer has sent by way of a peer, and reads any gap from that peer. */
