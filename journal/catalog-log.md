@@ -21,8 +21,7 @@ Three details follow from it.
 
 - A reader that crosses a gap could keep a create and never see its delete. So it goes on only where
   its source has the same horizon, or has no gap ahead.
-- Trimming can remove a shard's last entry, which the next one must name. Checkpoints list them, and
-  that is what limits a fleet to 6,000 shards.
+- Trimming can remove a shard's last entry, which the next one must name. Checkpoints list them.
 - The store fences with one conditional `INSERT`. A transaction would cost three operations, and a
   paused sequencer would hold its lock.
 
@@ -42,3 +41,13 @@ Three details follow from it.
   this left on the hosts for ever. A founding is now published first and repeated.
 - Repairs were first to be proposed by the host. But "make this missing object" can cross with a
   delete and revive the database, and one bad replica would be its only witness. They became entries.
+
+## Three limits that followed from it
+
+| Limit | Set aside, by reasoning | Chosen |
+|---|---|---|
+| One checkpoint listed every shard. | Never trimming a shard's last entry, which keeps its create too. | One entry for each 1,000 shard numbers, written when it has changed. |
+| A shard with no leader held all trimming back. | Letting sweeps skip its entries. Two logs with one horizon must have the same gaps, so each hold, and its end, would have to be an entry that a copy meets only after the entries that it holds. | Repeating its deletes at the log's end. Trimming stays as it was, and the repeat keeps the name taken. |
+| A copy began again whenever its source had trimmed on. | Holding the source's trimming for longer, which does not help once that source is gone. | Pruning: the source lists what it still has, and the reader drops the rest. A replica that has been away for hours gains the same way. |
+
+A copy from the central store that was cut short was found never to finish, since the next takeover refused a log that was not whole.

@@ -32,7 +32,8 @@ final class Office {
     this.databases = new Databases(term, sequencer, chooser, moves);
     this.repairs = new Repairs(term, sequencer);
 
-    this.steward = new Steward(term, sequencer, census, policy, pins, moves::move, succession);
+    this.steward =
+        new Steward(term, sequencer, census, policy, pins, chooser, moves::move, succession);
     this.refounding = new Refounding(term, sequencer);
     this.scrubber = new Scrubber(term);
   }

@@ -66,13 +66,22 @@ final class ShardChooser {
       }
       return shard;
     }
-    return pinned.isEmpty() ? near(create.getNearSite()) : at(pinned);
+    return pinned.isEmpty()
+        ? choose(tiersNear(create.getNearSite()), "no shard has a leader")
+        : at(pinned);
   }
 
-  int near(String site) {
+  /**
+   * For a move that can wait: the nearest of the {@code wanted} shards that answers and has room.
+   */
+  OptionalInt wellAndNear(String site, IntPredicate wanted) {
     refresh();
-    List<String> sites = sitesNearestFirst.computeIfAbsent(site, this::sitesNearestTo);
-    return choose(Lists.transform(sites, dataShardsBySite::get), "no shard has a leader");
+    return first(tiersNear(site), wanted.and(this::isWell));
+  }
+
+  private List<List<Integer>> tiersNear(String site) {
+    return Lists.transform(
+        sitesNearestFirst.computeIfAbsent(site, this::sitesNearestTo), dataShardsBySite::get);
   }
 
   private int at(String pinned) {
@@ -91,24 +100,32 @@ final class ShardChooser {
   }
 
   private int choose(List<List<Integer>> tiers, String otherwise) {
-    List<IntPredicate> standards =
-        List.of(
-            shard ->
-                !courier.isSlow(shard)
-                    && census.bytes(shard) < policy.fullBytes()
-                    && !census.load(shard).getShortOfDisk(),
-            shard -> !courier.isStuck(shard) && !census.load(shard).getOutOfDisk());
-    for (IntPredicate usable : standards) {
-      for (List<Integer> tier : tiers) {
-        OptionalInt one = any(tier, usable);
-        if (one.isPresent()) {
-          return lighter(one.getAsInt(), any(tier, usable).orElse(one.getAsInt()));
-        }
-      }
+    OptionalInt chosen = first(tiers, this::isWell);
+    if (chosen.isEmpty()) {
+      chosen = first(tiers, shard -> !courier.isStuck(shard) && !census.load(shard).getOutOfDisk());
+    }
+    if (chosen.isPresent()) {
+      return chosen.getAsInt();
     }
     boolean full =
         tiers.stream().flatMap(List::stream).anyMatch(it -> census.load(it).getOutOfDisk());
     throw Code.UNAVAILABLE.because(full ? "the hosts' disks are nearly full" : otherwise);
+  }
+
+  private boolean isWell(int shard) {
+    return !courier.isSlow(shard)
+        && census.bytes(shard) < policy.fullBytes()
+        && !census.load(shard).getShortOfDisk();
+  }
+
+  private OptionalInt first(List<List<Integer>> tiers, IntPredicate usable) {
+    for (List<Integer> tier : tiers) {
+      OptionalInt one = any(tier, usable);
+      if (one.isPresent()) {
+        return OptionalInt.of(lighter(one.getAsInt(), any(tier, usable).orElse(one.getAsInt())));
+      }
+    }
+    return OptionalInt.empty();
   }
 
   /** The lighter of two at random, since the lightest of all would get every create of a burst. */

@@ -17,6 +17,7 @@ final class Steward {
   private final Placer placer;
   private final Healer healer;
   private final Relief relief;
+  private final Proximity proximity;
   private final Drains drains;
 
   Steward(
@@ -25,6 +26,7 @@ final class Steward {
       Census census,
       Policy policy,
       Pins pins,
+      ShardChooser chooser,
       Relief.Mover mover,
       Succession succession) {
     this.term = term;
@@ -34,6 +36,7 @@ final class Steward {
     this.placer = new Placer(term, sequencer, census, policy);
     this.healer = new Healer(term, sequencer, census, policy, pins);
     this.relief = new Relief(term, census, policy, mover, this::homeSite);
+    this.proximity = new Proximity(term, census, policy, chooser, mover);
     this.drains = new Drains(term, nodes, placer, succession);
   }
 
@@ -79,6 +82,7 @@ final class Steward {
   private void review() {
     drains.review();
     relief.review();
+    proximity.review();
     term.after(healer.review(), _ -> reviewLater());
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a fleet at one moment, and where they stand. The fleet changes while it runs, so ask
@@ -111,6 +112,14 @@ public final class Topology {
     Node node = byName.get(name);
     checkArgument(node != null, "the topology has no node named %s", name);
     return node;
+  }
+
+  /**
+   * The site of the node {@code name}, if that is known to be in another region than {@code from}.
+   */
+  public @Nullable String siteIfFar(String name, Node from) {
+    Node node = byName.get(name);
+    return node != null && from.isFarFrom(node) ? node.site() : null;
   }
 
   /** Also of a site that has been drained. Empty for one that the fleet never had. */

@@ -78,7 +78,7 @@ final class Leadership implements ShardPort {
     this.descriptions = new Descriptions(services.context().name(), shard, this::unloggedRowsRead);
     this.moves = new Moves(services, shard, this);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);
-    this.load = new LoadMeter(services.context().loop(), shard.state);
+    this.load = new LoadMeter(services.context(), shard.state);
     this.reclaimer = new Reclaimer(services, shard, this);
     this.totals = new TotalReports(services.context().loop(), services.meter(), reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);

@@ -4,6 +4,7 @@ import static dev.flotilla.host.ObjectRecords.sequenceOf;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Comparators;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.DatabaseLoad;
@@ -22,6 +23,9 @@ final class LoadMeter {
   private static final int LISTED = 4;
   private static final Duration WINDOW = Duration.ofSeconds(4);
 
+  private static final int LISTED_DISTANT = 32;
+
+  final Origins origins;
   private final Loop clock;
   private final ShardState state;
 
@@ -34,14 +38,16 @@ final class LoadMeter {
   private List<ObjectRecord> largest = List.of();
   private ShardLoad lastWindow = ShardLoad.getDefaultInstance();
 
-  LoadMeter(Loop clock, ShardState state) {
-    this.clock = clock;
+  LoadMeter(NodeContext context, ShardState state) {
+    this.origins = new Origins(context);
+    this.clock = context.loop();
     this.state = state;
     this.windowStartNanos = clock.nanoTime();
   }
 
   void onRequests(long sequence, long count) {
     requests += count;
+    origins.onAnswers(sequence, count);
     byDatabase.merge(sequence, count, Long::sum);
   }
 
@@ -80,6 +86,15 @@ final class LoadMeter {
         ShardLoad.newBuilder().setRequestsPerSecond(Math.round(requests / seconds));
     hottest.forEach(record -> load.addHottest(loadOf(record, seconds)));
     largest.forEach(record -> load.addLargest(loadOf(record, seconds)));
+    origins
+        .takeDistant(LISTED_DISTANT)
+        .forEach((sequence, site) ->
+            state
+                .records
+                .get(sequence)
+                .filter(LoadMeter::isMovable)
+                .ifPresent(record ->
+                    load.addDistant(loadOf(record, seconds).toBuilder().setUsersSite(site))));
     lastWindow = load.build();
     windowStartNanos += elapsedNanos;
     requests = 0;

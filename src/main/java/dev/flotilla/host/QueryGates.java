@@ -77,6 +77,7 @@ final class QueryGates implements QueryCall.Handler {
       return;
     }
     if (!leader.deduplicator.answerIfRepeat(call, object)) {
+      leader.load.origins.onQuery(sequence, call.edgeNode);
       object.query(call);
     }
   }

@@ -18,6 +18,11 @@ public final class NewDatabases {
     return of(name, idempotencyKey, Optional.empty());
   }
 
+  public static NewDatabase inGroup(String name, String group) {
+    return new NewDatabase(
+        name, group, "", Configuration.getDefaultInstance(), Optional.empty(), Duration.ZERO);
+  }
+
   public static NewDatabase branch(String name, String idempotencyKey, String source) {
     return of(name, idempotencyKey, Optional.of(new NewDatabase.Source(source, Optional.empty())));
   }
