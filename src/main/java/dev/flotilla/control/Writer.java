@@ -21,8 +21,8 @@ final class Writer {
   private static final Duration PAUSE_PER_REPLICA = Duration.ofMillis(1);
 
   /**
-   * A batch costs the fleet about as much as twenty entries. So while calls overlap, batches keep
-   * this far apart. A caller who is alone would gain nothing by waiting.
+   * A batch costs the fleet far more than an entry. So while calls overlap, batches keep this far
+   * apart. A caller who is alone would gain nothing by waiting.
    */
   private static final Duration CROWDED_PAUSE = Duration.ofMillis(6);
 

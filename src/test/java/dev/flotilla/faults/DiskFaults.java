@@ -55,6 +55,33 @@ final class DiskFaults {
                 }));
   }
 
+  /** The others must be ready again while the site is still down. */
+  static void loseSiteAndThenPower(Stage stage) throws IOException, InterruptedException {
+    List<Machine> site = stage.anySite();
+    List<Machine> others = stage.fleet().machines(machine -> !site.contains(machine));
+    healing(
+        stage,
+        LOSS,
+        () ->
+            stage.outage(
+                "lose " + site + ", and then the power of",
+                stage.fleet().machines(),
+                () -> {
+                  for (Machine machine : site) {
+                    machine.kill();
+                  }
+                  stage.linger(49, 51);
+                  for (Machine machine : others) {
+                    machine.signal("STOP");
+                  }
+                  for (Machine machine : others) {
+                    machine.losePower(stage.random());
+                  }
+                  Fleet.start(others);
+                  stage.fleet().await("recovered without " + site, _ -> true);
+                }));
+  }
+
   static void slow(Stage stage) throws IOException, InterruptedException {
     List<Machine> machine = List.of(stage.anyInSites());
     int millis = stage.random().nextInt(50, 2_000);

@@ -28,6 +28,7 @@ enum Kind {
 
   POWER_LOSS(stage -> DiskFaults.losePower(stage, List.of(stage.anyInSites()))),
   POWER_LOSS_EVERYWHERE(stage -> DiskFaults.losePower(stage, stage.fleet().machines())),
+  LOSE_SITE_AND_THEN_POWER(DiskFaults::loseSiteAndThenPower),
   SLOW_DISK(DiskFaults::slow),
   FAILED_SYNC(DiskFaults::failSync),
   FULL_DISK(DiskFaults::fill),

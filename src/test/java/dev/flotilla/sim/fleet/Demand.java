@@ -116,18 +116,17 @@ final class Demand {
 
   private void write() {
     Home home = any(written);
-    Database database = home.database();
+    at(home.edge(), edge -> write(edge, home.database()));
+  }
+
+  static CompletableFuture<?> write(Edge edge, Database database) {
     Access access =
         new Access(
             new DatabaseName(database.getAccount(), database.getName()),
             Grant.newBuilder().setAccount(database.getAccount()).build(),
             database.getRoute(),
             0);
-    at(
-        home.edge(),
-        edge ->
-            edge.queries()
-                .run(access, "", Typed.encode(WRITE), new Queries.Caller("", () -> true)));
+    return edge.queries().run(access, "", Typed.encode(WRITE), new Queries.Caller("", () -> true));
   }
 
   private <T> CompletableFuture<T> at(Machine machine, Function<Edge, CompletableFuture<T>> call) {
