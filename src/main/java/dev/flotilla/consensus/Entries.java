@@ -87,6 +87,12 @@ final class Entries {
     return budget.isTight();
   }
 
+  /** It is so well before a host would refuse growth. */
+  boolean isDiskTight() {
+    Store.Room room = store.room();
+    return room.freeBytes() < Math.min(room.capacityBytes() / 2, 8L << 30);
+  }
+
   void add(Entry entry) {
     cache.add(entry);
     budget.usedBytes += entry.weight();

@@ -87,6 +87,16 @@ final class Follower implements Role {
     return log.applied() >= earlierCommit && !log.isMemoryTight();
   }
 
+  /**
+   * The node has very likely died, so if it leads there is no need to sit out the silence. Votes
+   * are still held until its lease has ended.
+   */
+  void onGone(String node) {
+    if (node.equals(leader)) {
+      silentTicks = electionTicks;
+    }
+  }
+
   /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */
   boolean acceptSnapshot(SnapshotChunk.Header header) {
     if (header.getTerm() != raft.term()) {

@@ -2,7 +2,6 @@ package dev.flotilla.consensus;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Heartbeat;
@@ -81,13 +80,12 @@ final class Leader implements Role {
 
   /** Returns the entry's index. */
   long append(LogEntry.Builder entry) {
-    log.append(new Entry(entry.setTerm(raft.term()).build().toByteString()));
-    return log.lastIndex();
+    return append(new Entry(entry.setTerm(raft.term()).build().toByteString()));
   }
 
-  /** Returns the entry's index. */
-  long appendCommand(ByteString command) {
-    log.append(Entry.ofCommand(raft.term(), command));
+  /** The same, for one that has been encoded in this term. */
+  long append(Entry entry) {
+    log.append(entry);
     return log.lastIndex();
   }
 

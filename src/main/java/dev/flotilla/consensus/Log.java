@@ -221,8 +221,16 @@ final class Log {
     commit = applied;
   }
 
+  boolean hasUnwritten() {
+    return entries.hasUnwritten();
+  }
+
   boolean isMemoryTight() {
     return entries.isMemoryTight();
+  }
+
+  boolean isDiskTight() {
+    return entries.isDiskTight();
   }
 
   boolean shouldSpill() {

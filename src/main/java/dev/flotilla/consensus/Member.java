@@ -34,8 +34,10 @@ final class Member implements Replica {
    */
   final Set<ByteString> beyondRepair = new HashSet<>();
 
-  /** The driver's note that this member is in its next turn. */
+  /** The driver's notes that this member is in its next turn, and in its next round. */
   boolean isAwake;
+
+  boolean isInRound;
 
   private final NodeContext context;
   private final StateMachine.Factory factory;
@@ -93,8 +95,16 @@ final class Member implements Replica {
       outcome.onFailed(notLeader());
       return;
     }
-    driver.wake(this);
     current.propose(command, outcome);
+    driver.joinRound(this);
+  }
+
+  /** The driver calls it when the round has come. */
+  void appendProposals() {
+    Tenure current = currentTenure();
+    if (current != null) {
+      current.appendHeld();
+    }
   }
 
   @Override
@@ -149,7 +159,7 @@ final class Member implements Replica {
         && leader.isEstablished()) {
       LOG.info("Leading shard {} in term {}", shard(), raft.term());
       context.metrics().counter("flotilla.raft.elections.won").increment();
-      tenure = new Tenure(leader);
+      tenure = new Tenure(leader, raft.term(), driver.rounds);
       leader.handover().prepareWith((successor, proceed) -> prepare(leader, successor, proceed));
       machine.onLeading();
     }
@@ -308,7 +318,10 @@ final class Member implements Replica {
       machine = factory.open(this);
     }
     if (tenure != null) {
-      tenure.resume();
+      if (tenure.canAppend()) {
+        driver.joinRound(this);
+      }
+      tenure.confirmReads();
     }
   }
 

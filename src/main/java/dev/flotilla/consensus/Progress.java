@@ -97,7 +97,10 @@ final class Progress {
   long keepAfter() {
     long needed = Math.max(match, log.base().getIndex());
     Tuning tuning = raft.node.tuning();
-    int allowed = isSilent() ? tuning.absentSegments() : tuning.catchUpSegments();
+    int allowed = tuning.catchUpSegments();
+    if (isSilent()) {
+      allowed = log.isDiskTight() ? tuning.absentSegments() / 16 : tuning.absentSegments();
+    }
     return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
   }
 

@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out what the cores have decided, once for each turn of the loop: one sync for all shards,
@@ -20,6 +22,8 @@ final class RaftDriver {
 
   private record Written(Member member, long term, long index) {}
 
+  final Rounds rounds = new Rounds();
+
   private final NodeContext context;
   private final int applyBytes;
   private final long startNanos;
@@ -27,6 +31,10 @@ final class RaftDriver {
   private final Outbox early = new Outbox();
   private List<Member> awake = new ArrayList<>();
   private List<Member> running = new ArrayList<>();
+
+  private final List<Member> nextRound = new ArrayList<>();
+  private boolean isTurnComing;
+  private Loop.@Nullable Timer roundTimer;
 
   /** Members with work left over. They wait until the loop has looked at its sockets. */
   private final Set<Member> unfinished = new LinkedHashSet<>();
@@ -43,14 +51,28 @@ final class RaftDriver {
   }
 
   void wake(Member member) {
-    if (member.isAwake) {
+    if (!member.isAwake) {
+      member.isAwake = true;
+      awake.add(member);
+      turnSoon();
+    }
+  }
+
+  /** The member has proposals to append. */
+  void joinRound(Member member) {
+    if (!member.isInRound) {
+      member.isInRound = true;
+      nextRound.add(member);
+    }
+    if (isTurnComing) {
       return;
     }
-    if (awake.isEmpty()) {
-      context.loop().execute(turn);
+    long delayNanos = rounds.delayNanos(now(), /* syncsAnyway= */ false);
+    if (delayNanos == 0) {
+      turnSoon();
+    } else {
+      turnAfter(delayNanos);
     }
-    member.isAwake = true;
-    awake.add(member);
   }
 
   /** Completes once the members that are awake now have been written and synced. */
@@ -64,7 +86,56 @@ final class RaftDriver {
     writeAndSend(awake);
   }
 
+  private void turnSoon() {
+    if (!isTurnComing) {
+      isTurnComing = true;
+      context.loop().execute(turn);
+    }
+  }
+
+  private void turnAfter(long nanos) {
+    if (roundTimer == null) {
+      roundTimer =
+          context
+              .loop()
+              .schedule(
+                  Duration.ofNanos(nanos),
+                  () -> {
+                    roundTimer = null;
+                    turnSoon();
+                  });
+    }
+  }
+
+  private void startRoundIfDue() {
+    boolean syncsAnyway = false;
+    for (Member member : awake) {
+      syncsAnyway |= member.raft.log.hasUnwritten();
+    }
+    long now = now();
+    long delayNanos = rounds.delayNanos(now, syncsAnyway);
+    if (delayNanos > 0) {
+      turnAfter(rounds.delayNanos(now, /* syncsAnyway= */ false));
+      return;
+    }
+    if (roundTimer != null) {
+      roundTimer.cancel();
+      roundTimer = null;
+    }
+    rounds.onRound(now);
+    for (Member member : nextRound) {
+      member.isInRound = false;
+      member.appendProposals();
+      wake(member);
+    }
+    nextRound.clear();
+  }
+
   private void run() {
+    if (!nextRound.isEmpty()) {
+      startRoundIfDue();
+    }
+    isTurnComing = false;
     List<Member> members = awake;
     awake = running;
     running = members;

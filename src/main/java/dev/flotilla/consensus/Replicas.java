@@ -101,6 +101,7 @@ public final class Replicas {
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
     network.serve(ReplicaCalls.OVERRIDE, (_, request) -> override(request.getShard()));
+    network.onPeerGone(this::onGone);
     context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
     context.metrics().gauge("flotilla.raft.log.entries", logEntries);
     Duration phase = Duration.ofNanos(context.random().nextLong(Timing.TICK.toNanos()));
@@ -277,6 +278,14 @@ public final class Replicas {
       Member member = member(message.getShard());
       member.raft.step(from, message, now);
       member.settle();
+    }
+  }
+
+  private void onGone(String peer) {
+    for (Member member : members.values()) {
+      if (member.raft.role() instanceof Follower follower) {
+        follower.onGone(peer);
+      }
     }
   }
 

@@ -12,22 +12,34 @@ import java.util.concurrent.CompletableFuture;
 
 /** The callers that wait on one term of leadership. */
 final class Tenure {
-  private record Held(ByteString command, Outcome outcome) {}
+  private static final class Proposal {
+    final Entry entry;
+    final Outcome outcome;
+    long index;
 
-  private record Proposal(long index, Outcome outcome) {}
+    Proposal(Entry entry, Outcome outcome) {
+      this.entry = entry;
+      this.outcome = outcome;
+    }
+  }
 
   /** Waits until the lease has passed {@code mark}. */
   private record Waiter(long mark, CompletableFuture<Void> result) {}
 
   private final Leader leader;
 
-  /** Proposals that are kept out of the log during a hand-over, so that they can be resent. */
-  private final Deque<Held> held = new ArrayDeque<>();
+  private final long term;
+  private final Rounds rounds;
+
+  /** They wait for a round. A hand-over keeps them out of the log, so that they can be resent. */
+  private final Deque<Proposal> held = new ArrayDeque<>();
 
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final Deque<Waiter> reads = new ArrayDeque<>();
 
-  Tenure(Leader leader) {
+  Tenure(Leader leader, long term, Rounds rounds) {
+    this.term = term;
+    this.rounds = rounds;
     this.leader = leader;
   }
 
@@ -36,11 +48,19 @@ final class Tenure {
   }
 
   void propose(ByteString command, Outcome outcome) {
-    appendHeld();
-    if (leader.isHandingOver()) {
-      held.add(new Held(ByteString.copyFrom(command.asReadOnlyByteBuffer()), outcome));
-    } else {
-      proposals.add(new Proposal(leader.appendCommand(command), outcome));
+    held.add(new Proposal(Entry.ofCommand(term, command), outcome));
+    rounds.onProposed(command.size());
+  }
+
+  boolean canAppend() {
+    return !held.isEmpty() && !leader.isHandingOver();
+  }
+
+  void appendHeld() {
+    while (canAppend()) {
+      Proposal proposal = held.removeFirst();
+      proposal.index = leader.append(proposal.entry);
+      proposals.add(proposal);
     }
   }
 
@@ -56,9 +76,8 @@ final class Tenure {
     return reads.getLast().result;
   }
 
-  /** Acts on a lease that has been renewed, or a hand-over that has been given up. */
-  void resume() {
-    appendHeld();
+  /** Acts on a lease that has been renewed. */
+  void confirmReads() {
     while (!reads.isEmpty() && reads.getFirst().mark < leader.leaseEnd()) {
       reads.removeFirst().result.complete(null);
     }
@@ -66,6 +85,7 @@ final class Tenure {
 
   void onApplied(long index) {
     if (!proposals.isEmpty() && proposals.getFirst().index == index) {
+      rounds.onEnded(1);
       proposals.removeFirst().outcome.onApplied();
     }
   }
@@ -73,15 +93,9 @@ final class Tenure {
   void end(Failure notLeader) {
     Failure unknown =
         Code.OUTCOME_UNKNOWN.because("the shard changed its leader before the write was confirmed");
+    rounds.onEnded(proposals.size() + held.size());
     proposals.forEach(proposal -> proposal.outcome.onFailed(unknown));
     held.forEach(proposal -> proposal.outcome.onFailed(notLeader));
     reads.forEach(read -> read.result.completeExceptionally(notLeader));
-  }
-
-  private void appendHeld() {
-    while (!held.isEmpty() && !leader.isHandingOver()) {
-      Held proposal = held.removeFirst();
-      proposals.add(new Proposal(leader.appendCommand(proposal.command), proposal.outcome));
-    }
   }
 }

@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param cacheBytes the entries that the whole node keeps in memory
  * @param applyBytes the entries that the whole node applies in one turn of its loop
  * @param segmentBytes the unit in which a log is measured
- * @param absentSegments the log that a shard keeps for a member that is silent
+ * @param absentSegments the log that a shard keeps for a member that is silent, while the disk has
+ *     plenty of room
  * @param catchUpSegments the log that it keeps for one that is catching up, or taking a snapshot
  * @param chunkBytes the state that a snapshot sends, or a scrub reads, in one step
  * @param scrubPeriod the mean time between two scrubs of a shard
@@ -37,7 +38,7 @@ public record Tuning(
           /* cacheBytes= */ 32 * MIB,
           /* applyBytes= */ 256 * KIB,
           /* segmentBytes= */ 4 * MIB,
-          /* absentSegments= */ 16,
+          /* absentSegments= */ 128,
           /* catchUpSegments= */ 256,
           /* chunkBytes= */ 512 * KIB,
           /* scrubPeriod= */ Duration.ofHours(1));

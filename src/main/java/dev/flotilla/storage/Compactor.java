@@ -18,8 +18,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 
 /**
- * Gives back the space of deleted state. RocksDB compacts only as new data pushes it to, so a quiet
- * store would keep deleted records for ever.
+ * Gives back the space of deleted state and entries. RocksDB compacts only as new data pushes it
+ * to, so a quiet store would keep deleted records for ever.
  *
  * <p>It estimates the deleted bytes of each group of keys (those that share a shard, a tag and an
  * id) and of each shard. A range is compacted once they are a good part of it, which bounds the
@@ -36,10 +36,24 @@ final class Compactor {
 
   private static final int URGENT_RATIO = 64;
 
+  /** The keys of a space that share a prefix. */
+  private record Group(Space space, ByteString prefix) {
+    static Group of(Space space, byte[] key, int length) {
+      int bytes = Math.min(length, RocksOptions.PREFIX_BYTES);
+      return new Group(space, ByteString.copyFrom(key, 0, bytes));
+    }
+
+    /** An entry's key has a tag before its shard. */
+    Group wholeShard() {
+      int bytes = Math.min(prefix.size(), Integer.BYTES + (space == Space.LOG ? 1 : 0));
+      return new Group(space, prefix.substring(0, bytes));
+    }
+  }
+
   private final Rocks rocks;
 
-  /** Deleted bytes, by the prefix of their keys. */
-  private final Map<ByteString, Long> garbage = new ConcurrentHashMap<>();
+  /** Deleted bytes. */
+  private final Map<Group, Long> garbage = new ConcurrentHashMap<>();
 
   Compactor(Rocks rocks) {
     this.rocks = rocks;
@@ -47,40 +61,39 @@ final class Compactor {
 
   /** Call it before the batch is written, and run the result afterward. */
   Runnable measure(Batch batch) throws RocksDBException {
-    Map<ByteString, Long> found = new HashMap<>();
+    Map<Group, Long> found = new HashMap<>();
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Delete(Space space, byte[] key)
             when space == Space.STATE && ThreadLocalRandom.current().nextInt(SAMPLE) == 0 -> {
           byte[] value = rocks.db().get(rocks.family(space), key);
           long bytes = value == null ? 0 : (long) SAMPLE * (key.length + value.length);
-          found.merge(prefix(key, key.length), bytes, Long::sum);
+          found.merge(Group.of(space, key, key.length), bytes, Long::sum);
         }
-        case Batch.DeleteRange(Space space, byte[] from, byte[] until) when space == Space.STATE ->
-            found.merge(prefix(from, sharedBytes(from, until)), size(from, until), Long::sum);
+        case Batch.DeleteRange(Space space, byte[] from, byte[] until)
+            when space == Space.STATE || space == Space.LOG ->
+            found.merge(
+                Group.of(space, from, sharedBytes(from, until)),
+                size(space, from, until),
+                Long::sum);
         default -> {}
       }
     }
-    return () -> found.forEach((prefix, bytes) -> garbage.merge(prefix, bytes, Long::sum));
+    return () -> found.forEach((group, bytes) -> garbage.merge(group, bytes, Long::sum));
   }
 
   /** Compacts what is worth it. It blocks, and is for one thread at a time. */
   void sweep(boolean isUrgent) throws RocksDBException {
-    for (ByteString prefix : List.copyOf(garbage.keySet())) {
-      if (prefix.size() > Integer.BYTES && !tryCompact(prefix, isUrgent)) {
-        long bytes = requireNonNull(garbage.remove(prefix));
-        garbage.merge(prefix.substring(0, Integer.BYTES), bytes, Long::sum);
+    for (Group group : List.copyOf(garbage.keySet())) {
+      if (!group.equals(group.wholeShard()) && !tryCompact(group, isUrgent)) {
+        garbage.merge(group.wholeShard(), requireNonNull(garbage.remove(group)), Long::sum);
       }
     }
-    for (ByteString prefix : List.copyOf(garbage.keySet())) {
-      if (prefix.size() <= Integer.BYTES) {
-        tryCompact(prefix, isUrgent);
+    for (Group group : List.copyOf(garbage.keySet())) {
+      if (group.equals(group.wholeShard())) {
+        tryCompact(group, isUrgent);
       }
     }
-  }
-
-  private static ByteString prefix(byte[] key, int length) {
-    return ByteString.copyFrom(key, 0, Math.min(length, RocksOptions.PREFIX_BYTES));
   }
 
   /** The length of the prefix that every key of a range has. */
@@ -90,33 +103,32 @@ final class Compactor {
     return isPrefix || shared < 0 ? from.length : shared;
   }
 
-  private boolean tryCompact(ByteString prefix, boolean isUrgent) throws RocksDBException {
-    long deleted = garbage.getOrDefault(prefix, 0L);
+  private boolean tryCompact(Group group, boolean isUrgent) throws RocksDBException {
+    long deleted = garbage.getOrDefault(group, 0L);
     if (deleted < WORTHWHILE_BYTES) {
       return false;
     }
-    byte[] from = prefix.toByteArray();
-    byte[] until = prefix.isEmpty() ? new byte[] {-1} : Key.after(from);
-    if (deleted * (isUrgent ? URGENT_RATIO : RATIO) < size(from, until)) {
+    byte[] from = group.prefix.toByteArray();
+    byte[] until = group.prefix.isEmpty() ? new byte[] {-1} : Key.after(from);
+    if (deleted * (isUrgent ? URGENT_RATIO : RATIO) < size(group.space, from, until)) {
       return false;
     }
     try (CompactRangeOptions options = new CompactRangeOptions()) {
       options
           .setExclusiveManualCompaction(false)
           .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
-      rocks.db().compactRange(rocks.family(Space.STATE), from, until, options);
+      rocks.db().compactRange(rocks.family(group.space), from, until, options);
     }
-    garbage.computeIfPresent(prefix, (_, bytes) -> bytes > deleted ? bytes - deleted : null);
+    garbage.computeIfPresent(group, (_, bytes) -> bytes > deleted ? bytes - deleted : null);
     return true;
   }
 
-  private long size(byte[] from, byte[] until) {
+  private long size(Space space, byte[] from, byte[] until) {
     try (Slice start = new Slice(from);
         Slice limit = new Slice(until)) {
       List<Range> ranges = List.of(new Range(start, limit));
       return rocks.db()
-          .getApproximateSizes(rocks.family(Space.STATE), ranges, INCLUDE_FILES, INCLUDE_MEMTABLES)[
-          0];
+          .getApproximateSizes(rocks.family(space), ranges, INCLUDE_FILES, INCLUDE_MEMTABLES)[0];
     }
   }
 }

@@ -19,6 +19,16 @@ final class ElectionTest {
   private final Rig rig = Rig.ofThree();
 
   @Test
+  void aLeaderWhoseProcessHasDiedIsReplacedAsSoonAsItsLeaseHasEnded() {
+    Rig died = Rig.ofThree();
+    died.write(1);
+    long start = died.world.nanos();
+    died.machine("a").crash();
+    died.awaitLeaderOtherThan("a");
+    assertThat(Duration.ofNanos(died.world.nanos() - start).toMillis()).isBetween(500L, 720L);
+  }
+
+  @Test
   void thePreferredFounderLeadsWithoutWaitingForATimeOut() {
     assertThat(rig.leader()).contains("a");
     assertThat(rig.world.nanos()).isLessThan(Duration.ofMillis(400).toNanos());

@@ -123,10 +123,11 @@ final class ReplicationBenchmark {
   }
 
   private void report(int seconds, int rate) {
-    Cost arrivals = run(2, rate, false);
+    run(2, rate, true);
     waits.reset();
     Cost cost = run(seconds, rate, true);
     Histogram micros = waits.getIntervalHistogram();
+    Cost arrivals = run(3, rate, false);
     System.out.printf(
         "%,d a second: %.1f us of CPU (and %.1f to arrive), %,.0f bytes, %.2f syncs;"
             + " p50 %,d us, p99 %,d us; %,d confirmed%n",

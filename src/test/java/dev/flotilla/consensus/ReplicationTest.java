@@ -15,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplicationTest {
+  private static final Duration HOUR = Duration.ofHours(1);
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void groupsOfEachSizeKeepTheirWritesThroughAPowerLoss(int size) {
@@ -61,6 +63,43 @@ final class ReplicationTest {
     assertThat(sent).filteredOn(message -> message.method() == PeerCalls.REPLICATE).hasSize(4);
     assertThat(rig.machine("b").disk().syncs()).isEqualTo(syncs + 1);
     assertThat(rig.tally("b", 50).orElseThrow().count()).isEqualTo(1);
+  }
+
+  @Test
+  void overlappingWritersShareRoundsAndALoneWriterNeverWaits() {
+    Rig rig = Rig.ofThree(1, Tuning.DEFAULT);
+    long start = rig.world.nanos();
+    rig.write(1);
+    long alone = rig.world.nanos() - start;
+    rig.write(100);
+    assertThat(rig.world.nanos() - start).isLessThan(101 * alone * 3 / 2);
+
+    List<SimNetwork.Message> sent = new ArrayList<>();
+    rig.world.network().observe(sent::add);
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    List<CompletableFuture<Void>> writes = rig.keepWriting(Duration.ofNanos(250_000), end);
+    rig.runSeconds(1);
+    end.complete(null);
+    rig.runSeconds(1);
+    assertThat(writes).hasSizeGreaterThan(3_900).allMatch(CompletableFuture::isDone);
+    assertThat(sent)
+        .filteredOn(message -> message.to().equals("b") && carries(message, RaftMessage::hasAppend))
+        .hasSizeBetween(400, 520);
+  }
+
+  @Test
+  void aFollowerCatchesUpFromEntriesThatHaveLeftMemoryAndTheLogsFiles() {
+    Rig rig = Rig.ofThree(1, new Tuning(600, 2_000, 5_000, 800, 3_000, 999, 999, 1_000, HOUR));
+    rig.machine("c").crash();
+    rig.write(3_000);
+    rig.machine("a").restart();
+    rig.machine("b").restart();
+    rig.write(1);
+    rig.machine("c").restart();
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.counter("c", "snapshots.installed")).isZero();
+    rig.runSeconds(1);
+    assertThat(rig.replica("a").getLogEntries()).isZero();
   }
 
   @Test
