@@ -21,7 +21,7 @@ const WORKFLOWS = { push: ["push"], migrate: ["generate", "migrate"] };
 
 describe("Drizzle", () => {
   for (const [workflow, commands] of Object.entries(WORKFLOWS)) {
-    it(`keeps the child rows when drizzle-kit ${workflow} rebuilds their parent`, async () => {
+    it(`keeps the child rows when drizzle-kit ${workflow} rebuilds their parent or alters a column`, async () => {
       const database = await cluster.newDatabase();
       const env = {
         DATABASE_URL: database.url(),
@@ -48,6 +48,13 @@ describe("Drizzle", () => {
         .from(posts)
         .innerJoin(authors, eq(posts.author, authors.id));
       assert.deepEqual(await joined, [{ name: "Ada", title: "Notes" }]);
+
+      await deploy("3");
+      await database.column("INSERT INTO posts (author) VALUES (1)");
+      await database.column("INSERT INTO posts (author, title) VALUES (1, NULL)");
+      const titles = await database.column("SELECT title FROM posts ORDER BY id");
+      assert.deepEqual(titles, ["Notes", "Untitled", null]);
+
       const [, left] = await db.batch([db.delete(authors), db.select().from(posts)]);
       assert.deepEqual(left, []);
     });

@@ -49,6 +49,7 @@ final class Pipeline {
   private int bodyAt;
   private int batchAt = NOWHERE;
   private @Nullable Script script;
+  private @Nullable AlterColumn alterColumn;
   private boolean waiting;
 
   Pipeline(SqlSession session, StoredSql storedSql, Terms terms) {
@@ -148,7 +149,11 @@ final class Pipeline {
   private boolean execute(WireReader parent, int stmtField, int resultField) {
     if (!waiting) {
       statement.read(parent, stmtField);
-      session.runner().start(statement);
+      try {
+        session.runner().start(statement);
+      } catch (SqlFailure failure) {
+        alterColumn = AlterColumn.inPlaceOf(failure, statement);
+      }
     }
     return run(resultField);
   }
@@ -158,10 +163,13 @@ final class Pipeline {
     Buffer out = answer.out();
     int before = out.size();
     int at = WireWriter.begin(out, resultField);
-    if (session.runner().advance()) {
+    AlterColumn altering = alterColumn;
+    alterColumn = null;
+    if (altering != null ? altering.run(session.runner(), terms) : session.runner().advance()) {
       WireWriter.end(out, at);
     } else {
       out.truncate(before);
+      alterColumn = altering;
       waiting = true;
     }
     return !waiting;
@@ -205,7 +213,7 @@ final class Pipeline {
       script = statement.script();
     }
     long chargedBytes = answer.chargedBytes();
-    while (waiting || session.runner().startNext(script)) {
+    while (waiting || startNext(script)) {
       if (!run(Executed.RESULT_FIELD_NUMBER)) {
         return false;
       }
@@ -215,9 +223,19 @@ final class Pipeline {
     return true;
   }
 
+  private boolean startNext(Script text) {
+    try {
+      return session.runner().startNext(text);
+    } catch (SqlFailure failure) {
+      alterColumn = AlterColumn.inPlaceOf(failure, text);
+      return true;
+    }
+  }
+
   private void leaveRequest() {
     resultAt = NOWHERE;
     batchAt = NOWHERE;
+    alterColumn = null;
     waiting = false;
     if (script != null) {
       script.close();

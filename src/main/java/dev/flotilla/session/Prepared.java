@@ -8,15 +8,9 @@ import dev.flotilla.wire.hrana.Param;
 import dev.flotilla.wire.hrana.StmtResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** A compiled statement, with what is known about it. */
 final class Prepared {
-  private static final Pattern COMMENT = Pattern.compile("--.*|(?s)/\\*.*?(\\*/|$)");
-
-  /** libSQL's syntax, which SQLite takes for a transaction with a name. */
-  private static final Pattern READONLY = Pattern.compile("(?i)\\bTRANSACTION\\s+READONLY\\b");
-
   /** Running this long is too much to do twice, on the loop and then on a worker. */
   private static final long SLOW_NANOS = 50_000;
 
@@ -45,12 +39,19 @@ final class Prepared {
     this.readOnly = statement.isReadOnly();
     // An EXPLAIN does none of what it explains.
     this.traits = explain ? new Traits() : traits;
-    this.beginsReadOnly =
-        kind() == Kind.BEGIN
-            && READONLY.matcher(COMMENT.matcher(statement.sql()).replaceAll(" ")).find();
+    this.beginsReadOnly = kind() == Kind.BEGIN && saysReadOnly(statement.sql());
     this.plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
     this.parameterCount = statement.parameterCount();
     refreshColumns();
+  }
+
+  /** libSQL's syntax, which SQLite takes for a transaction with a name. */
+  private static boolean saysReadOnly(String begin) {
+    SqlTokens tokens = new SqlTokens(begin);
+    while (!tokens.isAt("") && !tokens.isAt("READONLY")) {
+      tokens.next();
+    }
+    return tokens.isAt("READONLY");
   }
 
   boolean beginsReadOnly() {

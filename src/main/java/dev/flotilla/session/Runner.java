@@ -196,6 +196,22 @@ final class Runner {
     }
   }
 
+  /**
+   * Runs a write of ours that may edit the schema's table, fires no trigger and counts no row. The
+   * open transaction must have the write lock, and must have raised the schema's version.
+   */
+  void runUnchecked(String sql) {
+    beginCompiling();
+    try {
+      statements.clear();
+      connection.executeUnchecked(sql);
+    } catch (SqliteException e) {
+      throw failCompiling(e, /* wasInTransaction= */ true);
+    } finally {
+      sandbox.relax();
+    }
+  }
+
   /** Returns whether a transaction is open. */
   private boolean beginCompiling() {
     boolean inTransaction = !connection.isAutocommit();
@@ -343,7 +359,8 @@ final class Runner {
     file.settle(rowsWritten);
   }
 
-  private void lose(SqlFailure cause) {
+  /** Rolls the transaction back, and tells its later statements why. */
+  void lose(SqlFailure cause) {
     sandbox.relax();
     rollBack();
     lost =

@@ -93,6 +93,10 @@ final class SqlFailure extends RuntimeException {
     return bytes % (1 << 20) == 0 ? (bytes >> 20) + " MiB" : bytes + " bytes";
   }
 
+  boolean isSyntaxError() {
+    return reason.startsWith("near ") && reason.endsWith(": syntax error");
+  }
+
   SqlFailure during(String work) {
     return new SqlFailure(code, reason + ", while " + work);
   }

@@ -87,7 +87,7 @@ final class SqlSession implements Session {
   /** Must come before a request's statements. False if it waits for the write lock. */
   boolean upgradeIndexes() {
     Runner open = runner();
-    return !open.schema().indexesMayBeStale() || new IndexUpgrade(open, storedSql, terms).run();
+    return !open.schema().indexesMayBeStale() || new IndexUpgrade(open, terms).run();
   }
 
   void endStream() {

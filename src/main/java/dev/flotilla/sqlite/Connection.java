@@ -44,9 +44,11 @@ public final class Connection implements AutoCloseable {
   }
 
   private static final int DBCONFIG_ENABLE_FKEY = 1002;
+  private static final int DBCONFIG_ENABLE_TRIGGER = 1003;
   private static final int DBCONFIG_ENABLE_FTS3_TOKENIZER = 1004;
   private static final int DBCONFIG_ENABLE_LOAD_EXTENSION = 1005;
   private static final int DBCONFIG_DEFENSIVE = 1010;
+  private static final int DBCONFIG_WRITABLE_SCHEMA = 1011;
   private static final int DBCONFIG_DQS_DML = 1013;
   private static final int DBCONFIG_DQS_DDL = 1014;
 
@@ -252,6 +254,29 @@ public final class Connection implements AutoCloseable {
     } finally {
       check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
     }
+  }
+
+  /**
+   * Runs a write of our own that may edit the schema's table, and fires none of the database's
+   * triggers. SQL's counters stay as they were, and the schema is loaded again.
+   */
+  public void executeUnchecked(String sql) {
+    History before = history();
+    enter();
+    setUnchecked(true);
+    try {
+      execute(sql);
+    } finally {
+      setUnchecked(false);
+      setHistory(before);
+    }
+    forgetSchema();
+  }
+
+  private void setUnchecked(boolean unchecked) {
+    configure(DBCONFIG_DEFENSIVE, !unchecked);
+    configure(DBCONFIG_WRITABLE_SCHEMA, unchecked);
+    configure(DBCONFIG_ENABLE_TRIGGER, !unchecked);
   }
 
   public boolean isAutocommit() {

@@ -22,7 +22,7 @@ record NativeFunction(MemorySegment address) {
   private static final MethodHandle WORDS = LINKER.downcallHandle(words(6));
   private static final MethodHandle EIGHT_WORDS = LINKER.downcallHandle(words(8));
   private static final MethodHandle LEAF =
-      LINKER.downcallHandle(words(2), Linker.Option.critical(false));
+      LINKER.downcallHandle(words(3), Linker.Option.critical(false));
   private static final MethodHandle VARIADIC =
       LINKER.downcallHandle(words(4), Linker.Option.firstVariadicArg(1));
   private static final MethodHandle TAKES_DOUBLE =
@@ -77,8 +77,12 @@ record NativeFunction(MemorySegment address) {
 
   /** A cheaper call, for a brief function that never calls back into Java, even to allocate. */
   long callLeaf(long a, long b) {
+    return callLeaf(a, b, 0);
+  }
+
+  long callLeaf(long a, long b, long c) {
     try {
-      return (long) LEAF.invokeExact(address, a, b);
+      return (long) LEAF.invokeExact(address, a, b, c);
     } catch (Throwable thrown) {
       throw failed(thrown);
     }

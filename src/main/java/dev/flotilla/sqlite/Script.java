@@ -67,6 +67,16 @@ public final class Script implements AutoCloseable {
     return position - start;
   }
 
+  /** Up to this many bytes of what has not been prepared. */
+  public String peek(int bytes) {
+    return new String(
+        Memory.getBytes(position, (int) Math.min(bytes, end - position)), StandardCharsets.UTF_8);
+  }
+
+  public void skip(int bytes) {
+    position += bytes;
+  }
+
   /** Goes back to the start of the statement that was last prepared, or that failed to be. */
   public void stepBack() {
     position = previous;

@@ -40,6 +40,7 @@ public final class Statement implements AutoCloseable {
   private final Api api;
   private long handle;
   private long selected;
+  private boolean holdsBytes;
 
   Statement(Connection connection, long handle) {
     this.connection = connection;
@@ -100,6 +101,7 @@ public final class Statement implements AutoCloseable {
   private void bindBytes(NativeFunction bind, int parameter, byte[] bytes, int from, int until) {
     MemorySegment scratch = connection.enter().scratch;
     int length = until - from;
+    holdsBytes = true;
     try (Arena arena = length <= scratch.byteSize() ? null : Arena.ofConfined()) {
       long address = (arena == null ? scratch : arena.allocate(length)).address();
       Memory.putBytes(address, bytes, from, until);
@@ -152,11 +154,11 @@ public final class Statement implements AutoCloseable {
 
   /** The type of a value of the current row. Read it only with the accessor for that type. */
   public Type type(int column) {
-    return TYPES[(int) api.columnType.call(handle, column) - 1];
+    return TYPES[(int) api.columnType.callLeaf(handle, column) - 1];
   }
 
   public long getLong(int column) {
-    return api.columnInt64.call(handle, column);
+    return api.columnInt64.callLeaf(handle, column);
   }
 
   public double getDouble(int column) {
@@ -195,7 +197,7 @@ public final class Statement implements AutoCloseable {
     if (selected == NULL && (int) api.errcode.call(connection.handle()) == ResultCode.NOMEM) {
       throw connection.error(ResultCode.NOMEM);
     }
-    return (int) api.columnBytes.call(handle, column);
+    return (int) api.columnBytes.callLeaf(handle, column);
   }
 
   /**
@@ -210,12 +212,12 @@ public final class Statement implements AutoCloseable {
   }
 
   private long takeCount(int counter) {
-    return Integer.toUnsignedLong((int) api.stmtStatus.call(handle, counter, 1));
+    return Integer.toUnsignedLong((int) api.stmtStatus.callLeaf(handle, counter, 1));
   }
 
   /** How often SQLite has compiled the statement again, which may change its columns. */
   public int recompilations() {
-    return (int) api.stmtStatus.call(handle, STATUS_REPREPARE, 0);
+    return (int) api.stmtStatus.callLeaf(handle, STATUS_REPREPARE, 0);
   }
 
   public int memoryBytes() {
@@ -223,11 +225,14 @@ public final class Statement implements AutoCloseable {
     return (int) api.stmtStatus.call(handle, STATUS_MEMUSED, 0);
   }
 
-  /** Makes the statement ready to run again, with no arguments. */
+  /** Makes the statement ready to run again, and frees its arguments. Bind all of them anew. */
   public void reset() {
     connection.enter();
     api.reset.call(handle);
-    api.clearBindings.call(handle);
+    if (holdsBytes) {
+      holdsBytes = false;
+      api.clearBindings.call(handle);
+    }
   }
 
   @Override
