@@ -40,9 +40,9 @@ async function readMany(database: Database, edge: number): Promise<void> {
   agent.destroy();
 }
 
-for (const fronts of [0, 2]) {
-  it(`a warm read, with ${fronts} fronts,`, async (suite) => {
-    process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${fronts}`;
+for (const loops of [0, 2]) {
+  it(`a warm read, with ${loops} client loops,`, async (suite) => {
+    process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${loops}`;
     const cluster = await Cluster.start("warm-read");
     const database = await cluster.newDatabase(
       "CREATE TABLE t (id INTEGER PRIMARY KEY, x); INSERT INTO t VALUES (1, 'warm'), (2, 0)",

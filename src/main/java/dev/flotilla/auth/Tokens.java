@@ -127,9 +127,19 @@ public final class Tokens {
     return open(token).claims();
   }
 
-  /** The same, for a caller that keeps the result. */
+  /**
+   * The same, for a caller that keeps the result. A database's token is not cached here, since
+   * there are millions and each has one use, which its edge remembers.
+   */
   public Verified open(String token) {
-    return requireNonNull(verified.get(token, this::checkSignature)).checkCurrent();
+    Verified known = verified.getIfPresent(token);
+    if (known == null) {
+      known = checkSignature(token);
+      if (!(known.claims instanceof Claims.ForDatabase)) {
+        verified.put(token, known);
+      }
+    }
+    return known.checkCurrent();
   }
 
   /** Shows an operator whether a key is still in use, before it is retired. */

@@ -98,7 +98,7 @@ public final class Queries {
   public CompletableFuture<Result> run(
       Access access, String baton, Buffer requests, Caller caller) {
     Loop loop = deliveries.context.loop();
-    FutureClient client = new FutureClient(loop, caller);
+    FutureAnswer client = new FutureAnswer(loop, caller);
     RoutedQuery query = new RoutedQuery(this, client);
     query.prepare(access, baton, requests, caller.idempotencyKey());
     query.submit(loop.nanoTime());

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   private final Queries queries;
   private final Loop loop;
-  private final QueryClient client;
+  private final QueryListener client;
   private final Delivery delivery;
   private @Nullable Access access;
 
@@ -35,7 +35,7 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   /** Why the last route failed, so that a search that starts with it need not try it again. */
   private @Nullable Failure refusal;
 
-  RoutedQuery(Queries queries, QueryClient client) {
+  RoutedQuery(Queries queries, QueryListener client) {
     this.queries = queries;
     this.loop = queries.deliveries.context.loop();
     this.client = client;

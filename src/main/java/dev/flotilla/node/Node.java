@@ -81,7 +81,7 @@ public final class Node {
   /** What a clean stop starts on the loop, and waits for. */
   private final List<Supplier<CompletableFuture<Void>>> farewells = new ArrayList<>();
 
-  private @Nullable Fronts fronts;
+  private @Nullable ClientLoops clientLoops;
 
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
   public static void start(Path fleetPath, String name, Path dataDir, Path sharedMemory)
@@ -173,13 +173,13 @@ public final class Node {
 
   private void serveClients(Edge edge) throws IOException {
     Descriptors.reserve();
-    Fronts started = onLoop(() -> new Fronts(loop, edge, transfers(edge)));
+    ClientLoops started = onLoop(() -> new ClientLoops(loop, edge, transfers(edge)));
     SslContext tls =
         fleet.servesHttps(self) ? tlsContexts.forClients(certificates(), fleet, self.name()) : null;
     Channel listener =
         listen(requireNonNull(self.httpPort()), address -> started.listen(address, tls));
     farewells.add(() -> started.finish(listener));
-    fronts = started;
+    clientLoops = started;
   }
 
   private Transfers transfers(Edge edge) {
@@ -281,8 +281,8 @@ public final class Node {
     onLoop(() -> farewells.stream().map(Supplier::get).toList()).forEach(CompletableFuture::join);
     // Work that ends on other threads now finds the loop gone, which is no fault.
     Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
-    if (fronts != null) {
-      fronts.close();
+    if (clientLoops != null) {
+      clientLoops.close();
     }
     loop.close();
     store.quiesce();

@@ -3,7 +3,7 @@ package dev.flotilla.node;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.object.Workers;
-import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -36,7 +36,7 @@ final class Pacer implements Workers.Pace {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final CoreLine line;
-  private final Ration ration;
+  private final LargeMessageLimiter ration;
   private final Runnable onLong;
   private long account;
   private long sliceStartCpuNanos;
@@ -52,7 +52,7 @@ final class Pacer implements Workers.Pace {
   private volatile boolean inLine;
 
   /** {@code onLong} runs each time that a request joins the line. */
-  Pacer(CoreLine line, Ration ration, Runnable onLong) {
+  Pacer(CoreLine line, LargeMessageLimiter ration, Runnable onLong) {
     this.ration = ration;
     this.line = line;
     this.onLong = onLong;

@@ -6,8 +6,8 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.flotilla.object.Workers;
 import dev.flotilla.runtime.FairShares;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import dev.flotilla.runtime.NettyLoop;
-import dev.flotilla.runtime.Ration;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -46,7 +46,7 @@ final class SqlWorkers implements Workers {
   private final NettyLoop loop;
   private final ThreadFactory threads;
   private final int maxThreads;
-  private final Ration ration;
+  private final LargeMessageLimiter ration;
 
   /** With this patience, long requests are offered a quarter of a core however busy it is. */
   private final CoreLine line = new CoreLine(CORES, Pacer.SLICE.multipliedBy(4));
@@ -70,7 +70,7 @@ final class SqlWorkers implements Workers {
 
   SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
     this.loop = loop;
-    this.ration = new Ration(loop::nanoTime, CORES);
+    this.ration = new LargeMessageLimiter(loop::nanoTime, CORES);
     this.threads = Thread.ofPlatform().name("sql-", 1).daemon().stackSize(stackBytes).factory();
     this.maxThreads = maxThreads;
   }

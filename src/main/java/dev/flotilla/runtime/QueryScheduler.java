@@ -52,7 +52,7 @@ public final class QueryScheduler {
    * all of a flood would leave no time to answer. So refusals get this share of the answers' time,
    * and the rest of the flood waits at its clients.
    */
-  private static final int REFUSAL_DIVISOR = 12;
+  private static final int REFUSAL_DIVISOR = 24;
 
   private static final long MAX_REFUSING_NANOS = MILLISECONDS.toNanos(20);
 

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import com.google.protobuf.CodedOutputStream;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.Row;
@@ -67,7 +67,7 @@ final class Answer {
 
   void charge(long more) {
     unrationedBytes += more;
-    if (chargedBytes + more > grantedBytes || unrationedBytes > Ration.FREE_BYTES) {
+    if (chargedBytes + more > grantedBytes || unrationedBytes > LargeMessageLimiter.FREE_BYTES) {
       admitLarge(chargedBytes + more);
     }
     chargedBytes += more;
@@ -79,7 +79,7 @@ final class Answer {
       unrationedBytes -= wantedBytes - chargedBytes;
       throw tooLarge();
     }
-    if (unrationedBytes > Ration.FREE_BYTES) {
+    if (unrationedBytes > LargeMessageLimiter.FREE_BYTES) {
       long builtBytes = unrationedBytes;
       unrationedBytes = 0;
       terms.awaitRation(builtBytes);

@@ -6,7 +6,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
-import dev.flotilla.edge.http.Headcount;
+import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
@@ -61,8 +61,8 @@ class DetourTest {
     server =
         new HttpServer(
             context,
-            new Api(edge).at(Front.open(edge, List.of(context)).getFirst()),
-            new Headcount(context.metrics()));
+            new Api(edge).at(ClientLoop.open(edge, List.of(context)).getFirst()),
+            new ConnectionLimit(context.metrics()));
     world.network().observe(message -> detours += message.method() == ShardCalls.DETOUR ? 1 : 0);
     assertThat(send("CREATE TABLE t (x)").receive().status()).isEqualTo(200);
     world.network().cut(EDGE, LEADER);

@@ -7,7 +7,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.api.Api;
-import dev.flotilla.edge.http.Headcount;
+import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
@@ -67,8 +67,8 @@ public final class EdgeRig {
             new QueryPort(context),
             _ -> false);
     routes = new Api(edge);
-    api = routes.at(Front.open(edge, List.of(context)).getFirst());
-    server = new HttpServer(context, api, new Headcount(context.metrics()));
+    api = routes.at(ClientLoop.open(edge, List.of(context)).getFirst());
+    server = new HttpServer(context, api, new ConnectionLimit(context.metrics()));
   }
 
   public Wire connect() {
@@ -82,14 +82,16 @@ public final class EdgeRig {
 
   /** To a server that has another service behind it. */
   public Wire connect(Service service) {
-    return new Wire(world, new HttpServer(context, service, new Headcount(context.metrics())));
+    return new Wire(
+        world, new HttpServer(context, service, new ConnectionLimit(context.metrics())));
   }
 
-  /** To a front with a loop of its own, which runs on while the edge's machine is paused. */
-  public Wire connectToFront() {
-    NodeContext front = context.on(world.context("host").loop(), world.random());
-    Service service = routes.at(Front.open(edge, List.of(front)).getFirst());
-    return new Wire(world, new HttpServer(front, service, new Headcount(front.metrics())));
+  /** To a client loop with a loop of its own, which runs on while the edge's machine is paused. */
+  public Wire connectToClientLoop() {
+    NodeContext clientLoop = context.on(world.context("host").loop(), world.random());
+    Service service = routes.at(ClientLoop.open(edge, List.of(clientLoop)).getFirst());
+    return new Wire(
+        world, new HttpServer(clientLoop, service, new ConnectionLimit(clientLoop.metrics())));
   }
 
   /** Closes a connection, and checks that the edge then holds no memory for any client. */

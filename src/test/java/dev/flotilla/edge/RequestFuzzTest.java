@@ -10,7 +10,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.control.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
-import dev.flotilla.edge.http.Headcount;
+import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Management;
@@ -69,8 +69,10 @@ class RequestFuzzTest {
     Claims.Api claims = management.authorize(apiToken);
     Database app = world.await(management.databases().create(claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);
-    api = new Api(edge).at(Front.open(edge, List.of(world.context(NODE))).getFirst());
-    server = new HttpServer(world.context(NODE), api, new Headcount(world.context(NODE).metrics()));
+    api = new Api(edge).at(ClientLoop.open(edge, List.of(world.context(NODE))).getFirst());
+    server =
+        new HttpServer(
+            world.context(NODE), api, new ConnectionLimit(world.context(NODE).metrics()));
     assertThat(sql("CREATE TABLE t (x)")).doesNotContain("error");
   }
 

@@ -3,7 +3,7 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.object.Workers;
-import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ class CoreLineTest {
     CoreLine line = new CoreLine(1, Duration.ofDays(1));
     CoreLine.Turn first = line.await(1);
     AtomicBoolean isLong = new AtomicBoolean();
-    Pacer pacer = new Pacer(line, new Ration(() -> 0, 1), () -> isLong.set(true));
+    Pacer pacer = new Pacer(line, new LargeMessageLimiter(() -> 0, 1), () -> isLong.set(true));
     Thread request =
         Thread.ofPlatform()
             .start(() -> {
@@ -75,12 +75,12 @@ class CoreLineTest {
   @Test
   void anAnswerThatHasBegunGoesOnAndTheAccountsNextWaitsForItsDebt() {
     AtomicLong nowNanos = new AtomicLong();
-    Ration ration = new Ration(nowNanos::get, 1);
+    LargeMessageLimiter ration = new LargeMessageLimiter(nowNanos::get, 1);
     ration.onQuery(2, 0);
     Pacer pacer = new Pacer(new CoreLine(1, Duration.ofDays(1)), ration, () -> {});
     pacer.start(1);
     for (int second = 0; second < 3; second++) {
-      assertThat(pacer.takeRation(Ration.BYTES_PER_CORE_SECOND)).isTrue();
+      assertThat(pacer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
 
     assertThat(pacer.start(1).takeRation(1)).isFalse();
@@ -91,13 +91,13 @@ class CoreLineTest {
 
   @Test
   void oneRequestCannotRunUpADebtWithoutEnd() {
-    Ration ration = new Ration(() -> 0, 1);
+    LargeMessageLimiter ration = new LargeMessageLimiter(() -> 0, 1);
     ration.onQuery(2, 0);
     Pacer pacer = new Pacer(new CoreLine(1, Duration.ofDays(1)), ration, () -> {}).start(1);
     for (int second = 0; second < 4; second++) {
-      assertThat(pacer.takeRation(Ration.BYTES_PER_CORE_SECOND)).isTrue();
+      assertThat(pacer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
-    assertThat(pacer.takeRation(Ration.BYTES_PER_CORE_SECOND)).isFalse();
+    assertThat(pacer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isFalse();
     assertThat(ration.delay(1)).isEqualTo(Duration.ofSeconds(3));
   }
 

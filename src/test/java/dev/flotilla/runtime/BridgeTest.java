@@ -26,7 +26,7 @@ class BridgeTest {
         fromNear(() ->
             bridge.call(() -> completedFuture(thread())).thenApply(it -> it + " " + thread()));
 
-    assertThat(threads).matches("far\\S+ near\\S+");
+    assertThat(threads).isEqualTo("far near");
   }
 
   @Test

@@ -94,7 +94,7 @@ class QuerySchedulerTest implements Loop {
     offer(19, Duration.ofSeconds(10));
 
     assertThat(greedy.answered + modest.answered).isGreaterThan(90_000);
-    assertThat(greedy.refused).isGreaterThan(10_000);
+    assertThat(greedy.refused).isGreaterThan(5_000);
     assertThat(modest.refused).isZero();
     assertThat(modest.longestWait).isLessThan(5 * MILLI);
     assertThat(longestTurn).isLessThan(5 * MILLI);

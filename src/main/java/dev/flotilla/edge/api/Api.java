@@ -1,7 +1,7 @@
 package dev.flotilla.edge.api;
 
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
-import dev.flotilla.edge.Front;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Request;
@@ -39,14 +39,14 @@ public final class Api {
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }
 
-  /** The service for the connections of one front. */
-  public Service at(Front front) {
-    HranaEndpoints hrana = new HranaEndpoints(front, urls, known);
+  /** The service for the connections of one client loop. */
+  public Service at(ClientLoop clientLoop) {
+    HranaEndpoints hrana = new HranaEndpoints(clientLoop, urls, known);
     return new Service() {
       @Override
       public Handler accept(Request request) {
         Headers.refuseEncryption(request);
-        return hrana.accept(request).orElseGet(() -> routes.accept(request, front));
+        return hrana.accept(request).orElseGet(() -> routes.accept(request, clientLoop));
       }
 
       @Override
@@ -56,7 +56,7 @@ public final class Api {
 
       @Override
       public Budget budget() {
-        return front.budget();
+        return clientLoop.budget();
       }
     };
   }

@@ -21,23 +21,23 @@ final class Deadline {
   /** A change that began later would probably end unknown. */
   private static final Duration BEGIN = Duration.ofMillis(2_200);
 
-  private final Loop front;
+  private final Loop clientLoop;
 
   /** Whichever loop sets it decides whether the change begins. */
   private final AtomicBoolean decided = new AtomicBoolean();
 
   private long arrivedNanos;
 
-  Deadline(Loop front) {
-    this.front = front;
+  Deadline(Loop clientLoop) {
+    this.clientLoop = clientLoop;
   }
 
   /** Makes a call that arrived {@code age} ago. Use it on the connection's loop. */
   CompletableFuture<Response> keep(Duration age, Supplier<CompletableFuture<Response>> call) {
-    arrivedNanos = front.nanoTime() - age.toNanos();
+    arrivedNanos = clientLoop.nanoTime() - age.toNanos();
     CompletableFuture<Response> answer = call.get();
     Loop.Timer timer =
-        front.schedule(
+        clientLoop.schedule(
             age.compareTo(ANSWER) < 0 ? ANSWER.minus(age) : Duration.ZERO,
             () -> answer.completeExceptionally(decided.getAndSet(true) ? unknown() : notBegun()));
     return answer.whenComplete((_, _) -> timer.cancel());
@@ -45,7 +45,7 @@ final class Deadline {
 
   /** Throws a failure if it is too late. Call it on the node's loop, before anything is sent. */
   void begin() {
-    if (front.nanoTime() - arrivedNanos > BEGIN.toNanos() || decided.getAndSet(true)) {
+    if (clientLoop.nanoTime() - arrivedNanos > BEGIN.toNanos() || decided.getAndSet(true)) {
       throw notBegun();
     }
   }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.Address;
-import dev.flotilla.edge.Front;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Json;
@@ -62,7 +62,7 @@ final class HranaEndpoints {
 
   private record Target(Address address, BodyFormat format) {}
 
-  private final Front front;
+  private final ClientLoop clientLoop;
   private final Urls urls;
   private final SocketEndpoint sockets;
   private final QueryBodies bodies;
@@ -74,14 +74,14 @@ final class HranaEndpoints {
 
   private final Buffer key = new Buffer();
 
-  HranaEndpoints(Front front, Urls urls, BytesCache<QueryEndpoint> known) {
-    this.front = front;
+  HranaEndpoints(ClientLoop clientLoop, Urls urls, BytesCache<QueryEndpoint> known) {
+    this.clientLoop = clientLoop;
     this.urls = urls;
     this.known = known;
-    this.sockets = new SocketEndpoint(front);
-    this.bodies = new QueryBodies(front);
-    this.shortcut = new QueryShortcut(front, bodies);
-    this.maxBodyBytes = front.context().limits().requestBytes();
+    this.sockets = new SocketEndpoint(clientLoop);
+    this.bodies = new QueryBodies(clientLoop);
+    this.shortcut = new QueryShortcut(clientLoop, bodies);
+    this.maxBodyBytes = clientLoop.context().limits().requestBytes();
   }
 
   /** See {@link Service#shortcut}. */
@@ -148,7 +148,8 @@ final class HranaEndpoints {
   }
 
   private QueryEndpoint authorize(Request request, Target target) {
-    return new QueryEndpoint(front.authorize(request.bearerToken(), target.address), target.format);
+    return new QueryEndpoint(
+        clientLoop.authorize(request.bearerToken(), target.address), target.format);
   }
 
   private Service.Handler query(Request request, Target target) {
@@ -158,9 +159,9 @@ final class HranaEndpoints {
     QueryEndpoint endpoint = authorize(request, target);
     Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
     return Service.Handler.whole(
-        front.budget(),
+        clientLoop.budget(),
         maxBodyBytes,
-        front.intake(endpoint.access().grant().getAccount()),
+        clientLoop.intake(endpoint.access().grant().getAccount()),
         body -> bodies.run(endpoint, caller, body));
   }
 }

@@ -3,7 +3,7 @@ package dev.flotilla.edge.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.edge.Front;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Response;
@@ -16,16 +16,18 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
-/** Codes queries and answers of any size within a front's budget, the large ones off its loop. */
+/**
+ * Codes queries and answers of any size within a client loop's budget, the large ones off its loop.
+ */
 final class QueryBodies {
   static final String DATABASE_ID = "Flotilla-Database-Id";
 
-  private final Front front;
+  private final ClientLoop clientLoop;
   private final Budget budget;
 
-  QueryBodies(Front front) {
-    this.front = front;
-    this.budget = front.budget();
+  QueryBodies(ClientLoop clientLoop) {
+    this.clientLoop = clientLoop;
+    this.budget = clientLoop.budget();
   }
 
   static boolean isLarge(Buffer answer) {
@@ -39,7 +41,7 @@ final class QueryBodies {
             body.size(), () -> endpoint.format().read(Buffer.wrap(body.toByteArray()), requests))
         .thenCompose(baton ->
             budget.holding(
-                requests.size(), () -> front.run(endpoint.access(), baton, requests, caller)))
+                requests.size(), () -> clientLoop.run(endpoint.access(), baton, requests, caller)))
         .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()));
   }
 

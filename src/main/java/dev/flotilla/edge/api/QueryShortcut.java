@@ -3,9 +3,9 @@ package dev.flotilla.edge.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import dev.flotilla.edge.Front;
-import dev.flotilla.edge.FrontQuery;
-import dev.flotilla.edge.QueryClient;
+import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.ClientQuery;
+import dev.flotilla.edge.QueryListener;
 import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Shortcut;
@@ -16,7 +16,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pool;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one front's small queries from objects and buffers that it uses again. */
+/** Serves one client loop's small queries from objects and buffers that it uses again. */
 final class QueryShortcut implements Shortcut {
   private static final byte[] CONTENT_TYPE = "content-type: ".getBytes(US_ASCII);
   private static final byte[] DATABASE_ID =
@@ -25,7 +25,7 @@ final class QueryShortcut implements Shortcut {
   /** A smaller request is part of what its connection costs, and so not charged to the budget. */
   private static final int FREE_BYTES = 2 << 10;
 
-  private final Front front;
+  private final ClientLoop clientLoop;
   private final QueryBodies bodies;
   private final Pool<Query> pool = new Pool<>(Query::new);
   private final Buffer fields = new Buffer();
@@ -33,8 +33,8 @@ final class QueryShortcut implements Shortcut {
   private final Output output = new Output(spelled);
   private @Nullable QueryEndpoint next;
 
-  QueryShortcut(Front front, QueryBodies bodies) {
-    this.front = front;
+  QueryShortcut(ClientLoop clientLoop, QueryBodies bodies) {
+    this.clientLoop = clientLoop;
     this.bodies = bodies;
   }
 
@@ -56,8 +56,8 @@ final class QueryShortcut implements Shortcut {
     pool.take().start(endpoint, head, body, responder);
   }
 
-  private final class Query implements QueryClient {
-    private final FrontQuery query = new FrontQuery(front, this);
+  private final class Query implements QueryListener {
+    private final ClientQuery query = new ClientQuery(clientLoop, this);
     private final Buffer requests = new Buffer();
     private @Nullable QueryEndpoint endpoint;
     private @Nullable Responder responder;
@@ -67,8 +67,8 @@ final class QueryShortcut implements Shortcut {
       String baton = to.format().read(body, requests.clear());
       heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
       if (heldBytes > 0) {
-        front.budget().checkRoom(body.size(), heldBytes);
-        front.budget().hold(heldBytes);
+        clientLoop.budget().checkRoom(body.size(), heldBytes);
+        clientLoop.budget().hold(heldBytes);
       }
       endpoint = to;
       responder = from;
@@ -116,7 +116,7 @@ final class QueryShortcut implements Shortcut {
 
     private void end() {
       if (heldBytes > 0) {
-        front.budget().release(heldBytes);
+        clientLoop.budget().release(heldBytes);
       }
       responder = null;
       if (query.isReusable() && requests.array().length <= Pool.KEPT_BYTES) {

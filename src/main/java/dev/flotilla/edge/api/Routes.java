@@ -2,7 +2,7 @@ package dev.flotilla.edge.api;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.Claims;
-import dev.flotilla.edge.Front;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.api.Endpoint.Trait;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
@@ -107,7 +107,7 @@ final class Routes {
     return rows.stream().map(row -> row.endpoint().toString()).toList();
   }
 
-  Service.Handler accept(Request request, Front front) {
+  Service.Handler accept(Request request, ClientLoop clientLoop) {
     List<String> allowed = new ArrayList<>();
     for (Row row : rows) {
       Optional<Map<String, String>> match = row.endpoint().match(request.path());
@@ -115,10 +115,10 @@ final class Routes {
         continue;
       }
       if (row.endpoint().method().equals(request.method())) {
-        Deadline deadline = new Deadline(front.context().loop());
+        Deadline deadline = new Deadline(clientLoop.context().loop());
         Call call =
             new Call(row.endpoint(), request, match.get(), deadline, AuditEntry.newBuilder());
-        return serve(row.handler(), call, front);
+        return serve(row.handler(), call, clientLoop);
       }
       allowed.add(row.endpoint().method());
     }
@@ -127,15 +127,15 @@ final class Routes {
         : wrongMethod(request, String.join(", ", allowed));
   }
 
-  private static Service.Handler serve(Handler handler, Call call, Front front) {
+  private static Service.Handler serve(Handler handler, Call call, ClientLoop clientLoop) {
     var respond = handler.admit(call);
     return Service.Handler.whole(
-        front.budget(),
+        clientLoop.budget(),
         Budget.SMALL_BYTES,
         /* intake= */ null,
         body -> {
           Supplier<CompletableFuture<Response>> answer =
-              () -> Bridged.response(front.bridge(), () -> respond.apply(body));
+              () -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body));
           return call.endpoint().is(Trait.TIMED)
               ? call.deadline().keep(call.request().age(), answer)
               : answer.get();

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.Access;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
-import dev.flotilla.edge.Front;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
@@ -54,8 +54,8 @@ public final class TransferApi implements Service {
   private final Transfers transfers;
   private final long maxUploadBytes;
 
-  public TransferApi(Service rest, Edge edge, Front front, Transfers transfers) {
-    this.bridge = front.bridge();
+  public TransferApi(Service rest, Edge edge, ClientLoop clientLoop, Transfers transfers) {
+    this.bridge = clientLoop.bridge();
     this.rest = rest;
     this.queries = edge.queries();
     this.urls = new Urls(edge.settings());

@@ -34,7 +34,7 @@ public final class HttpServer {
   private final Service service;
   private final RequestLog log;
 
-  private final Crowd crowd;
+  private final Connections connections;
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
 
   // What the connections take turns to use, so that it stays in the processor's cache.
@@ -46,23 +46,23 @@ public final class HttpServer {
 
   private boolean stopping;
 
-  public HttpServer(NodeContext context, Service service, Headcount headcount) {
+  public HttpServer(NodeContext context, Service service, ConnectionLimit connectionLimit) {
     this.context = context;
     this.service = service;
     this.log = new RequestLog(context);
 
-    this.crowd = new Crowd(context, service.budget(), headcount);
+    this.connections = new Connections(context, service.budget(), connectionLimit);
   }
 
   /** Speaks HTTP on a channel that runs on the loop. */
   public void serve(Channel channel) {
-    boolean admitted = crowd.makeRoom();
-    if (crowd.isOverflowing()) {
+    boolean admitted = connections.makeRoom();
+    if (connections.isOverflowing()) {
       channel.close();
       return;
     }
     Connection connection = new Connection(this, channel, admitted);
-    crowd.add(connection);
+    connections.add(connection);
     channel
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
@@ -84,7 +84,7 @@ public final class HttpServer {
 
   private CompletableFuture<Boolean> untilNone(Predicate<Connection> kind, Duration patience) {
     return Futures.poll(
-        loop(), STOP_POLL, patience, () -> crowd.connections().stream().noneMatch(kind));
+        loop(), STOP_POLL, patience, () -> connections.all().stream().noneMatch(kind));
   }
 
   boolean isStopping() {

@@ -1,23 +1,23 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import java.time.Duration;
 
 /**
- * Charges one request to its account's {@link Ration} while it arrives. A request that has to wait
- * does so unread, and so holds almost none of the edge's memory.
+ * Charges one request to its account's {@link LargeMessageLimiter} while it arrives. A request that
+ * has to wait does so unread, and so holds almost none of the edge's memory.
  */
 public final class Intake {
   /** Well under the time for which a transaction may be idle, since the request may be in one. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
-  private final Ration ration;
+  private final LargeMessageLimiter limiter;
   private final long account;
   private long chargedBytes;
 
-  public Intake(Ration ration, long account) {
-    this.ration = ration;
+  public Intake(LargeMessageLimiter limiter, long account) {
+    this.limiter = limiter;
     this.account = account;
   }
 
@@ -28,17 +28,17 @@ public final class Intake {
    * @param declaredBytes the request's length, or 0 if the client has not said
    */
   public Duration pauseAt(long arrivedBytes, long declaredBytes) {
-    if (arrivedBytes - chargedBytes <= Ration.FREE_BYTES) {
+    if (arrivedBytes - chargedBytes <= LargeMessageLimiter.FREE_BYTES) {
       return Duration.ZERO;
     }
-    Duration pause = chargedBytes == 0 ? ration.delay(account) : Duration.ZERO;
+    Duration pause = chargedBytes == 0 ? limiter.delay(account) : Duration.ZERO;
     if (pause.compareTo(LONGEST_WAIT) > 0) {
       throw Code.OVERLOADED.because(
           "the account has over %d s of large requests waiting at this edge"
               .formatted(LONGEST_WAIT.toSeconds()));
     }
     long knownBytes = Math.max(arrivedBytes, declaredBytes);
-    ration.charge(account, knownBytes - chargedBytes);
+    limiter.charge(account, knownBytes - chargedBytes);
     chargedBytes = knownBytes;
     return pause;
   }

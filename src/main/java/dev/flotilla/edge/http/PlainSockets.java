@@ -23,7 +23,7 @@ final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final ByteBuf in =
-      Unpooled.unreleasableBuffer(Unpooled.directBuffer(BUFFER_BYTES, BUFFER_BYTES));
+      Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BUFFER_BYTES)));
   private final ByteBuffer out = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
   PlainSockets(int readsPerTurn) {

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Address;
-import dev.flotilla.edge.Front;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversation {
   private static final int MAX_STREAMS = 1_024;
 
-  private final Front front;
+  private final ClientLoop clientLoop;
   private final Queries.Caller caller;
   private final Budget budget;
   private final Address address;
@@ -56,9 +56,10 @@ final class Conversation {
 
   private @Nullable Access access;
 
-  Conversation(Limits limits, Front front, Budget budget, Address address, Queries.Caller caller) {
+  Conversation(
+      Limits limits, ClientLoop clientLoop, Budget budget, Address address, Queries.Caller caller) {
     this.caller = caller;
-    this.front = front;
+    this.clientLoop = clientLoop;
     this.budget = budget;
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
@@ -94,7 +95,7 @@ final class Conversation {
 
   /** For one message after the hello. */
   Intake intake() {
-    return front.intake(requireNonNull(access).grant().getAccount());
+    return clientLoop.intake(requireNonNull(access).grant().getAccount());
   }
 
   /** What stays held until the client closes it. */
@@ -120,7 +121,7 @@ final class Conversation {
 
   private ServerMessage greet(String offered) {
     try {
-      access = front.authorize(offered, address);
+      access = clientLoop.authorize(offered, address);
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
@@ -177,7 +178,7 @@ final class Conversation {
         streams.put(
             stream,
             new SocketStream(
-                front, () -> requireNonNull(access).checkCurrent(), caller, maxPipelineBytes));
+                clientLoop, () -> requireNonNull(access).checkCurrent(), caller, maxPipelineBytes));
       }
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {

@@ -5,7 +5,7 @@ import dev.flotilla.edge.http.Intake;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -94,8 +94,8 @@ final class Inflow extends ChannelDuplexHandler {
         throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
       }
       budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
-      if (partialBytes > Ration.FREE_BYTES) {
-        ration();
+      if (partialBytes > LargeMessageLimiter.FREE_BYTES) {
+        limiter();
       }
     } catch (Failure failure) {
       bytes.release();
@@ -113,7 +113,7 @@ final class Inflow extends ChannelDuplexHandler {
     budget.release(released);
   }
 
-  private void ration() {
+  private void limiter() {
     if (intake == null) {
       intake = conversation.intake();
     }

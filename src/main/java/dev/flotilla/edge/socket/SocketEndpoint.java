@@ -3,7 +3,7 @@ package dev.flotilla.edge.socket;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.flotilla.edge.Address;
-import dev.flotilla.edge.Front;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
@@ -28,13 +28,13 @@ public final class SocketEndpoint {
   private static final List<String> SUBPROTOCOLS = List.of(PROTOBUF, "hrana3", "hrana2", "hrana1");
 
   private final NodeContext context;
-  private final Front front;
+  private final ClientLoop clientLoop;
   private final Budget budget;
 
-  public SocketEndpoint(Front front) {
-    this.context = front.context();
-    this.front = front;
-    this.budget = front.budget();
+  public SocketEndpoint(ClientLoop clientLoop) {
+    this.context = clientLoop.context();
+    this.clientLoop = clientLoop;
+    this.budget = clientLoop.budget();
   }
 
   public static boolean isHandshake(Request request) {
@@ -58,7 +58,11 @@ public final class SocketEndpoint {
       new WebSocketServerHandshaker13("", subprotocol, frames).handshake(channel, head);
       Conversation conversation =
           new Conversation(
-              context.limits(), front, budget, address, new Queries.Caller("", channel::isActive));
+              context.limits(),
+              clientLoop,
+              budget,
+              address,
+              new Queries.Caller("", channel::isActive));
       Socket socket = new Socket(context, budget, channel, encoding, conversation);
       socket.start();
       return socket;

@@ -3,7 +3,7 @@ package dev.flotilla.edge.socket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.edge.Access;
-import dev.flotilla.edge.Front;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.runtime.Buffer;
@@ -36,7 +36,7 @@ final class SocketStream {
 
   private record Pending(StreamRequest request, CompletableFuture<EncodedResult> result) {}
 
-  private final Front front;
+  private final ClientLoop clientLoop;
   private final Supplier<Access> authorize;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
@@ -47,9 +47,12 @@ final class SocketStream {
   private @Nullable Failure lost;
 
   SocketStream(
-      Front front, Supplier<Access> authorize, Queries.Caller caller, int maxPipelineBytes) {
+      ClientLoop clientLoop,
+      Supplier<Access> authorize,
+      Queries.Caller caller,
+      int maxPipelineBytes) {
     this.caller = caller;
-    this.front = front;
+    this.clientLoop = clientLoop;
     this.authorize = authorize;
     this.maxPipelineBytes = maxPipelineBytes;
   }
@@ -107,7 +110,7 @@ final class SocketStream {
       WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
     }
     completedFuture(requests)
-        .thenCompose(_ -> front.run(authorize.get(), baton, requests, caller))
+        .thenCompose(_ -> clientLoop.run(authorize.get(), baton, requests, caller))
         .thenAccept(result -> {
           baton = EncodedResult.batonIn(result.answer());
           List<EncodedResult> results = EncodedResult.allIn(result.answer());

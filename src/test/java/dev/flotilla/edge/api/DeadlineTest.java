@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A create or delete whose front runs, while the node's loop stands still. */
+/** A create or delete whose client loop runs, while the node's loop stands still. */
 class DeadlineTest {
   private final EdgeRig rig = new EdgeRig();
   private final Machine node = rig.world.machine("edge");
-  private final Wire wire = rig.connectToFront();
+  private final Wire wire = rig.connectToClientLoop();
 
   @ParameterizedTest
   @CsvSource({"POST,/databases", "DELETE,/databases/app", "POST,/groups", "DELETE,/groups/app"})

@@ -3,46 +3,47 @@ package dev.flotilla.edge.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.runtime.Ration;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class IntakeTest {
   private static final long ACCOUNT = 1;
-  private static final long SECOND_BYTES = Ration.BYTES_PER_CORE_SECOND;
-  private static final long LARGE_BYTES = Ration.FREE_BYTES + 1;
+  private static final long SECOND_BYTES = LargeMessageLimiter.BYTES_PER_CORE_SECOND;
+  private static final long LARGE_BYTES = LargeMessageLimiter.FREE_BYTES + 1;
 
-  private final Ration ration = new Ration(() -> 0, /* cores= */ 1);
+  private final LargeMessageLimiter limiter = new LargeMessageLimiter(() -> 0, /* cores= */ 1);
 
   @BeforeEach
   void useUpTheCreditBesideANeighbour() {
-    ration.onQuery(ACCOUNT + 1, 0);
-    ration.charge(ACCOUNT, 2 * SECOND_BYTES);
+    limiter.onQuery(ACCOUNT + 1, 0);
+    limiter.charge(ACCOUNT, 2 * SECOND_BYTES);
   }
 
   @Test
   void aRequestIsFreeUntilItHasGrownLargeWhateverItClaims() {
-    assertThat(new Intake(ration, ACCOUNT).pauseAt(Ration.FREE_BYTES, SECOND_BYTES)).isZero();
-    assertThat(ration.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(1));
+    assertThat(new Intake(limiter, ACCOUNT).pauseAt(LargeMessageLimiter.FREE_BYTES, SECOND_BYTES))
+        .isZero();
+    assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(1));
   }
 
   @Test
   void oneOfUnknownLengthWaitsOnceAndIsChargedAsItComes() {
-    Intake intake = new Intake(ration, ACCOUNT);
+    Intake intake = new Intake(limiter, ACCOUNT);
     assertThat(intake.pauseAt(SECOND_BYTES / 2, 0)).isEqualTo(Duration.ofSeconds(1));
     assertThat(intake.pauseAt(SECOND_BYTES, 0)).isZero();
-    assertThat(ration.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(2));
+    assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(2));
   }
 
   @Test
   void requestsQueueByTheirLengthsAndOneThatIsRefusedCostsNothing() {
     for (int place = 1; place <= 5; place++) {
-      assertThat(new Intake(ration, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
+      assertThat(new Intake(limiter, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
           .isEqualTo(Duration.ofSeconds(place));
     }
-    assertThatThrownBy(() -> new Intake(ration, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
+    assertThatThrownBy(() -> new Intake(limiter, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
         .hasMessageContaining("over 5 s of large requests");
-    assertThat(ration.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(6));
+    assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(6));
   }
 }

@@ -5,13 +5,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The connections of all of an edge's servers, and how many there may be. Thread-safe. */
-public final class Headcount {
+public final class ConnectionLimit {
   private static final int MAX_CONNECTIONS = 20_000;
 
   private final int capacity = Math.min(MAX_CONNECTIONS, Descriptors.percent(40));
   private final AtomicInteger connections = new AtomicInteger();
 
-  public Headcount(MeterRegistry metrics) {
+  public ConnectionLimit(MeterRegistry metrics) {
     metrics.gauge("flotilla.edge.connections", connections);
   }
 

@@ -7,7 +7,7 @@ import dev.flotilla.runtime.Failure;
  * Hears once how a pipeline has ended. That may be from within the host, so it must neither throw
  * nor start another before it returns.
  */
-public interface QueryClient {
+public interface QueryListener {
   /** False once the client has hung up, so that its work may be dropped. Any thread may ask. */
   boolean isAwaited();
 

@@ -6,9 +6,9 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.LargeMessageLimiter;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.QueryScheduler;
-import dev.flotilla.runtime.Ration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * An edge as one of the loops that serve its clients sees it. Use it on that loop only. It may be
  * the node's own.
  */
-public final class Front {
+public final class ClientLoop {
   record Reading(QueryCall.Reader reader, QueryScheduler scheduler) {}
 
   final Queries queries;
-  final Ration ration;
+  final LargeMessageLimiter limiter;
   final QueryMeter meter;
 
   /** For the reads that it answers itself. Null if it is the node's loop. */
@@ -32,15 +32,17 @@ public final class Front {
   private final Budget budget;
 
   /** One for each of {@code contexts}, whose loops serve clients. They share all limits. */
-  public static List<Front> open(Edge edge, List<NodeContext> contexts) {
+  public static List<ClientLoop> open(Edge edge, List<NodeContext> contexts) {
     Loop own = edge.context().loop();
-    Ration ration = new Ration(own::nanoTime, Runtime.getRuntime().availableProcessors());
+    LargeMessageLimiter limiter =
+        new LargeMessageLimiter(own::nanoTime, Runtime.getRuntime().availableProcessors());
     Budget.Pool pool = new Budget.Pool(edge.context());
-    return contexts.stream().map(context -> new Front(context, edge, pool, ration)).toList();
+    return contexts.stream().map(context -> new ClientLoop(context, edge, pool, limiter)).toList();
   }
 
-  private Front(NodeContext context, Edge edge, Budget.Pool pool, Ration ration) {
-    this.ration = ration;
+  private ClientLoop(
+      NodeContext context, Edge edge, Budget.Pool pool, LargeMessageLimiter limiter) {
+    this.limiter = limiter;
     this.context = context;
     this.bridge = new Bridge(context.loop(), edge.context().loop());
     this.budget = new Budget(context, pool);
@@ -72,14 +74,14 @@ public final class Front {
 
   /** For one request, before it is read. */
   public Intake intake(long account) {
-    return new Intake(ration, account);
+    return new Intake(limiter, account);
   }
 
-  /** A {@link FrontQuery}, as a future. */
+  /** A {@link ClientQuery}, as a future. */
   public CompletableFuture<Queries.Result> run(
       Access access, String baton, Buffer requests, Queries.Caller caller) {
-    FutureClient client = new FutureClient(context.loop(), caller);
-    new FrontQuery(this, client).start(access, baton, requests, caller.idempotencyKey());
+    FutureAnswer client = new FutureAnswer(context.loop(), caller);
+    new ClientQuery(this, client).start(access, baton, requests, caller.idempotencyKey());
     return client.result;
   }
 }

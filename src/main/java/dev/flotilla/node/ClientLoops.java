@@ -3,11 +3,11 @@ package dev.flotilla.node;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.collect.Maps;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
-import dev.flotilla.edge.Front;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.api.TransferApi;
-import dev.flotilla.edge.http.Headcount;
+import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The loops that serve an edge's clients. With none, the node's own loop does that too. */
-final class Fronts {
+final class ClientLoops {
   /** The node's loop could not keep up with the writes and remote queries of more. */
   private static final int MAX_COUNT = 8;
 
@@ -36,28 +36,28 @@ final class Fronts {
   private final NettyLoop acceptor;
 
   /** Call it on the node's loop, {@code own}. */
-  Fronts(NettyLoop own, Edge edge, Transfers transfers) {
+  ClientLoops(NettyLoop own, Edge edge, Transfers transfers) {
     int count = Integer.getInteger("flotilla.fronts", usualCount());
     List<NettyLoop> loops =
         count == 0
             ? List.of(own)
-            : Stream.generate(() -> new NettyLoop("front", Halt::because)).limit(count).toList();
+            : Stream.generate(() -> new NettyLoop("clients", Halt::because)).limit(count).toList();
     List<NodeContext> contexts =
         loops.stream().map(loop -> edge.context().on(loop, new SecureRandom())).toList();
-    List<Front> fronts = Front.open(edge, contexts);
+    List<ClientLoop> clientLoops = ClientLoop.open(edge, contexts);
     Api api = new Api(edge);
-    Headcount headcount = new Headcount(edge.context().metrics());
+    ConnectionLimit connectionLimit = new ConnectionLimit(edge.context().metrics());
     for (int i = 0; i < loops.size(); i++) {
-      Front front = fronts.get(i);
-      Service service = new TransferApi(api.at(front), edge, front, transfers);
-      servers.put(loops.get(i), new HttpServer(front.context(), service, headcount));
+      ClientLoop clientLoop = clientLoops.get(i);
+      Service service = new TransferApi(api.at(clientLoop), edge, clientLoop, transfers);
+      servers.put(loops.get(i), new HttpServer(clientLoop.context(), service, connectionLimit));
     }
     this.acceptor = loops.getFirst();
   }
 
   /**
-   * Fronts answer most reads themselves, and the node's loop keeps a core for the rest. On one or
-   * two cores, handing queries over costs more than a second thread gains.
+   * Client loops answer most reads themselves, and the node's loop keeps a core for the rest. On
+   * one or two cores, handing queries over costs more than a second thread gains.
    */
   private static int usualCount() {
     int cores = Runtime.getRuntime().availableProcessors();

@@ -6,12 +6,12 @@ import dev.flotilla.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes a future of one pipeline. It completes in a task, so what follows may start another. */
-final class FutureClient implements QueryClient {
+final class FutureAnswer implements QueryListener {
   final CompletableFuture<Queries.Result> result = new CompletableFuture<>();
   private final Loop loop;
   private final Queries.Caller caller;
 
-  FutureClient(Loop loop, Queries.Caller caller) {
+  FutureAnswer(Loop loop, Queries.Caller caller) {
     this.loop = loop;
     this.caller = caller;
   }

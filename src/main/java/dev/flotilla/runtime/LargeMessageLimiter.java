@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * and the account's next large message waits for that. An account that has the node to itself runs
  * up none. Thread-safe.
  */
-public final class Ration {
+public final class LargeMessageLimiter {
   /** A message of up to this size is neither charged nor kept waiting. */
   public static final int FREE_BYTES = 256 << 10;
 
@@ -41,7 +41,7 @@ public final class Ration {
   private volatile long lastNanos;
   private volatile long otherNanos;
 
-  public Ration(LongSupplier nanoClock, int cores) {
+  public LargeMessageLimiter(LongSupplier nanoClock, int cores) {
     this.nanoClock = nanoClock;
     this.bytesPerSecond = cores * BYTES_PER_CORE_SECOND;
     this.lastNanos = nanoClock.getAsLong() - PRESENT_NANOS;

@@ -12,22 +12,22 @@ import dev.flotilla.wire.catalog.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one pipeline after another for a {@link Front}. A front with a loop of its own answers a
- * short read itself if it can, and sends the rest across to the node's loop. Use it on the front's
- * loop only.
+ * Runs one pipeline after another for a {@link ClientLoop}, and belongs to its thread. If that is
+ * not the node's loop, it answers a short read itself where it can, and sends the rest across.
  */
-public final class FrontQuery {
-  private final Front front;
-  private final QueryClient client;
+public final class ClientQuery {
+  private final ClientLoop clientLoop;
+  private final QueryListener client;
   private final RoutedQuery routed;
   private final @Nullable Crossing crossing;
   private long startNanos;
 
-  public FrontQuery(Front front, QueryClient client) {
-    this.front = front;
+  public ClientQuery(ClientLoop clientLoop, QueryListener client) {
+    this.clientLoop = clientLoop;
     this.client = client;
-    this.crossing = front.reading == null ? null : new Crossing(front.bridge(), front.reading);
-    this.routed = new RoutedQuery(front.queries, crossing == null ? new Direct() : crossing);
+    this.crossing =
+        clientLoop.reading == null ? null : new Crossing(clientLoop.bridge(), clientLoop.reading);
+    this.routed = new RoutedQuery(clientLoop.queries, crossing == null ? new Direct() : crossing);
   }
 
   /**
@@ -35,8 +35,8 @@ public final class FrontQuery {
    * the node has no time for them. Leave them alone until it has ended, which may be at once.
    */
   public void start(Access access, String baton, Buffer requests, String idempotencyKey) {
-    startNanos = front.context().loop().nanoTime();
-    front.ration.onQuery(access.grant().getAccount(), startNanos);
+    startNanos = clientLoop.context().loop().nanoTime();
+    clientLoop.limiter.onQuery(access.grant().getAccount(), startNanos);
     routed.prepare(access, baton, requests, idempotencyKey);
     if (crossing == null) {
       routed.submit(startNanos);
@@ -51,16 +51,16 @@ public final class FrontQuery {
   }
 
   private void answer(String databaseId, Buffer answer) {
-    front.meter.onAnswer(startNanos);
+    clientLoop.meter.onAnswer(startNanos);
     client.onAnswer(databaseId, answer);
   }
 
   private void fail(Failure failure) {
-    front.meter.onFailure(startNanos, failure);
+    clientLoop.meter.onFailure(startNanos, failure);
     client.onFailure(failure);
   }
 
-  private final class Direct implements QueryClient {
+  private final class Direct implements QueryListener {
     @Override
     public boolean isAwaited() {
       return client.isAwaited();
@@ -77,7 +77,7 @@ public final class FrontQuery {
     }
   }
 
-  /** The attempt to answer on the front's own loop. */
+  /** The attempt to answer on the client loop. */
   private final class Read extends QueryCall implements QueryScheduler.Entry {
     private final QueryCall.Reader reader;
     private final Runnable otherwise;
@@ -100,7 +100,7 @@ public final class FrontQuery {
 
     @Override
     public void run() {
-      Route ready = front.queries.readyRoute(requireNonNull(access));
+      Route ready = clientLoop.queries.readyRoute(requireNonNull(access));
       route = ready == null ? route : ready;
       if (ready == null || !reader.tryRead(this)) {
         otherwise.run();
@@ -119,12 +119,12 @@ public final class FrontQuery {
 
     @Override
     public void fail(Failure failure) {
-      FrontQuery.this.fail(failure);
+      ClientQuery.this.fail(failure);
     }
   }
 
   /** Takes a pipeline to the node's loop, and holds its outcome on the way back. */
-  private final class Crossing implements QueryClient, Runnable {
+  private final class Crossing implements QueryListener, Runnable {
     private final Runnable submit = this::submit;
     private final Bridge bridge;
     private final QueryScheduler scheduler;
@@ -134,7 +134,7 @@ public final class FrontQuery {
     private String databaseId = "";
     private @Nullable Failure failure;
 
-    Crossing(Bridge bridge, Front.Reading reading) {
+    Crossing(Bridge bridge, ClientLoop.Reading reading) {
       this.bridge = bridge;
       this.scheduler = reading.scheduler();
       this.read = new Read(reading.reader(), () -> bridge.send(submit));
@@ -152,7 +152,7 @@ public final class FrontQuery {
     }
 
     private void submit() {
-      routed.submit(front.queries.deliveries.context.loop().nanoTime());
+      routed.submit(clientLoop.queries.deliveries.context.loop().nanoTime());
     }
 
     @Override

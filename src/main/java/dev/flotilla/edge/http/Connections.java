@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * A server's connections. When they or the budget run out, those that have kept the server waiting
  * for longest make way, so a client that sits on either cannot shut the others out.
  */
-final class Crowd {
+final class Connections {
   private static final Duration SWEEP = Duration.ofSeconds(1);
 
   /** A client that has kept the server waiting for less than this is never dismissed. */
@@ -30,15 +30,15 @@ final class Crowd {
 
   private final NodeContext context;
   private final Budget budget;
-  private final Headcount headcount;
+  private final ConnectionLimit connectionLimit;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Counter dismissed;
   private long nextBatchNanos;
 
-  Crowd(NodeContext context, Budget budget, Headcount headcount) {
+  Connections(NodeContext context, Budget budget, ConnectionLimit connectionLimit) {
     this.context = context;
     this.budget = budget;
-    this.headcount = headcount;
+    this.connectionLimit = connectionLimit;
     this.dismissed = context.metrics().counter("flotilla.edge.dismissed");
     this.nextBatchNanos = context.loop().nanoTime();
     // It may be made on another thread.
@@ -48,34 +48,35 @@ final class Crowd {
   /** Whether one more connection can be served, if need be in place of a stalled one. */
   boolean makeRoom() {
     long now = context.loop().nanoTime();
-    if (headcount.room() <= 0 && now - nextBatchNanos >= 0) {
+    if (connectionLimit.room() <= 0 && now - nextBatchNanos >= 0) {
       nextBatchNanos = now + BATCH_PAUSE_NANOS;
       Failure reason = Code.OVERLOADED.because("this edge has too many connections");
       int wanted =
-          Math.max(0, Math.ceilDiv(headcount.capacity(), BATCH_DIVISOR) - headcount.room());
+          Math.max(
+              0, Math.ceilDiv(connectionLimit.capacity(), BATCH_DIVISOR) - connectionLimit.room());
       stalled(_ -> true).stream().limit(wanted).forEach(it -> dismiss(it, reason));
     }
-    return headcount.room() > 0;
+    return connectionLimit.room() > 0;
   }
 
   /** Whether there is not even a place in which to tell one more that it is refused. */
   boolean isOverflowing() {
-    return -headcount.room() >= headcount.capacity() / HttpServer.REFUSAL_DIVISOR;
+    return -connectionLimit.room() >= connectionLimit.capacity() / HttpServer.REFUSAL_DIVISOR;
   }
 
   void add(Connection connection) {
     connections.add(connection);
-    headcount.add(1);
+    connectionLimit.add(1);
     connection
         .channel()
         .closeFuture()
         .addListener(_ -> {
           connections.remove(connection);
-          headcount.add(-1);
+          connectionLimit.add(-1);
         });
   }
 
-  Set<Connection> connections() {
+  Set<Connection> all() {
     return Collections.unmodifiableSet(connections);
   }
 
