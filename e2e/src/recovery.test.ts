@@ -23,7 +23,10 @@ async function status(edge = 0): Promise<Status> {
 describe("an account that is over its limit", () => {
   it("gets no create through an edge that has just started, with its disk or without", async () => {
     const account = await cluster.newAccount(STORAGE_LIMIT);
-    await exceedLimit(await account.create("a", FILES_TABLE), await account.create("b", FILES_TABLE));
+    await exceedLimit(
+      await account.create("a", FILES_TABLE),
+      await account.create("b", FILES_TABLE),
+    );
     const node = cluster.node("site-1-a");
 
     for (const stop of [() => node.kill(), () => wipe(node)]) {
