@@ -140,8 +140,10 @@ final class Engine {
       onTurnEnded(request, progress, null);
       return;
     }
+    // One that its own commits have kept from the lock would meet the same fate each time.
+    boolean waits = progress == Progress.NEEDS_LOCK && request.connection.commits.isEmpty();
     request.rewind();
-    if (progress == Progress.NEEDS_LOCK) {
+    if (waits) {
       park(request);
     } else {
       node.overruns.increment();
@@ -218,6 +220,7 @@ final class Engine {
     } else {
       request.restartable = false;
       request.granted &= connection.commits.isEmpty();
+      request.dependOn(connection.seenVersion());
       listener.onTurnKept(request);
       endTurn(connection);
       park(request);
@@ -228,7 +231,7 @@ final class Engine {
     Connection connection = request.connection;
     request.state = State.HELD;
     request.rowsRead = connection.session.rowsRead();
-    request.awaitedVersion = connection.seenVersion();
+    request.dependOn(connection.seenVersion());
     request.committedInLastTurn = !connection.commits.isEmpty();
     if (!connection.session.closedStream()) {
       StreamState state = connection.session.inTransaction() ? null : connection.session.pack();

@@ -98,6 +98,11 @@ final class Request {
     return session.advance(brief);
   }
 
+  /** Its answer holds the results of every turn that was kept, and not only of the last. */
+  void dependOn(long version) {
+    awaitedVersion = Math.max(awaitedVersion, version);
+  }
+
   /** Throws away all that it has done. */
   void rewind() {
     checkState(restartable, "the request has left a trace");

@@ -49,6 +49,18 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
+  void aPipelineThatRunsOutOfTimeAtTheLockStillWaitsForItsEarlierCommit() {
+    world.machine("b").disk().setSyncTime(Duration.ofSeconds(35));
+    world.machine("c").disk().setSyncTime(Duration.ofSeconds(35));
+    // The first commit's backlog keeps the lock from the second.
+    CompletableFuture<Answer> write = rig.send(rig.query(database, fill(5_000), INSERT));
+
+    world.runFor(Duration.ofSeconds(33));
+
+    assertThat(write).isNotDone();
+  }
+
+  @Test
   void aWriteThatLooksLikeAReadFollowsTheCommitBeforeIt() {
     rig.run(database, COUNT);
     world.machine("b").disk().setSyncTime(Duration.ofMillis(300));

@@ -60,8 +60,9 @@ enum PlantedBug {
       "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
   READS_PASS_THE_GATE(
       "object/Engine",
-      "request.awaitedVersion = connection.seenVersion();",
-      "request.awaitedVersion = connection.commits.isEmpty() ? 0 : connection.seenVersion();"),
+      "request.dependOn(connection.seenVersion()); request.committedInLastTurn",
+      "request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"
+          + " request.committedInLastTurn"),
   READ_SEES_AN_UNCOMMITTED_PAGE(
       "object/WorkingCopy",
       "Page page = version.unstored(number); if (page == null) {",
