@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import dev.flotilla.pages.History;
+import dev.flotilla.pages.Page;
 import dev.flotilla.wire.host.ObjectRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,12 +24,16 @@ final class HistoryBounds {
   /** Beyond the base that every account has, it may keep this many times its storage. */
   private static final int TIMES_STORAGE = 4;
 
+  /** And this many times the free pages of one database, so that a large drop can be undone. */
+  private static final int TIMES_FREED = 2;
+
   /** A database's history, in bytes. */
   record Holder(long sequence, long bytes) {}
 
   private static final class Account {
     final List<Holder> holders = new ArrayList<>();
     long storageBytes;
+    long mostFreeBytes;
     long historyBytes;
   }
 
@@ -46,7 +51,10 @@ final class HistoryBounds {
     Account account =
         accounts.computeIfAbsent(record.getDatabase().getAccount(), _ -> new Account());
     long bytes = History.bytes(record.getVolume());
-    account.storageBytes += ShardState.storageBytes(record.getVolume());
+    long storageBytes = ShardState.storageBytes(record.getVolume());
+    long fileBytes = (long) record.getVolume().getHead().getPageCount() * Page.BYTES;
+    account.storageBytes += storageBytes;
+    account.mostFreeBytes = Math.max(account.mostFreeBytes, fileBytes - storageBytes);
     account.historyBytes += bytes;
     if (bytes > 0) {
       account.holders.add(new Holder(sequenceOf(record), bytes));
@@ -83,7 +91,8 @@ final class HistoryBounds {
   }
 
   private long boundOf(Account account) {
-    return LongMath.saturatedAdd(baseBytes, TIMES_STORAGE * account.storageBytes);
+    return LongMath.saturatedAdd(
+        baseBytes, TIMES_STORAGE * account.storageBytes + TIMES_FREED * account.mostFreeBytes);
   }
 
   private long withinBound(Account account) {

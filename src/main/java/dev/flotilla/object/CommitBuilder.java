@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.Freelist;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.session.SchemaMemo;
@@ -21,6 +22,8 @@ final class CommitBuilder {
     /** Its bytes may be {@code scratch}. */
     Page page(int number, byte[] scratch);
   }
+
+  private static final byte[] ZEROS = new byte[Page.BYTES];
 
   private static final ThreadLocal<CommitWriter> WRITERS =
       ThreadLocal.withInitial(CommitWriter::new);
@@ -56,22 +59,54 @@ final class CommitBuilder {
         CommitWriter.next(
             previous.revision, pageCount, pageCount - Header.freePages(header), nowMillis);
     writer.begin(pages.reader, revision, nowMillis);
-    for (Map.Entry<Integer, byte[]> page : written.entrySet()) {
-      if (page.getKey() <= previous.pageCount) {
-        add(page.getKey(), before.page(page.getKey(), scratch), page.getValue());
-      }
-    }
+    int[] free = Freelist.leaves(header, trunk -> written.get(trunk));
+    addChanged(written, free);
     // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
     // damage, and so that nothing shows through from before the file was last shortened.
     for (int number = previous.pageCount + 1; number <= pageCount; number++) {
-      byte[] bytes = written.get(number);
-      add(number, null, bytes != null ? bytes : new byte[Page.BYTES]);
+      add(number, null, contains(free, number) ? ZEROS : written.getOrDefault(number, ZEROS));
     }
     parts.add(writer.end(rowsWritten));
     Version.Changes changes = new Version.Changes(previous, numbers, changed, count);
     Version version = new Version(revision, pages.newContentId(), schema, changes);
     version.header = header;
     return new Commit(version, parts);
+  }
+
+  /**
+   * A page that becomes free is stored as zeros. It is no part of storage, so it must cost none.
+   */
+  private void addChanged(SortedMap<Integer, byte[]> written, int[] free) {
+    int[] freed = free.length == 0 ? free : newlyFree(written, free);
+    int next = 0;
+    for (Map.Entry<Integer, byte[]> page : written.entrySet()) {
+      int number = page.getKey();
+      while (next < freed.length && freed[next] < number) {
+        add(freed[next++], null, ZEROS);
+      }
+      if (number <= previous.pageCount && !contains(free, number)) {
+        add(number, before.page(number, scratch), page.getValue());
+      }
+    }
+    while (next < freed.length) {
+      add(freed[next++], null, ZEROS);
+    }
+  }
+
+  private int[] newlyFree(SortedMap<Integer, byte[]> written, int[] free) {
+    int[] wereFree =
+        previous.pageCount == 0
+            ? new int[0]
+            : Freelist.leaves(
+                before.page(1, scratch).bytes(),
+                trunk -> written.containsKey(trunk) ? before.page(trunk, scratch).bytes() : null);
+    return Arrays.stream(free)
+        .filter(number -> number <= previous.pageCount && !contains(wereFree, number))
+        .toArray();
+  }
+
+  private static boolean contains(int[] sorted, int number) {
+    return Arrays.binarySearch(sorted, number) >= 0;
   }
 
   private byte[] headerAfter(byte @Nullable [] firstPage, int pageCount) {

@@ -72,7 +72,7 @@ public final class CommitWriter {
    * Stores a page's new contents as a delta, or as an image once the deltas would cost more to read
    * than a page. The leader decides, so that followers never read a page to store a commit.
    *
-   * @param before null if the page is past the end of the file
+   * @param before null to store an image in any case, as for a page past the end of the file
    * @param bytes must not change afterward, if the result is kept
    */
   public Page add(int number, @Nullable Page before, byte[] bytes) {

@@ -92,6 +92,12 @@ public final class VolumeState {
     return pageCount;
   }
 
+  /** The pages that a commit frees or cuts off, whose contents only history needs from then on. */
+  long bytesGivenUpBy(CommitEntry commit) {
+    int freed = (commit.pageCount() - commit.pagesInUse()) - (pageCount - pagesInUse);
+    return (long) Math.max(0, Math.max(freed, pagesInUse - commit.pagesInUse())) * Page.BYTES;
+  }
+
   int stagedParts() {
     return stagedParts;
   }

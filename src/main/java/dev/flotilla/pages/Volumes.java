@@ -101,8 +101,7 @@ public final class Volumes {
       return;
     }
     forgetStaged(layer, commit.part(), batch);
-    long cutOff = (long) Math.max(0, volume.pageCount() - commit.pageCount()) * Page.BYTES;
-    volume.stage(commit, format1 ? 0 : historyBytes + cutOff + KEY_BYTES);
+    volume.stage(commit, format1 ? 0 : historyBytes + volume.bytesGivenUpBy(commit) + KEY_BYTES);
     volume.advance(commit);
     if (format1 || volume.hasManyRecent()) {
       byte[] recent = volume.takeRecent();

@@ -30,7 +30,7 @@ final class DatabaseCheck {
       checkIntegrity(database, subject);
       checkVirtualTables(database);
       checkRowSizes(database, scratch.limits());
-      if (database.number("PRAGMA page_size") == PAGE_BYTES) {
+      if (database.number("PRAGMA page_size") == PAGE_BYTES && isDense(database)) {
         file.truncate(database.number("PRAGMA page_count") * PAGE_BYTES);
       } else {
         file = database.copyWithPageSize(PAGE_BYTES);
@@ -43,6 +43,11 @@ final class DatabaseCheck {
     }
     FileHeader.setWriter(file, scratch.library().versionNumber());
     return file;
+  }
+
+  /** Free pages are no part of storage, so an upload may bring only a few of them. */
+  private static boolean isDense(LocalDatabase database) {
+    return 8 * database.number("PRAGMA freelist_count") <= database.number("PRAGMA page_count");
   }
 
   static Failure tooLarge(Limits limits) {

@@ -44,6 +44,22 @@ class HistoryBoundsTest {
     assertThat(bounds.largeBounds()).containsEntry(1L, BASE + 4 * 200 * Page.BYTES);
   }
 
+  @Test
+  void whatOneDatabaseHasDroppedIsKeptButNotWhatManyHave() {
+    addEmptied(1, 1);
+    assertThat(bounds.cuts(PLENTY)).isEmpty();
+
+    addEmptied(1, 2);
+    addEmptied(1, 3);
+    assertThat(bounds.cuts(PLENTY)).hasSize(3);
+  }
+
+  private void addEmptied(long account, long sequence) {
+    ObjectRecord.Builder emptied = record(account, sequence, 1_000 * Page.BYTES);
+    emptied.getVolumeBuilder().getHeadBuilder().setPageCount(1_000);
+    bounds.add(emptied.build());
+  }
+
   private void add(long account, long sequence, long historyBytes) {
     bounds.add(record(account, sequence, historyBytes).build());
   }

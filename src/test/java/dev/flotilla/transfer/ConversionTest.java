@@ -373,6 +373,20 @@ class ConversionTest {
     assertThat(read(imported, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
   }
 
+  @Test
+  void fileOfMostlyFreePagesLeavesThemBehindAndKeepsItsRowids() throws Exception {
+    byte[] file =
+        create(
+            "CREATE TABLE t (a); INSERT INTO t VALUES (randomblob(500000)), (1);"
+                + " DELETE FROM t WHERE rowid = 1;");
+
+    byte[] imported = load(file);
+
+    assertThat(imported).hasSizeLessThan(file.length / 10);
+    assertThat(read(imported, List.of("SELECT 'row ' || rowid FROM t")))
+        .containsExactly("String row 2");
+  }
+
   private Scratch scratch() {
     return new Scratch(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, dir);
   }
