@@ -53,8 +53,8 @@ enum PlantedBug {
       "consensus/Checkpoints",
       "member.stageState(); oldest",
       "oldest",
-      "member.stageState() && driver.now() > deadline",
-      "false"),
+      "while (member.stageSomeState())",
+      "while (member == null)"),
   LEADER_SERVES_BEFORE_APPLYING("consensus/Leader", "log.applied() >= firstIndex", "true"),
   OUTPUT_GATE_IS_OPEN(
       "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
@@ -141,8 +141,8 @@ enum PlantedBug {
       "host/DataShard", "state.totals.forEach(leadership().totals::report);", ""),
   LIMIT_IS_HEARD_LATE(
       "usage/QuotaWatcher",
-      "schedule(PERIOD, this::askRelay)",
-      "schedule(PERIOD.multipliedBy(20), this::askRelay)");
+      "context.loop().untilTick(PERIOD), this::askRelay",
+      "PERIOD.multipliedBy(20), this::askRelay");
 
   /** The class to change, under dev/flotilla. */
   private final String file;
