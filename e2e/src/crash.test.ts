@@ -19,6 +19,9 @@ await cluster.up();
 const CRASH = "UPDATE t SET x = acosh(x + 1)";
 const SCHEMA = "CREATE TABLE t AS SELECT 1 AS x";
 const ENDLESS = "WITH n (i) AS (VALUES (1) UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
+// It outlasts a turn on the loop, so what follows it runs on a worker.
+const LONG = `WITH n (i) AS (VALUES (1) UNION ALL SELECT i FROM n LIMIT 1000000)
+  SELECT count(*) FROM n`;
 
 const status = () => flotilla("status", "--dir", cluster.dir);
 
@@ -79,12 +82,23 @@ it("a node commits nothing after a crash", async () => {
   const database = await cluster.newDatabase(SCHEMA);
   const leader = await cluster.leaderOf(database);
   const neighbour = await neighbourOn(leader);
-  await keepBusy(neighbour, leader, "UPDATE t SET x = asinh(2)");
+  await keepBusy(neighbour, leader, `UPDATE t SET x = asinh((${LONG}))`);
 
   await database.probe(cluster.edgeAt(leader) + 1, CRASH);
   await restartOnlyVictim(leader);
 
   assert.deepEqual(await neighbour.column("SELECT x FROM t"), [1]);
+  await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
+});
+
+it("a crash on a worker is blamed too", async () => {
+  const database = await cluster.newDatabase(SCHEMA);
+  const leader = await cluster.leaderOf(database);
+  const edge = cluster.edgeAt(leader) + 1;
+
+  await database.probe(edge, `SELECT acosh((${LONG}))`);
+  assertError(await database.probe(edge), 403, /in quarantine/);
+  await restartOnlyVictim(leader);
   await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
 });
 
