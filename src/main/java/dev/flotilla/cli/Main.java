@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -64,12 +65,29 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("node")) {
+      startNodeAlone(Arrays.copyOfRange(arguments, 1, arguments.length));
+    }
     System.exit(commandLine().execute(arguments));
   }
 
+  /** Spares a node the reading of every command's annotations. Returns if it is not to start. */
+  private static void startNodeAlone(String[] arguments) {
+    CommandLine node = configure(new CommandLine(new NodeCommand()));
+    try {
+      node.parseArgs(arguments);
+    } catch (ParameterException helpOrMistake) {
+      return;
+    }
+    System.exit(node.execute(arguments));
+  }
+
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setExpandAtFiles(false)
+    return configure(new CommandLine(new Main()));
+  }
+
+  private static CommandLine configure(CommandLine root) {
+    return root.setExpandAtFiles(false)
         .setParameterExceptionHandler((error, _) -> onBadUsage(error))
         .setExecutionExceptionHandler((error, command, _) -> onFailure(error, command));
   }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * lease has ended however late that message arrives.
  */
 final class Handover {
+  private static final double GOLDEN_RATIO = 1.618034;
+
   /** The pause after an attempt that ran out of time. */
   private static final int RETRY_TICKS = 50;
 
@@ -104,7 +106,12 @@ final class Handover {
       return best(staying::contains, 1);
     }
     String preferred = membership.getPreferredLeader();
-    return preferred.equals(self) ? Optional.empty() : best(preferred::equals, Timing.STABLE_TICKS);
+    return preferred.equals(self) ? Optional.empty() : best(preferred::equals, returnTicks());
+  }
+
+  /** Multiples of the golden ratio lie evenly, whatever the stride of one node's shards. */
+  private int returnTicks() {
+    return Timing.STABLE_TICKS + (int) (raft.shard * GOLDEN_RATIO % 1 * Timing.SPREAD_TICKS);
   }
 
   private boolean isFit(Progress follower, int ticks) {

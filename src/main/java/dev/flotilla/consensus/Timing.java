@@ -28,6 +28,9 @@ final class Timing {
   /** The preferred leader takes over once it has been fit for this long. */
   static final int STABLE_TICKS = 100;
 
+  /** Shards wait up to this much longer, so that a cold node is given its work by degrees. */
+  static final int SPREAD_TICKS = 50;
+
   /** A member that would rather not lead is asked again after this long. */
   static final int RELUCTANT_TICKS = 3_000;
 

@@ -165,6 +165,25 @@ final class ElectionTest {
   }
 
   @Test
+  void aNodeThatReturnsIsGivenItsShardsByDegrees() {
+    List<Integer> shards = List.of(1_000, 1_003, 1_006, 1_009, 1_012, 1_015, 1_018, 1_021);
+    shards.forEach(shard -> rig.found(shard, "a", "b", "c"));
+    rig.runSeconds(1);
+    rig.machine("a").crash();
+    rig.runSeconds(3);
+    rig.machine("a").restart();
+
+    long led = 0;
+    for (int second = 0; second < 18; second++) {
+      rig.runSeconds(1);
+      long now = shards.stream().flatMap(it -> rig.leader(it).stream()).filter("a"::equals).count();
+      assertThat(now - led).isLessThanOrEqualTo(3);
+      led = now;
+    }
+    assertThat(led).isEqualTo(shards.size());
+  }
+
+  @Test
   void membersThatAvoidLeadingPassItOnUntilNobodyElseIsLeft() {
     rig.runSeconds(1);
     List<String> leaders = new ArrayList<>();
