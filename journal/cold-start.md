@@ -58,6 +58,34 @@ was recorded at tier 3 with no profiling, and profiles it only after 50,000 call
 The first rehearsal began before the shards had leaders. Its load failed at once, and it still wrote a cache, of a fleet that had never run a query.
 Now an exception fails it.
 
+## With the new query path
+
+Five cold JVMs sized for two cores each shared six cores, and were given 15,000 queries a second. The machine's load average was 29 to 44, so the
+waits say nothing, and only the compilers' work is given. On each host they took about 0.9 of a core for the first 10 to 15 s, a fifth to a third of one for the
+next 15, and then a tenth. With a cache the cluster was up in 6 s and not 10, and the compiling was no less.
+
+The guess was that C2 is kept from the hot methods by what it compiles at the start: annotations, jar manifests and method handles. Its log said no. That
+work is over after 5 s. The next 20 s go to the query path itself, in methods that inline up to 12 KB of bytecode and are mostly compiled twice.
+
+| Option | Verdict |
+|---|---|
+| Little inlining at first, and more later | Not built. The JVM's limits on inlining are fixed at its start, and no directive changes them. |
+| Parse only `node`'s own options | Kept. Without a cache, a start took 7.1 s of CPU against 8.1, as medians of ten in two alternating sets. |
+| Take the shards back over 5 s, and not in one tick | Kept, on reasoning: the first shard's queries have the host's path compiled before the rest come. Its effect on the waits is not measured. |
+
+## An idle node
+
+Each periodic timer had a phase of its own. Now they share the process's ticks (`runtime.Ticks`), and the JVM's search for unused locks is rarer.
+Three idle sites, side by side on a busy machine, a few minutes after their start, for 20 s:
+
+| A host | Wake-ups a second | Of them, the loop's | The loop's CPU, of a core |
+|---|---|---|---|
+| 0.1.0 | 128 | 106 | 2.0% |
+| With shared ticks | 88 | 73 | 1.8% |
+
+What is left on the loop is 20 ticks, since the transport's is 50 ms, and messages: 40 a second of Raft's, 10 of the feed's, 10 probes of shards and 10 about quotas.
+Nodes could tick together and so get those in one wake-up, but their elections would then tie. Turning G1's concurrent refinement off spares 9 more, and was not worth a risk to the pauses.
+
 ## The first create
 
 One create took 3.04 s on an edge that had just started. Its waits were each bounded, 0.7 s for the token and 2.2 s for the sequencer, but

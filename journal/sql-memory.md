@@ -35,3 +35,17 @@ The first plan was to list these as a known gap. Then the `sqlite3` shell took 4
 | The same for `LIKE` | Not built: overriding it stops SQLite from using an index for a prefix. Its pattern is limited to 1 KiB instead; 800 KB of text then took 0.8 s. |
 
 Many slow calls in one expression still overrun the deadline. Only running SQL in a process that can be killed would close that.
+
+## One budget for a node
+
+Each ceiling had been chosen by itself, and on a node of 4 GiB they added up to 6.75: the heap 1.5, direct memory 1, open databases 0.75, RocksDB 0.5,
+statements 1 and eight transfers 2. Now each is a share of one number, in `runtime.MemoryBudget`. All options were only reasoned about.
+
+| Where the number comes from | Verdict |
+|---|---|
+| The fleet file | The heap is fixed before the file is read. |
+| The machine's memory | Nodes that share a machine would each take all of it. |
+| `-Xmx` | An operator who had raised the heap would find every other ceiling raised too, on an upgrade. |
+| A variable that the launcher reads | Chosen. The price is two shares that are written down twice, which a test compares. |
+
+The modest amount that each statement and transfer is always granted lies outside the shares: it is bounded by their number.
