@@ -107,7 +107,7 @@ final class DiskWatch {
     String effect =
         switch (own) {
           case NONE, UNRECOGNIZED -> "";
-          case SHORT -> "take no new databases, and keep less history";
+          case SHORT -> "keep less history, and slow their fastest writers";
           case IN_RESERVE -> "refuse growth";
           case CRITICAL -> "refuse every write but deletes";
         };
