@@ -228,7 +228,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       recentWrites.add(receipt);
     }
     if (leadership != null) {
-      leadership.restrictions.onWritten(account, commit.size());
+      leadership.restrictions.onWritten(account, commit.command().size());
       leadership.moves.departures.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
     }

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * e                      the shard's age, in periods
+ * r day a account        the bytes of the account's large receipts
  * r day f edge           the edge's attempts up to this number may no longer start
  * r day k sequence key   Receipt of the write that had this idempotency key
  * </pre>
@@ -36,6 +37,11 @@ import java.util.stream.Stream;
 final class Receipts {
   static final Duration PERIOD = Duration.ofMinutes(10);
   private static final long PERIODS_A_DAY = Duration.ofDays(1).dividedBy(PERIOD);
+
+  /** Answers count as no account's storage, so larger ones than this are bounded by the day. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  private static final long LARGE_BYTES_A_DAY = 128 << 20;
 
   private final View store;
   private final int shard;
@@ -95,6 +101,22 @@ final class Receipts {
 
   void keep(long sequence, Receipt receipt, Batch batch) {
     batch.put(STATE, key(today(), sequence, receipt.getKey()), receipt.toByteArray());
+  }
+
+  /** Past its account's bound it is kept without the answer, and still stops a repeat. */
+  void keep(long account, CommitEntry commit, Batch batch) {
+    Receipt receipt = of(commit);
+    if (receipt.getAnswer().size() > SMALL_BYTES && !commit.isOfFormat1()) {
+      byte[] key = day(today()).tag('a').int64(account).bytes();
+      byte[] stored = store.get(STATE, key);
+      long bytes = receipt.getAnswer().size() + (stored == null ? 0 : Longs.fromByteArray(stored));
+      if (bytes <= LARGE_BYTES_A_DAY) {
+        batch.put(STATE, key, Longs.toByteArray(bytes));
+      } else {
+        receipt = receipt.toBuilder().clearAnswer().build();
+      }
+    }
+    keep(commit.layer(), receipt, batch);
   }
 
   void growOlder(Batch batch) {

@@ -158,7 +158,7 @@ final class ShardState {
       grow(total, volume.storageBytes() - storageBefore, volume.historyBytes() - historyBefore);
     }
     if (commit.isKeyed()) {
-      receipts.keep(commit.layer(), Receipts.of(commit), batch);
+      receipts.keep(object.account, commit, batch);
     }
     listener.onCommit(object.account, commit);
   }

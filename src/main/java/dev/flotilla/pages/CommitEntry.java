@@ -96,6 +96,10 @@ public final class CommitEntry {
     return has(KEYED);
   }
 
+  public boolean isOfFormat1() {
+    return has(FORMAT_1);
+  }
+
   public boolean hasMore() {
     return has(MORE);
   }
@@ -128,7 +132,7 @@ public final class CommitEntry {
     }
   }
 
-  boolean has(int flag) {
+  private boolean has(int flag) {
     return (bytes.get(FLAGS) & flag) != 0;
   }
 

@@ -81,7 +81,7 @@ public final class Volumes {
       discardStaged(volume.stagedParts(), commit, batch);
     }
     long layer = commit.layer();
-    boolean format1 = commit.has(CommitEntry.FORMAT_1);
+    boolean format1 = commit.isOfFormat1();
     boolean indexed = format1 || layer != commit.family();
     long historyBytes = 0;
     for (int at = CommitEntry.HEADER_BYTES; at < commit.size(); at = commit.after(at)) {

@@ -4,6 +4,8 @@ import static dev.flotilla.host.Format1Log.DATABASES;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.Volumes;
@@ -15,6 +17,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
 import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.shard.Receipt;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -73,6 +76,21 @@ class ShardStateTest {
         .isEqualTo("42ec54e3c841b904f0e6bf73c1419e6bce8173b07ed268b38228c8112b86aa6b");
   }
 
+  @Test
+  void largeAnswersPastADaysBoundAreLeftOutOfTheirReceipts() {
+    Copy copy = new Copy(DATABASES, 1_000);
+    Receipt.Builder receipt =
+        Receipt.newBuilder().setAnswer(ByteString.copyFrom(new byte[64 << 10]));
+    for (int version = 1; version <= 2_049; version++) {
+      copy.commit(1, version, receipt.setKey("key-" + version).build());
+    }
+    copy.commit(2, 1, receipt.setKey("of another account").build());
+
+    assertThat(copy.state.receipts.find(1, "key-2048").orElseThrow().hasAnswer()).isTrue();
+    assertThat(copy.state.receipts.find(1, "key-2049").orElseThrow().hasAnswer()).isFalse();
+    assertThat(copy.state.receipts.find(2, receipt.getKey())).contains(receipt.build());
+  }
+
   private static final class Copy implements View, DeafListener {
     final MemoryStore store = new MemoryStore();
     final ShardState state;
@@ -91,6 +109,10 @@ class ShardStateTest {
     }
 
     void commit(long layer, int version) {
+      commit(layer, version, Receipt.getDefaultInstance());
+    }
+
+    void commit(long layer, int version, Receipt receipt) {
       Revision.Builder revision = Revision.newBuilder().setVersion(version).setTimeMillis(index);
       CommitWriter writer = new CommitWriter();
       writer.begin(
@@ -98,7 +120,8 @@ class ShardStateTest {
           revision.setPageCount(1).setPagesInUse(1).build(),
           index);
       writer.add(1, null, new byte[Page.BYTES]);
-      write(batch -> state.commit(index, writer.end(1), batch));
+      write(batch ->
+          state.commit(index, new CommitEntry(Receipts.attach(receipt, writer.end(1))), batch));
     }
 
     void apply(DataCommand command) {
