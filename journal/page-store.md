@@ -23,7 +23,7 @@ branches that cost nothing, reads that stay fast 1,000 branches deep, and restor
 That order scatters one layer's records over its family, so deleting a branch of a 1 GB source would
 have taken 250,000 seeks. The first plan was to list the changed pages in each history record, which
 fails once history has expired. An index key for each page that a layer has written serves deletes and
-expiry alike.
+expiry alike. A family's root now goes without: see [the hosts' state](hosts-state.md).
 
 **Large commits.** Staging the parts under separate keys would make the last part move 256 MiB in one
 turn of the loop. Parts go to their final keys instead. The trap in that: a lost leader's parts sit at
