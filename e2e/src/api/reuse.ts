@@ -48,8 +48,8 @@ describe("a new stream, whatever ran before it,", () => {
       INSERT INTO t SELECT value, 0 FROM json_each('[0,1,2,3,4,5,6,7,8,9]'); ANALYZE`);
     const query = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 0 AND b = 0";
     const [before, after] = await around(database, query, "UPDATE t SET b = a, a = 0", "ANALYZE");
-    assert.match(String(before), /by_a/);
-    assert.match(String(after), /by_b/);
+    assert.match(JSON.stringify(before), /by_a/);
+    assert.match(JSON.stringify(after), /by_b/);
   });
 
   it("ranks with a full-text table's latest setting", async () => {
