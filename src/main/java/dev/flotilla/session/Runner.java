@@ -323,6 +323,10 @@ final class Runner {
   private void endStatement(boolean succeeded) {
     Prepared prepared = execution.prepared();
     execution.end();
+    if (!succeeded) {
+      // Or they would be counted for its next run, which may be another database's.
+      var _ = prepared.statement().takeRowsVisited();
+    }
     prepared.release();
     if (prepared.kind().changesRows()) {
       connection.onRowsChanged();

@@ -71,6 +71,19 @@ class ConnectionPoolTest extends SessionFixture {
   }
 
   @Test
+  void fullTextSettingThatWasRolledBackIsForgotten() {
+    String rank = "INSERT INTO f (f, rank) VALUES ('rank', 'bm25(%s)')";
+    Client client =
+        connect(
+            "CREATE VIRTUAL TABLE f USING fts5 (a, b); INSERT INTO f VALUES ('x', 'y'), ('y', 'x');"
+                + rank.formatted("9, 1"));
+    client.session.reset();
+    client.run("BEGIN", rank.formatted("1, 9"));
+    client.session.reset();
+    assertThat(client.query("SELECT rowid FROM f('x') ORDER BY rank LIMIT 1")).isEqualTo("1");
+  }
+
+  @Test
   void writeThatWaitedThroughAMigrationLeavesNoNewSchemaUnderTheOldOne() {
     String schema =
         "CREATE TABLE t (a); CREATE VIEW v AS WITH r(x) AS (VALUES (1)) SELECT * FROM r";

@@ -47,6 +47,10 @@ class UsageTest extends SessionFixture {
     assertThat(client.execute("SELECT sum(b) FROM t").getRowsRead()).isEqualTo(1000);
     assertThat(client.execute("SELECT * FROM t ORDER BY b").getRowsRead()).isEqualTo(1000);
     assertThat(client.execute("SELECT b FROM t WHERE id = 7").getRowsRead()).isEqualTo(1);
+
+    String failsLate = "SELECT max(abs(iif(id = 999, ?, 0))) FROM t";
+    assertThat(client.error(failsLate, Long.MIN_VALUE)).contains("overflow");
+    assertThat(client.execute(failsLate, 0).getRowsRead()).isEqualTo(1000);
   }
 
   @Test
