@@ -44,6 +44,27 @@ describe("an operator's limits", () => {
     assert.deepEqual([...new Set(verdicts)], ["ok", "SQLITE_INTERRUPT"]);
   });
 
+  it("cut a history that is too large from its oldest end, and say so", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE doc AS SELECT 0 AS body");
+    const historyFrom = async (): Promise<string> => {
+      const path = `/databases/${database.name}`;
+      const reply = await database.account.call<{ database: { history_from: string } }>(path);
+      return ok(reply).database.history_from;
+    };
+    const born = await historyFrom();
+    for (let i = 0; i < 40; i++) {
+      await database.column("UPDATE doc SET body = randomblob(500000)");
+    }
+
+    await eventually(async () => {
+      const { writes, history_bytes } = await database.account.usage();
+      assert.equal(writes, 41);
+      assert.ok(history_bytes > 2_000_000 && history_bytes < 6_100_000, String(history_bytes));
+    });
+    assert.ok((await historyFrom()) > born);
+    assert.deepEqual(await database.column("SELECT length(body) FROM doc"), [500000]);
+  });
+
   it("roll back an idle transaction, whose later statements never run", async () => {
     const database = await cluster.newDatabase("CREATE TABLE t (x)");
     const stream = database.stream();
@@ -90,7 +111,7 @@ describe("an operator's limits", () => {
   it("put databases to sleep when memory is short, and wake them with their data", async () => {
     const account = await cluster.newAccount();
     const databases = [];
-    for (let i = 0; i < 100; i++) {
+    for (let i = 0; i < 200; i++) {
       databases.push(await account.create(`app-${i}`, `CREATE TABLE t AS SELECT ${i} AS x`));
     }
     const woken = () => cluster.node("site-1-a").metric("flotilla_objects_woken_total");
