@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
-  private static final long MAX_RESERVE_BYTES = 2L << 30;
 
   /** A fast writer must not get through the reserve between two ticks. */
   private static final long BYTES_BETWEEN_LOOKS = 8 << 20;
@@ -123,7 +122,7 @@ final class DiskWatch {
     bytesSinceLook = 0;
     Store.Room room = context.store().room();
     capacityBytes = room.capacityBytes();
-    long reserve = Math.min(capacityBytes / 5, MAX_RESERVE_BYTES);
+    long reserve = room.reserveBytes();
     // It takes a little more room to ease than it took to press, so that it does not flap.
     Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, reserve));
     Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), reserve));

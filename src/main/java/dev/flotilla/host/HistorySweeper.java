@@ -30,17 +30,19 @@ final class HistorySweeper {
   private final DataShard shard;
   private final Floors floors;
   private final LoadMeter load;
+  private final AbandonedCommits abandoned;
   private long sweptUpTo;
   private long roundNanos;
   private long restMillis;
 
-  HistorySweeper(Services services, DataShard shard, Floors floors, LoadMeter load) {
+  HistorySweeper(Services services, DataShard shard, Floors floors, Leadership leadership) {
     this.context = services.context();
     this.retention = services.retention();
     this.clock = services.historyClock();
     this.shard = shard;
     this.floors = floors;
-    this.load = load;
+    this.load = leadership.load;
+    this.abandoned = new AbandonedCommits(shard, leadership);
     this.roundNanos = context.loop().nanoTime();
   }
 
@@ -54,6 +56,7 @@ final class HistorySweeper {
         .thenCompose(records -> {
           sweptUpTo = records.size() < SWEPT_PER_RUN ? 0 : sequenceOf(records.getLast());
           load.onSwept(records);
+          abandoned.removeAmong(records);
           return dueAmong(records.stream().filter(HistorySweeper::hasHistory).toList());
         })
         .thenCompose(due -> due.isEmpty() ? completedFuture(Map.of()) : confirm(due))

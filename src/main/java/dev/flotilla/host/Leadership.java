@@ -16,6 +16,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
@@ -230,6 +231,12 @@ final class Leadership implements ShardPort {
   @Override
   public @Nullable Restriction restriction(long account) {
     return restrictions.on(account);
+  }
+
+  @Override
+  public boolean isOwnDiskAlmostFull() {
+    Store.Room room = services.context().store().room();
+    return room.freeBytes() < room.reserveBytes() / 2;
   }
 
   @Override

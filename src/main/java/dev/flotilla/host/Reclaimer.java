@@ -58,7 +58,7 @@ final class Reclaimer {
     this.leadership = leadership;
     this.position = Position.start(shard.replica().shard());
     Floors floors = new Floors(shard, leadership);
-    HistorySweeper sweeper = new HistorySweeper(services, shard, floors, leadership.load);
+    HistorySweeper sweeper = new HistorySweeper(services, shard, floors, leadership);
     this.trimmer = new HistoryTrimmer(services, shard, floors, leadership.restrictions);
     this.jobs = List.of(new Job(this::collectIfDue), new Job(sweeper::run), new Job(trimmer::run));
   }

@@ -173,6 +173,10 @@ final class Restore {
   }
 
   private CompletableFuture<Void> writeNextPages() {
+    // The whole may be larger than the reserve.
+    if (leadership.restrictions.isOutOfDisk()) {
+      throw Code.BLOCKED.because("a disk that holds the database is nearly full");
+    }
     nextPage = differing.nextSetBit(1);
     int count = differing.previousSetBit(nextPage + CopyCalls.MAX_PAGES - 1) - nextPage + 1;
     return readContent(count)

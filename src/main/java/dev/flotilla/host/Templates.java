@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static dev.flotilla.host.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.FileCommit;
@@ -114,6 +115,9 @@ final class Templates {
   private CompletableFuture<Void> fetch(Snapshot snapshot, FileCommit commit) {
     if (commit.pagesLeft() == 0) {
       return completedFuture(null);
+    }
+    if (leadership.restrictions.isOutOfDisk()) {
+      return failedFuture(Code.OVERLOADED.because("the shard is short of disk"));
     }
     ReadPages read =
         ReadPages.newBuilder()

@@ -202,6 +202,11 @@ final class Connection implements Backing {
   }
 
   @Override
+  public boolean isDiskAlmostFull() {
+    return database.shard.isOwnDiskAlmostFull();
+  }
+
+  @Override
   public boolean areWritesBlocked() {
     return database.record.getConfiguration().getBlockWrites();
   }

@@ -114,6 +114,10 @@ public final class DatabaseObject {
     return requests.stream().filter(it -> matches.test(it.call)).findFirst().map(Request::outcome);
   }
 
+  public boolean hasNothingInLog() {
+    return database.pages.head().number == database.pages.stored().number;
+  }
+
   /** Whether no request is under way, and no transaction is open. */
   public boolean isQuiet() {
     return requestCount == 0 && (idleStreams == null || !idleStreams.hasTransaction());

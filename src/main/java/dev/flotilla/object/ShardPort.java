@@ -23,6 +23,9 @@ public interface ShardPort {
   /** What keeps the account's databases here from taking every commit, or null. For any thread. */
   @Nullable Restriction restriction(long account);
 
+  /** For any thread. */
+  boolean isOwnDiskAlmostFull();
+
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);
 

@@ -80,6 +80,11 @@ public interface Backing {
   /** What keeps the database from growing, or from being written but for deletes; or null. */
   @Nullable Restriction restriction();
 
+  /** Whether the disk that takes temporary files has no room for large ones. */
+  default boolean isDiskAlmostFull() {
+    return false;
+  }
+
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();
 

@@ -85,8 +85,19 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   @Override
   public VfsFile createTemporaryFile() throws IOException {
     beforeLongWork();
-    return new DiskFile(
-        shared.tempDir(), guard.isVacuuming() ? vacuumCharge() : temporaryFiles::take);
+    return new DiskFile(shared.tempDir(), guard.isVacuuming() ? vacuumCharge() : this::chargeFile);
+  }
+
+  /** A node's temporary files may add up to more than its disk's reserve. */
+  private void chargeFile(long bytes) {
+    if (bytes > 0
+        && temporaryFiles.usedBytes() + bytes > Sessions.MODEST_TEMPORARY_BYTES
+        && backing.isDiskAlmostFull()) {
+      throw SQLITE_FULL.because(
+          "the host's disk is almost full, so a stream may have only %s of temporary files"
+              .formatted(SqlFailure.size(Sessions.MODEST_TEMPORARY_BYTES)));
+    }
+    temporaryFiles.take(bytes);
   }
 
   /** A VACUUM writes its whole copy back in one transaction, so a larger copy is work in vain. */
@@ -97,7 +108,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       if (bytes > 0 && temporaryFiles.usedBytes() + bytes > limitBytes) {
         throw vacuumTooLarge();
       }
-      temporaryFiles.take(bytes);
+      chargeFile(bytes);
     };
   }
 

@@ -17,6 +17,9 @@ public final class Sessions implements Session.Factory {
   private static final long MIB = 1 << 20;
   private static final long DEFAULT_IDLE_BYTES = 192 * MIB;
 
+  /** A stream gets this much of temporary files, however little the node has left. */
+  static final long MODEST_TEMPORARY_BYTES = 16 * MIB;
+
   /** What the sessions of one node have in common. */
   record Shared(
       Sqlite library,
@@ -64,7 +67,7 @@ public final class Sessions implements Session.Factory {
             new Allowance.Pool(
                 "a stream's temporary files",
                 SQLITE_FULL,
-                16 * MIB,
+                MODEST_TEMPORARY_BYTES,
                 temporaryBytes,
                 4 * temporaryBytes),
             new Allowance.Pool(

@@ -17,7 +17,14 @@ public interface Store extends View {
   }
 
   /** The disk's size, and what is left of it beyond the store's own reserve. */
-  record Room(long freeBytes, long capacityBytes) {}
+  record Room(long freeBytes, long capacityBytes) {
+    private static final long MAX_RESERVE_BYTES = 2L << 30;
+
+    /** What a host keeps free, for compaction, the log and deletes to work in. */
+    public long reserveBytes() {
+      return Math.min(capacityBytes / 5, MAX_RESERVE_BYTES);
+    }
+  }
 
   /** Makes the batch visible at once, and durable at the next sync. Call it on the loop. */
   void write(Batch batch);

@@ -47,6 +47,19 @@ class DiskRoomTest extends OneDatabase {
   }
 
   @Test
+  void aLargeSortCannotTakeTheLastOfTheLeadersDisk() {
+    String sort =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d)"
+            + " SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)";
+    assertThat(rig.number(database, sort.formatted(4_000))).isEqualTo(4_000);
+
+    setRoom("a", 50 * MIB, 1_000 * MIB);
+
+    assertThat(refusal(sort.formatted(4_000))).contains("SQLITE_FULL", "disk is almost full");
+    assertThat(rig.number(database, sort.formatted(400))).isEqualTo(400);
+  }
+
+  @Test
   void aNewLeaderKnowsOfAFullFollower() {
     setRoom("c", 150 * MIB, 1_000 * MIB);
     world.machine("a").crash();

@@ -122,6 +122,29 @@ class RestoreTest extends OneDatabase {
   }
 
   @Test
+  void itStopsAtADisksReserveAndItsPartsGoWithNoLaterWrite() {
+    rig.run(database, fill(8_000));
+    Snapshot before = rig.snapshot(database);
+    rig.run(database, "UPDATE t SET v = upper(v)");
+    world.runFor(Duration.ofSeconds(20));
+    int records = rig.pageRecords("a", SHARD);
+    HOSTS.forEach(host -> world.machine(host).disk().setSyncTime(Duration.ofMillis(100)));
+
+    CompletableFuture<?> restore = restore(before);
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > records + 200);
+    world.machine("b").disk().setRoom(150 << 20, 1_000 << 20);
+
+    assertThat(world.awaitFailure(restore).code()).isEqualTo(Code.BLOCKED);
+    assertThat(rig.pageRecords("a", SHARD)).isLessThan(records + 6_000);
+    world.machine("b").disk().setRoom(900 << 20, 1_000 << 20);
+    assertThat(rig.number(database, COUNT + " WHERE v GLOB 'X*'")).isEqualTo(8_000);
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(rig.pageRecords("a", SHARD)).isEqualTo(records);
+    rig.run(database, INSERT);
+    assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  @Test
   void itCannotGrowADatabaseThatMayNot() {
     rig.run(database, fill(10));
     Snapshot larger = rig.snapshot(database);

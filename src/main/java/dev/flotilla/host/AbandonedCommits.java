@@ -1,0 +1,62 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.ObjectRecords.sequenceOf;
+
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Volume;
+import java.util.List;
+
+/**
+ * Removes the parts of a large commit that was never finished, such as an upload that a full disk
+ * stopped. They count as nobody's storage, and the database may never be written again.
+ */
+final class AbandonedCommits {
+  private final DataShard shard;
+  private final Leadership leadership;
+
+  AbandonedCommits(DataShard shard, Leadership leadership) {
+    this.shard = shard;
+    this.leadership = leadership;
+  }
+
+  /** The records may be out of date. */
+  void removeAmong(List<ObjectRecord> records) {
+    for (ObjectRecord swept : records) {
+      if (hasParts(swept) && !leadership.hasEnded()) {
+        shard
+            .state
+            .records
+            .get(sequenceOf(swept))
+            .filter(this::isAbandoned)
+            .ifPresent(this::remove);
+      }
+    }
+  }
+
+  /** A removal leaves one, which is empty. */
+  private static boolean hasParts(ObjectRecord record) {
+    return record.getVolume().getStagedParts() > 1;
+  }
+
+  private boolean isAbandoned(ObjectRecord record) {
+    long sequence = sequenceOf(record);
+    return hasParts(record)
+        && !ObjectRecords.isTemplate(record)
+        && !ObjectRecords.isLeaving(record)
+        && !leadership.uploads.holds(sequence)
+        && leadership.awake(sequence).map(DatabaseObject::hasNothingInLog).orElse(true);
+  }
+
+  /** The first part of any commit discards those that were staged before it. */
+  private void remove(ObjectRecord record) {
+    Volume volume = record.getVolume();
+    CommitWriter writer = new CommitWriter();
+    writer.begin(
+        shard.state.volumes.reader(sequenceOf(record), volume),
+        CommitWriter.next(volume.getHead(), 0, 0, 0),
+        0);
+    leadership.replicate(writer.endPart().command());
+  }
+}
