@@ -18,3 +18,6 @@ old or gone. Treating every account as blocked until then would refuse the innoc
 `clean-status` holds a clean status against the next fault of one node. Its first run (`bin/soak --seed 7`, five minutes on six cores
 that others used too) reported one violation: six reads succeeded, but took 4.1 to 6.3 s. The logs show a second host that fell
 silent for lack of CPU just then. Usage and limits, no longer excused by one node's fault, had no violation.
+
+A second run, of seven minutes on all cores and with the optimising compiler off, passed every judge: 163,180 operations and 19 faults,
+three of them a site's loss followed by a power cut.
