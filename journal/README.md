@@ -30,3 +30,5 @@ queries/s at 184 µs of CPU, and workerd with a Durable Object each did 7,396 at
 Each of the other files here is named for its topic.
 
 [comparison.md](comparison.md) says how Flotilla is measured beside other systems, and has the figures of f6cb6e1 that later work starts from.
+
+[hosts-state.md](hosts-state.md), [full-disks.md](full-disks.md) and [restore-in-place.md](restore-in-place.md) cover what a replica stores for a commit, the bounds on that, and undo.
