@@ -1,13 +1,15 @@
 // Each archive in stored/ is a stopped cluster that a release wrote, and must open in every later
 // one. To add one: STORE_AS=0.2.0 node --test build/stored-data.test.js
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { watch } from "node:fs";
 import { mkdir, readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
-import { Cluster, flotilla } from "./support/cluster.js";
+import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
 import { eventually } from "./support/wait.js";
 
 const STORED = join(import.meta.dirname, "../stored");
@@ -36,11 +38,24 @@ async function store(version: string): Promise<void> {
   await cluster.down();
 
   await setSecrets(cluster, {});
-  const unneeded = ["--exclude=tmp", "--exclude=LOG*", "--exclude=OPTIONS-*"];
+  const unneeded = ["--exclude=tmp", "--exclude=reserve", "--exclude=LOG*", "--exclude=OPTIONS-*"];
   const parts = (await readdir(cluster.dir)).filter((name) => /^(fleet|catalog|nodes)/.test(name));
   await mkdir(STORED, { recursive: true });
   const archive = join(STORED, `${version}.tar.gz`);
   await execute("tar", ["-czf", archive, "-C", cluster.dir, ...unneeded, ...parts]);
+}
+
+/** Starts a node, and kills it as soon as a file of its store changes. */
+async function killWhileOpening(cluster: Cluster, name: string): Promise<void> {
+  const dir = join(cluster.dir, "nodes", name);
+  const fleet = join(cluster.dir, "fleet.json");
+  const node = spawn(LAUNCHER, ["node", "--fleet", fleet, "--name", name, "--dir", dir]);
+  const watcher = watch(dir, { recursive: true }, (_, file) => {
+    if (file?.startsWith("store-")) node.kill("SIGKILL");
+  });
+  const [, signal] = (await once(node, "exit")) as [number | null, string | null];
+  watcher.close();
+  assert.equal(signal, "SIGKILL");
 }
 
 if (process.env.STORE_AS) {
@@ -48,11 +63,13 @@ if (process.env.STORE_AS) {
 }
 
 for (const archive of await readdir(STORED)) {
-  it(`the cluster in ${archive} opens with its data, and takes more`, async () => {
+  it(`the cluster in ${archive} opens with its data after killed starts, and takes more`, async () => {
     const cluster = await Cluster.plan("stored");
     await execute("tar", ["-xzf", join(STORED, archive), "-C", cluster.dir, "--no-same-owner"]);
     const secret = randomBytes(32).toString("hex");
     await setSecrets(cluster, { admin_token: secret, node: secret, tokens: [secret] });
+    await killWhileOpening(cluster, "site-1-a");
+    await killWhileOpening(cluster, "site-1-a");
     await cluster.up();
     const run = commandsFor(cluster);
 
