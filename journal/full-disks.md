@@ -39,6 +39,13 @@ and the space was back within 15 s.
 **Another way to fill a disk** was the answer kept for an idempotency key: up to 64 KiB a write, for up to two days, and counted nowhere. Large ones are now bounded by the day.
 Small receipts are not, since they are the promise itself; they grow with the rate of keyed writes.
 
+**Free pages** were a third. An account with a limit of 5 MB inserted and deleted 40 MB in one transaction, in each of three databases, and had 24 KB of storage
+and 12 KB of history. An export of such a file still held the random bytes. `secure_delete` would zero them, but makes a large delete a large transaction, and a tenant
+can turn it off. So the leader reads the freelist's trunks that a commit wrote, and stores each new leaf as an empty image. What it held counts as history. That alone
+would have cut the moment before a large `DROP` out of history within a second, so the bound also allows for the free pages of one database. The cost to a commit is not measured.
+
+Still open: the pages at a branch's start stay while the branch lives, unless it is the only one of a deleted source. Once both have deleted those rows, they are counted nowhere.
+
 **Clocks.** Expiry went by the leader's wall clock. Asking the other members is not enough, since a local cluster has one clock, and following a jump slowly
 is not enough, since a node can start with a wrong clock. Both are done.
 

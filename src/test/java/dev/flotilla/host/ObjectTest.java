@@ -34,6 +34,31 @@ class ObjectTest extends OneDatabase {
     assertThat(HostRig.number(world.await(read))).isZero();
   }
 
+  /** A lone read sees the stored version, and so never meets the gate. This one sees the head. */
+  @Test
+  void norDoesOneThatBeginsATransaction() {
+    rig.run(database, COUNT);
+    cutLeaderFromFollowers();
+    rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(50));
+
+    Answer read = rig.run(rig.open(database, COUNT, "BEGIN"));
+
+    assertThat(HostRig.number(read)).isZero();
+  }
+
+  @Test
+  void aCommitJustBeforeTheLockIsNoErrorForAStreamThatKeepsItsConnection() {
+    String baton = rig.run(rig.open(database, INSERT, "PRAGMA recursive_triggers = 1")).getBaton();
+    for (int round = 0; round < 200; round++) {
+      var other = rig.send(rig.query(database, "UPDATE t SET v = v + 1"));
+      baton = rig.run(rig.open(database, "UPDATE t SET v = v + 1").setBaton(baton)).getBaton();
+      world.await(other);
+    }
+
+    assertThat(rig.number(database, "SELECT v FROM t")).isEqualTo(401);
+  }
+
   @Test
   void aLoneReadDoesNotWaitForAnothersCommit() {
     rig.run(database, COUNT);
