@@ -48,4 +48,7 @@ statements 1 and eight transfers 2. Now each is a share of one number, in `runti
 | `-Xmx` | An operator who had raised the heap would find every other ceiling raised too, on an upgrade. |
 | A variable that the launcher reads | Chosen. The price is two shares that are written down twice, which a test compares. |
 
+Statements first had 512 MiB and transfers 256. But an account may hold only two thirds of a pool, so a lone statement failed at about 350 MiB, under
+its limit; the hostile tenant's test found that. They now share one pool of 768.
+
 The modest amount that each statement and transfer is always granted lies outside the shares: it is bounded by their number.

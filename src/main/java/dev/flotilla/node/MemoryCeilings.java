@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.ObjectMemory;
+import dev.flotilla.runtime.FairPool;
 import dev.flotilla.runtime.MemoryBudget;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -34,7 +35,7 @@ final class MemoryCeilings {
     }
   }
 
-  private static long of(MemoryBudget part, FleetFile fleet) {
+  static long of(MemoryBudget part, FleetFile fleet) {
     Limits limits = fleet.effectiveLimits();
     long objectBytes = fleet.effectiveObjectMemoryBytes();
     return switch (part) {
@@ -42,8 +43,7 @@ final class MemoryCeilings {
       case DIRECT -> jvmOption("MaxDirectMemorySize");
       case CONNECTIONS ->
           ObjectMemory.IDLE_CONNECTIONS.of(objectBytes) + ObjectMemory.IDLE_STREAMS.of(objectBytes);
-      case STATEMENTS -> Math.max(part.bytes(), limits.queryMemoryBytes());
-      case TRANSFERS -> Math.max(part.bytes(), limits.queryMemoryBytes() / 2);
+      case STATEMENTS -> Math.max(part.bytes(), FairPool.sizeFor(limits.queryMemoryBytes()));
       case STORE_CACHE, STORE_MEMTABLES, RUNTIME -> part.bytes();
     };
   }

@@ -16,6 +16,8 @@ import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.runtime.Descriptors;
+import dev.flotilla.runtime.FairPool;
+import dev.flotilla.runtime.MemoryBudget;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.session.Sessions;
@@ -69,6 +71,7 @@ public final class Node {
   private final NodeEntry self;
   private final Path dataDir;
   private final Path tempDir;
+  private final FairPool sqlMemory;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NettyLoop loop = new NettyLoop(Halt::because);
@@ -105,6 +108,7 @@ public final class Node {
     LOG.info("Starting {} with the roles {} in {}", fleet.identity(name), self.roles(), dataDir);
     Topology topology = fleet.topology();
     Limits limits = fleet.effectiveLimits();
+    this.sqlMemory = new FairPool(MemoryCeilings.of(MemoryBudget.STATEMENTS, fleet));
 
     boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
     var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory);
@@ -191,7 +195,7 @@ public final class Node {
             .factory();
     Executor threads =
         Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
-    return new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir);
+    return new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir, sqlMemory);
   }
 
   private Roles.Services services() {
@@ -203,7 +207,8 @@ public final class Node {
                 context.limits(),
                 loop::nanoTime,
                 tempDir,
-                ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes())),
+                ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
+                sqlMemory),
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),
         Tuning.DEFAULT,

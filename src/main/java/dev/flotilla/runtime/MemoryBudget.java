@@ -13,10 +13,8 @@ public enum MemoryBudget {
   DIRECT(11),
   /** SQLite's memory for idle connections and streams. */
   CONNECTIONS(5),
-  /** What large statements take beyond a modest amount each. */
-  STATEMENTS(8),
-  /** SQLite's memory for imports and exports. */
-  TRANSFERS(4),
+  /** What large statements, imports and exports take beyond a modest amount each. */
+  STATEMENTS(12),
   STORE_CACHE(3),
   STORE_MEMTABLES(4),
   /** Left for the JVM's code, classes and collector, and for stacks. */

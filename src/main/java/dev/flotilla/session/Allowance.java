@@ -1,7 +1,6 @@
 package dev.flotilla.session;
 
-import java.util.HashMap;
-import java.util.Map;
+import dev.flotilla.runtime.FairPool;
 
 /**
  * One session's use of something that the node has little of. A modest amount is always granted,
@@ -18,36 +17,35 @@ final class Allowance {
     private final SqlFailure.Code code;
     private final long modestBytes;
     private final long sessionBytes;
-    private final Map<Long, Long> drawnBytes = new HashMap<>();
-    private long availableBytes;
+    private final FairPool shared;
 
     /** {@code use} completes the words "the limit on". */
     Pool(String use, SqlFailure.Code code, long modestBytes, long sessionBytes, long nodeBytes) {
+      this(use, code, modestBytes, sessionBytes, new FairPool(nodeBytes));
+    }
+
+    Pool(String use, SqlFailure.Code code, long modestBytes, long sessionBytes, FairPool shared) {
       this.use = use;
       this.code = code;
       this.modestBytes = Math.min(modestBytes, sessionBytes);
       this.sessionBytes = sessionBytes;
-      this.availableBytes = nodeBytes;
+      this.shared = shared;
     }
 
     long modestBytes() {
       return modestBytes;
     }
 
-    private synchronized void draw(long account, long bytes) {
-      long held = drawnBytes.getOrDefault(account, 0L) + bytes;
-      if (held > 2 * (availableBytes - bytes)) {
+    private void draw(long account, long bytes) {
+      if (!shared.draw(account, bytes)) {
         throw code.because(
             "the account's large statements have reached their part of this node's shared limit on "
                 + use);
       }
-      drawnBytes.put(account, held);
-      availableBytes -= bytes;
     }
 
-    private synchronized void giveBack(long account, long bytes) {
-      drawnBytes.computeIfPresent(account, (_, held) -> held == bytes ? null : held - bytes);
-      availableBytes += bytes;
+    private void giveBack(long account, long bytes) {
+      shared.giveBack(account, bytes);
     }
   }
 

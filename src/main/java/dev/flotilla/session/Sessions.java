@@ -4,7 +4,7 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_NOMEM;
 
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.runtime.MemoryBudget;
+import dev.flotilla.runtime.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
@@ -38,16 +38,32 @@ public final class Sessions implements Session.Factory {
     this(library, limits, nanoClock, tempDir, DEFAULT_IDLE_BYTES);
   }
 
+  public Sessions(
+      Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir, long idleBytes) {
+    this(
+        library,
+        limits,
+        nanoClock,
+        tempDir,
+        idleBytes,
+        new FairPool(2 * limits.queryMemoryBytes()));
+  }
+
   /**
    * Makes a node's sessions.
    *
    * @param tempDir for large sorts and temporary tables; it is made when first needed
    * @param idleBytes the memory for connections that no stream is using
+   * @param sqlMemory what large statements draw on
    */
   public Sessions(
-      Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir, long idleBytes) {
+      Sqlite library,
+      Limits limits,
+      LongSupplier nanoClock,
+      Path tempDir,
+      long idleBytes,
+      FairPool sqlMemory) {
     long memoryBytes = limits.queryMemoryBytes();
-    long allMemoryBytes = Math.clamp(MemoryBudget.STATEMENTS.bytes(), memoryBytes, 2 * memoryBytes);
     long stagedBytes = limits.transactionBytes();
     long temporaryBytes = 2 * memoryBytes;
     shared =
@@ -56,8 +72,7 @@ public final class Sessions implements Session.Factory {
             limits,
             nanoClock,
             tempDir,
-            new Allowance.Pool(
-                "a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, allMemoryBytes),
+            new Allowance.Pool("a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, sqlMemory),
             new Allowance.Pool(
                 "the bytes that a transaction changes",
                 SQLITE_FULL,

@@ -66,9 +66,14 @@ final class LocalDatabase implements Supervisor, Closeable {
     this.scratch = scratch;
     this.file = file;
     this.patience = TIME_PER_MIB.multipliedBy(inputBytes >> 20).plusMillis(limits.requestMillis());
-    this.memory = new TransferMemory(limits.queryMemoryBytes() / 2);
+    this.memory = scratch.newMemory();
     restartClock();
-    this.connection = scratch.library().open(this);
+    try {
+      this.connection = scratch.library().open(this);
+    } catch (RuntimeException e) {
+      memory.release();
+      throw e;
+    }
     connection.setLimit(Limit.STATEMENT_BYTES, statementBytes(limits));
     connection.setLimit(Limit.VALUE_BYTES, statementBytes(limits));
     connection.setLimit(Limit.COLUMNS, limits.columns());

@@ -2,6 +2,7 @@ package dev.flotilla.transfer;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FairPool;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.Closeable;
@@ -27,13 +28,16 @@ final class Scratch implements Closeable {
   private final Limits limits;
   private final LongSupplier nanoClock;
   private final Path directory;
+  private final FairPool sqlMemory;
   private final Deque<Closeable> owned = new ArrayDeque<>();
   private @Nullable DiskFile input;
   private volatile @Nullable LocalDatabase watched;
   private long usedBytes;
   private long checkedBytes;
 
-  Scratch(Sqlite library, Limits limits, LongSupplier nanoClock, Path directory) {
+  Scratch(
+      Sqlite library, Limits limits, LongSupplier nanoClock, Path directory, FairPool sqlMemory) {
+    this.sqlMemory = sqlMemory;
     this.nanoClock = nanoClock;
     this.library = library;
     this.limits = limits;
@@ -46,6 +50,10 @@ final class Scratch implements Closeable {
 
   Limits limits() {
     return limits;
+  }
+
+  TransferMemory newMemory() {
+    return new TransferMemory(sqlMemory, limits.queryMemoryBytes() / 2);
   }
 
   long nowNanos() {

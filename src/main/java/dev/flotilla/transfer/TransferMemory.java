@@ -1,21 +1,25 @@
 package dev.flotilla.transfer;
 
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.MemoryBudget;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.flotilla.runtime.FairPool;
 
 /**
  * SQLite's memory for one transfer. A modest amount is always granted, and the excess comes from
- * what all of the process's transfers share, so that only a greedy one is refused.
+ * the pool of the node's large statements, so that only a greedy one is refused.
  */
 final class TransferMemory {
-  private static final long MODEST_BYTES = 8 << 20;
-  private static final AtomicLong SHARED_BYTES = new AtomicLong();
+  private static final long STEP_BYTES = 8 << 20;
 
+  /** All transfers together draw as one account, which no tenant has. */
+  private static final long ACCOUNT = -1;
+
+  private final FairPool pool;
   private final long limitBytes;
   private long usedBytes;
+  private long drawnBytes;
 
-  TransferMemory(long limitBytes) {
+  TransferMemory(FairPool pool, long limitBytes) {
+    this.pool = pool;
     this.limitBytes = limitBytes;
   }
 
@@ -24,27 +28,21 @@ final class TransferMemory {
     if (usedBytes + bytes > limitBytes) {
       throw Code.TOO_LARGE.because("over the limit of " + limitBytes + " bytes of memory");
     }
-    long drawn = excess(usedBytes + bytes) - excess(usedBytes);
-    long capacityBytes = Math.max(limitBytes, MemoryBudget.TRANSFERS.bytes());
-    if (drawn > 0 && SHARED_BYTES.get() + drawn > capacityBytes) {
-      throw Code.OVERLOADED.because("other transfers have this edge's memory for them");
+    while (usedBytes + bytes > STEP_BYTES + drawnBytes) {
+      if (!pool.draw(ACCOUNT, STEP_BYTES)) {
+        throw Code.OVERLOADED.because("other transfers and statements have this edge's memory");
+      }
+      drawnBytes += STEP_BYTES;
     }
   }
 
   /** Records use, or its end if negative. */
   void add(long bytes) {
-    long drawn = excess(usedBytes + bytes) - excess(usedBytes);
     usedBytes += bytes;
-    if (drawn != 0) {
-      SHARED_BYTES.addAndGet(drawn);
-    }
   }
 
   void release() {
-    add(-usedBytes);
-  }
-
-  private static long excess(long bytes) {
-    return Math.max(0, bytes - MODEST_BYTES);
+    pool.giveBack(ACCOUNT, drawnBytes);
+    drawnBytes = 0;
   }
 }

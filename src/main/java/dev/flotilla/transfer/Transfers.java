@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FairPool;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.shard.ShardClient;
@@ -29,6 +30,7 @@ public final class Transfers {
   private final Sqlite library;
   private final Executor threads;
   private final Path tempDir;
+  private final FairPool sqlMemory;
   private final Multiset<Long> jobsByAccount = HashMultiset.create();
 
   /**
@@ -36,7 +38,13 @@ public final class Transfers {
    * dev.flotilla.runtime.SqlThread#STACK_BYTES}.
    */
   public Transfers(
-      NodeContext context, ShardClient shards, Sqlite library, Executor threads, Path tempDir) {
+      NodeContext context,
+      ShardClient shards,
+      Sqlite library,
+      Executor threads,
+      Path tempDir,
+      FairPool sqlMemory) {
+    this.sqlMemory = sqlMemory;
     this.context = context;
     this.leaders = new Leaders(context.loop(), shards);
     this.library = library;
@@ -90,7 +98,8 @@ public final class Transfers {
               .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
     }
     jobsByAccount.add(account);
-    Scratch scratch = new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir);
+    Scratch scratch =
+        new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
     return new Job(scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
   }
 

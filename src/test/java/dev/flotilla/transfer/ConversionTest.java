@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -388,7 +389,8 @@ class ConversionTest {
   }
 
   private Scratch scratch() {
-    return new Scratch(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, dir);
+    return new Scratch(
+        Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, dir, new FairPool(1L << 30));
   }
 
   private byte[] load(String dump) throws IOException {

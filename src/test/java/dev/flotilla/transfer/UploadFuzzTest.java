@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fuzz.Fuzz;
 import dev.flotilla.fuzz.Mutator;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +68,7 @@ class UploadFuzzTest {
   }
 
   private Scratch scratch() {
-    return new Scratch(Sqlite.load(), Limits.DEFAULT, System::nanoTime, directory);
+    return new Scratch(
+        Sqlite.load(), Limits.DEFAULT, System::nanoTime, directory, new FairPool(1L << 30));
   }
 }
