@@ -83,6 +83,18 @@ describe("libSQL's older APIs", () => {
   });
 });
 
+it("a client that has finished sending gets an answer too large for its socket", async () => {
+  const socket = await sendRaw(
+    await cluster.newDatabase(),
+    "SELECT zeroblob(4000000) FROM json_each('[1,2,3,4,5]')",
+  );
+  socket.end();
+  await sleep(1_000);
+  const [head = "", body = ""] = (await text(socket)).split("\r\n\r\n");
+  assert.ok(body.length > 20_000_000, `${body.length} bytes after ${head}`);
+  assert.match(head, new RegExp(`^HTTP/1.1 200 OK.*content-length: ${body.length}`, "s"));
+});
+
 describe("a write that waits for the lock", () => {
   it("is answered if its client has only finished sending, and dropped if it has hung up", async () => {
     const database = await cluster.newDatabase("CREATE TABLE t (x)");

@@ -15,7 +15,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -78,7 +77,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             /* parent= */ null,
             (ThreadFactory)
                 task -> new FastThreadLocalThread(null, task, name, SqlThread.STACK_BYTES),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            EPOLL ? WatchedSockets.newFactory() : NioIoHandler.newFactory(),
             /* maxPendingTasks= */ Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);

@@ -61,7 +61,7 @@ public final class Head {
     }
     end = at == NONE ? NONE : endOfLine(at, limit);
     if (end == NONE && until - from >= MAX_BYTES) {
-      throw malformed("its head is larger than the limit of " + MAX_BYTES + " bytes");
+      throw malformed("its head is larger than " + MAX_BYTES + " bytes");
     }
     if (chunked && (contentLength != NONE || http10)) {
       throw malformed("Transfer-Encoding needs HTTP/1.1, and no Content-Length");

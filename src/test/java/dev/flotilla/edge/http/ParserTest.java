@@ -109,8 +109,8 @@ class ParserTest {
 
   @Test
   void headsAndFramingAreBounded() {
-    assertRefused(POST + "A: " + "b".repeat(Head.MAX_BYTES), "limit of 12288 bytes");
-    assertRefused("\r\n".repeat(Head.MAX_BYTES), "limit of 12288 bytes");
+    assertRefused(POST + "A: " + "b".repeat(Head.MAX_BYTES), "larger than 12288 bytes");
+    assertRefused("\r\n".repeat(Head.MAX_BYTES), "larger than 12288 bytes");
     assertRefused(CHUNKED + "0".repeat(5_000), "too long");
     assertRefused(CHUNKED + "0\r\n" + "A: b\r\n".repeat(1_000), "too long");
   }
