@@ -32,3 +32,5 @@ Each of the other files here is named for its topic.
 [comparison.md](comparison.md) says how Flotilla is measured beside other systems, and has the figures of f6cb6e1 that later work starts from.
 
 [hosts-state.md](hosts-state.md), [full-disks.md](full-disks.md) and [restore-in-place.md](restore-in-place.md) cover what a replica stores for a commit, the bounds on that, and undo.
+
+[reusing-connections.md](reusing-connections.md) says what made a used connection give wrong answers, and what a warm read costs in the SQL engine.

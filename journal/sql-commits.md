@@ -39,6 +39,6 @@ and the update hook is silent for `WITHOUT ROWID` tables.
 | Have a virtual table join the transaction, because SQLite calls its `xRollbackTo` when it undoes a statement | Chosen. |
 
 Joining takes a write, which sets `changes()`, so the table is given as many rows as that already said. A transaction of one `UPDATE` took
-17.8 and 19.2 µs in `SessionBenchmark`, against 12.5 and 14.6 before, at a load average of 59. Statements in autocommit pay nothing.
+17.8 and 19.2 µs in `SessionBenchmark`, against 12.5 and 14.6 before, at a load average of 59. Statements in autocommit pay nothing, nor do those with no trigger that writes.
 
 It also closed a hole that we had not seen: a trigger's `INSERT OR FAIL` that stops half-way keeps rows that SQLite never counts, and the commit skipped the storage limit.
