@@ -143,7 +143,7 @@ describe("at scale", () => {
     await atEachSite("fill --databases 30");
     await atEachSite("fill --databases 90");
     const start = Math.round(Date.now() / 1000) + 30;
-    await atEachSite(`site --databases 60 --start ${start} --stages 4:150:5`, (site) => [
+    await atEachSite(`site --databases 60 --shared 6 --start ${start} --stages 4:150:5`, (site) => [
       "--record",
       record(site),
     ]);

@@ -35,6 +35,11 @@ public record EdgeClient(Http http, URI url, Duration timeout) {
     return new DatabaseClient(this, org, name, token);
   }
 
+  /** The least that an edge can be asked. */
+  public CompletableFuture<Reply<String>> health() {
+    return http.getText(url.resolve("/health"), timeout);
+  }
+
   /** Any call that answers in JSON. {@code path} starts with a slash, and is already escaped. */
   public CompletableFuture<Reply<JsonNode>> call(
       String method, String path, String token, @Nullable JsonNode body) {

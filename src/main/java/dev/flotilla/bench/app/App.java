@@ -2,6 +2,7 @@ package dev.flotilla.bench.app;
 
 import dev.flotilla.client.Sql;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The SQL of one kind of app. Apps differ in their tables, keys and ways of writing, but they hold
@@ -29,6 +30,11 @@ public record App(
   public static final int OWNERS = 4;
   static final int ITEMS = 20;
   static final int HISTORY = 3;
+
+  App with(String definition) {
+    List<String> more = Stream.concat(schema.stream(), Stream.of(definition)).toList();
+    return new App(more, seeds, lookUp, list, history, append);
+  }
 
   public List<Sql> migration() {
     return schema.stream().map(Sql::of).toList();

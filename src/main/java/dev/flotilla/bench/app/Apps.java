@@ -1,6 +1,7 @@
 package dev.flotilla.bench.app;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The apps that the benchmark's databases belong to. */
 public final class Apps {
@@ -130,6 +131,14 @@ public final class Apps {
               """));
 
   public static final List<App> ALL = List.of(SHOP, BLOG, TRACKER);
+
+  /** Any app. With the chance {@code ownSchemas}, it has a table that only this database has. */
+  public static App choose(String database, double ownSchemas, RandomGenerator random) {
+    App app = ALL.get(random.nextInt(ALL.size()));
+    return ownSchemas > 0 && random.nextDouble() < ownSchemas
+        ? app.with("CREATE TABLE \"settings of " + database + "\" (name TEXT, value TEXT)")
+        : app;
+  }
 
   private static String eachOwner(String table, String values) {
     return insert(App.OWNERS, table, values);

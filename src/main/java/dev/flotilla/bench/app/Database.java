@@ -9,7 +9,7 @@ public final class Database {
   public final App app;
   public final String name;
   public final String id;
-  public final Model model = new Model();
+  public final Model model;
 
   /** The site that it lives at, if that is not where its users are. */
   public final String awayAt;
@@ -20,6 +20,12 @@ public final class Database {
   private final String token;
 
   public Database(Account account, App app, String name, String id, String token, String awayAt) {
+    this(account, app, name, id, token, awayAt, Model.exclusive());
+  }
+
+  public Database(
+      Account account, App app, String name, String id, String token, String awayAt, Model model) {
+    this.model = model;
     this.account = account;
     this.app = app;
     this.name = name;

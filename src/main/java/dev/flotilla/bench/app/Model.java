@@ -24,8 +24,23 @@ public final class Model {
     int most = SEEDED;
   }
 
+  private final boolean shared;
+
   /** Indexed by id. Most databases are never written, and most items never are. */
   private @Nullable Item @Nullable [] items;
+
+  private Model(boolean shared) {
+    this.shared = shared;
+  }
+
+  static Model exclusive() {
+    return new Model(false);
+  }
+
+  /** Of a database that other generators write too, so that a count has no upper bound. */
+  public static Model shared() {
+    return new Model(true);
+  }
 
   public boolean written() {
     return items != null;
@@ -37,6 +52,9 @@ public final class Model {
   }
 
   int most(int item) {
+    if (shared) {
+      return Integer.MAX_VALUE;
+    }
     Item known = find(item);
     return known == null ? SEEDED : known.most;
   }
@@ -66,17 +84,26 @@ public final class Model {
   boolean writeRefused(int item) {
     Item known = item(item);
     known.most--;
-    return known.least <= known.most;
+    return known.least <= most(item);
   }
 
-  /** The writes that are known to be committed. */
+  /** This generator's writes that are known to be committed. */
   public long committedWrites() {
+    return sum(item -> known(item) - SEEDED);
+  }
+
+  /** The writes, of any generator, that an answer has shown. */
+  public long writesSeen() {
     return sum(item -> item.least - SEEDED);
   }
 
   /** The writes that may be committed, but that no answer has shown. */
   public long doubtfulWrites() {
-    return sum(item -> item.most - item.least);
+    return sum(item -> item.most - known(item));
+  }
+
+  private int known(Item item) {
+    return shared ? item.acknowledged : item.least;
   }
 
   private long sum(ToLongFunction<Item> count) {

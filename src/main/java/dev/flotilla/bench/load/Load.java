@@ -24,7 +24,7 @@ public final class Load {
   private final Population population;
   private final Consumer<Sample> samples;
   private final LongConsumer lateness;
-  private final Popularity popularity;
+  private final Audience audience;
   private final Doors doors;
   private final Rates rates;
   private final List<Pacer> pacers = new ArrayList<>();
@@ -45,6 +45,7 @@ public final class Load {
         workers,
         workload,
         population,
+        new Popularity(population.databases().size(), workload.zipf, workload.drift),
         Doors.everywhere(workers.edges(), workload.remote),
         Rates.steady(workload.rate, workload.lifecycles),
         samples,
@@ -55,6 +56,7 @@ public final class Load {
       Workers workers,
       Workload workload,
       Population population,
+      Audience audience,
       Doors doors,
       Rates rates,
       Consumer<Sample> samples,
@@ -66,13 +68,14 @@ public final class Load {
     this.population = population;
     this.samples = samples;
     this.lateness = lateness;
-    this.popularity = new Popularity(population.databases().size(), workload.zipf, workload.drift);
+    this.audience = audience;
     this.startNanos = System.nanoTime();
     for (int thread = 0; thread < workers.count(); thread++) {
       Queries queries = new Queries(thread);
       pacers.add(new Pacer(workers.thread(thread).loop(), queries::advance, queries::send));
       addShare(thread, Rates.Stage::lifecycles, this::runLifecycle);
       addShare(thread, _ -> workload.missing, this::queryMissing);
+      addShare(thread, _ -> workload.empty, this::sendEmpty);
     }
     pacers.forEach(Pacer::start);
   }
@@ -108,8 +111,8 @@ public final class Load {
       }
       do {
         seconds = rates.next(seconds, Rates.Stage::queries, arrivals);
-        index = popularity.draw(arrivals, seconds);
-      } while (index % workers.count() != thread);
+        index = audience.draw(arrivals, seconds);
+      } while (index == Audience.ELSEWHERE || index % workers.count() != thread);
       return nanosAt(seconds);
     }
 
@@ -123,11 +126,13 @@ public final class Load {
       Sample.Kind kind = write ? Sample.Kind.WRITE : read;
       Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
       int edge = doors.entry(index, random);
-      long sinceNanos = dueNanos + doors.detourNanos(database);
+      long detourNanos = doors.detourNanos(database);
       return query
           .send(workers.edge(index, edge))
-          .thenAccept(
-              verdict -> samples.accept(new Sample(kind, database.name, sinceNanos, verdict)));
+          .thenAccept(verdict ->
+              samples.accept(
+                  new Sample(
+                      kind, database.name, dueNanos, System.nanoTime(), detourNanos, verdict)));
     }
   }
 
@@ -166,6 +171,14 @@ public final class Load {
         .execute(Sql.of("SELECT 1"))
         .thenApply(
             reply -> new Sample(Sample.Kind.MISSING_NAME, name, dueNanos, Verdict.ofAbsent(reply)))
+        .thenAccept(samples);
+  }
+
+  private CompletableFuture<?> sendEmpty(int thread, long dueNanos, RandomGenerator random) {
+    return workers
+        .edge(thread, doors.home(random.nextInt(Integer.MAX_VALUE)))
+        .health()
+        .thenApply(reply -> new Sample(Sample.Kind.EMPTY, "", dueNanos, Verdict.ofStatus(reply)))
         .thenAccept(samples);
   }
 

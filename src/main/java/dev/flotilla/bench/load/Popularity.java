@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * Zipf's law over databases, with a hot set that moves: time and again the least popular database
  * becomes the most popular, as a new app does, and every other drops one rank. It is immutable.
  */
-public final class Popularity {
+public final class Popularity implements Audience {
   private final double[] cumulative;
   private final double driftPerSecond;
 
@@ -18,7 +18,7 @@ public final class Popularity {
     Arrays.parallelPrefix(cumulative, Double::sum);
   }
 
-  /** The index of a database to query, this long after the start. */
+  @Override
   public int draw(RandomGenerator random, double seconds) {
     int found =
         Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));

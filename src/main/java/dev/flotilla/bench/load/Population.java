@@ -105,7 +105,7 @@ public final class Population {
 
   /** Chooses a new database's app, and the kind of token that it is queried with. */
   Database adopt(Account account, AccountClient.Created created, RandomGenerator random) {
-    App app = Apps.ALL.get(random.nextInt(Apps.ALL.size()));
+    App app = Apps.choose(created.database().name(), workload.ownSchemas, random);
     String token =
         random.nextDouble() < workload.groupTokens ? account.groupToken() : created.token();
     return new Database(

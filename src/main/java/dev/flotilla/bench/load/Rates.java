@@ -29,10 +29,11 @@ public record Rates(List<Stage> stages) {
     return new Rates(List.of(new Stage(NEVER_SECONDS, queries, lifecycles)));
   }
 
-  public Rates times(double share) {
+  /** With only this share of the lifecycles. */
+  public Rates sharingLifecycles(double share) {
     return new Rates(
         stages.stream()
-            .map(it -> new Stage(it.seconds(), it.queries() * share, it.lifecycles() * share))
+            .map(it -> new Stage(it.seconds(), it.queries(), it.lifecycles() * share))
             .toList());
   }
 

@@ -24,6 +24,14 @@ public final class Workload {
   @Option(names = "--missing", description = "Queries a second to names that do not exist.")
   public double missing;
 
+  @Option(names = "--empty", description = "Requests a second that ask an edge for nothing.")
+  public double empty;
+
+  @Option(
+      names = "--own-schemas",
+      description = "The share of databases whose schema is like no other's.")
+  public double ownSchemas;
+
   @Option(names = "--writes", description = "The share of queries that write.")
   public double writes = 0.1;
 
@@ -69,6 +77,8 @@ public final class Workload {
     checkArgument(rate > 0 && rate <= 1e7, "--rate must be above 0, and at most 10000000");
     checkRange("--lifecycles", lifecycles, 1_000_000);
     checkRange("--missing", missing, 1_000_000);
+    checkRange("--empty", empty, 1_000_000);
+    checkRange("--own-schemas", ownSchemas, 1);
     checkRange("--writes", writes, 1);
     checkRange("--remote", remote, 1);
     checkRange("--group-tokens", groupTokens, 1);

@@ -9,8 +9,10 @@ import java.util.Locale;
  *
  * @param database the name of the database that it was about
  * @param dueNanos when it should have been sent
+ * @param detourNanos the least round trip to the site that it had to reach, if that was another
  */
-public record Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict verdict) {
+public record Sample(
+    Kind kind, String database, long dueNanos, long doneNanos, long detourNanos, Verdict verdict) {
   /** The waits that are reported apart. */
   public enum Kind {
     WARM_READ,
@@ -26,7 +28,11 @@ public record Sample(Kind kind, String database, long dueNanos, long doneNanos, 
     /** A query of a name that has never existed, which must be told 404. */
     MISSING_NAME,
     /** From a write's acknowledgement until its account's usage shows it. */
-    USAGE_LAG;
+    USAGE_LAG,
+    /** A request that asks an edge of the generator's site for nothing. */
+    EMPTY,
+    /** The same to an edge of another site. */
+    EMPTY_AWAY;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 
@@ -38,6 +44,10 @@ public record Sample(Kind kind, String database, long dueNanos, long doneNanos, 
     public boolean isQuery() {
       return this == WARM_READ || this == WRITE || this == WAKE_UP;
     }
+  }
+
+  public Sample(Kind kind, String database, long dueNanos, long doneNanos, Verdict verdict) {
+    this(kind, database, dueNanos, doneNanos, /* detourNanos= */ 0, verdict);
   }
 
   /** A sample that ends now. */
@@ -54,5 +64,10 @@ public record Sample(Kind kind, String database, long dueNanos, long doneNanos, 
     return verdict instanceof Verdict.Right
         ? waitNanos()
         : Math.max(waitNanos(), timeout.toNanos());
+  }
+
+  /** The same, less the detour of a right answer. */
+  public long netNanos(Duration timeout) {
+    return chargedNanos(timeout) - (verdict instanceof Verdict.Right ? detourNanos : 0);
   }
 }

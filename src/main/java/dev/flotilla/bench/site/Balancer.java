@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import dev.flotilla.bench.app.Database;
+import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Doors;
+import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -30,6 +33,8 @@ final class Balancer implements Doors, AutoCloseable {
 
   private final Http http = new Http();
   private final List<ClusterFile.Edge> edges;
+  private final String site;
+  private final Consumer<Sample> samples;
   private final double remoteShare;
   private final int[] own;
   private final int[] others;
@@ -37,7 +42,10 @@ final class Balancer implements Doors, AutoCloseable {
   private final long[] leastRoundTripNanos;
   private volatile View view;
 
-  Balancer(List<ClusterFile.Edge> edges, String site, double remoteShare) {
+  Balancer(
+      List<ClusterFile.Edge> edges, String site, double remoteShare, Consumer<Sample> samples) {
+    this.samples = samples;
+    this.site = site;
     this.remoteShare = remoteShare;
     this.edges = edges;
     this.own =
@@ -67,10 +75,10 @@ final class Balancer implements Doors, AutoCloseable {
     return Doors.choose(home, view.others(), remoteShare, random);
   }
 
-  /** Always at home: the remote share of the databases lives away, which makes queries remote. */
+  /** At any edge of the site. A query is remote when its database lives away. */
   @Override
   public int entry(int index, RandomGenerator random) {
-    return home(index);
+    return home(random.nextInt(Integer.MAX_VALUE));
   }
 
   @Override
@@ -89,10 +97,18 @@ final class Balancer implements Doors, AutoCloseable {
         .thenAccept(reply -> {
           failures[edge] = reply.ok() ? 0 : failures[edge] + 1;
           if (reply.ok()) {
-            leastRoundTripNanos[edge] =
-                Math.min(leastRoundTripNanos[edge], System.nanoTime() - sentNanos);
+            answered(edge, sentNanos, System.nanoTime());
           }
         });
+  }
+
+  private void answered(int edge, long sentNanos, long doneNanos) {
+    long least = Math.min(leastRoundTripNanos[edge], doneNanos - sentNanos);
+    leastRoundTripNanos[edge] = least;
+    if (!edges.get(edge).site().equals(site)) {
+      samples.accept(
+          new Sample(Sample.Kind.EMPTY_AWAY, "", sentNanos, doneNanos, least, Verdict.RIGHT));
+    }
   }
 
   private void publish() {

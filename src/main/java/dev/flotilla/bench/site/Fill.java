@@ -77,6 +77,10 @@ public final class Fill extends SiteCommand {
     return 0;
   }
 
+  private int databases(Site site) {
+    return (int) Math.ceil(workload.databases * site.share());
+  }
+
   private void save(Site site, BitSet done) throws SQLException {
     List<Inventory.Item> items = new ArrayList<>();
     made.drainTo(items);

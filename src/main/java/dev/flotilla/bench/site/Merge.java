@@ -99,12 +99,18 @@ public final class Merge implements Callable<Integer> {
             "warm_read",
             "write",
             "wake_up",
+            "whole_warm_read",
+            "whole_write",
+            "whole_wake_up",
+            "empty",
+            "empty_away",
             "create",
             "create_to_first_answer",
             "usage_lag",
             Slice.SEND_DELAY)) {
       row.put(wait + "_p99", millis(totals.waits(wait), 99));
     }
+    row.put("create_p50", millis(totals.waits("create"), 50));
     for (String count : List.of(Slice.STORE_OPERATIONS, Slice.STORE_ROWS)) {
       row.put(count, totals.count(count) / length);
     }
@@ -125,7 +131,9 @@ public final class Merge implements Callable<Integer> {
       note("%d records end before their audit, so usage is not judged", run.unaudited());
       return false;
     }
-    Audit.Writes writes = Audit.Writes.of(run.charges());
+    Audit.Writes writes =
+        Audit.Writes.of(
+            run.charges().stream().filter(it -> !SharedDatabases.isOfDatabase(it)).toList());
     note(
         "Writes: %,d made, %,d in doubt, %,d in usage",
         writes.made(), writes.doubtful(), writes.counted());

@@ -51,7 +51,7 @@ final class Mix {
   }
 
   /** Creates the account if need be, and gets tokens for it. */
-  private CompletableFuture<Account> open(String slug) {
+  CompletableFuture<Account> open(String slug) {
     AdminClient admin = workers.edge(0, 0).admin(adminToken);
     return workers
         .insist(0, () -> admin.createOrganization(slug, null))
@@ -80,7 +80,7 @@ final class Mix {
   Database database(Inventory.Item item) {
     RandomGenerator random = new SplittableRandom(item.number());
     Account account = account(item.number());
-    App app = Apps.ALL.get(random.nextInt(Apps.ALL.size()));
+    App app = Apps.choose(name(item.number()), workload.ownSchemas, random);
     String token = random.nextDouble() < workload.groupTokens ? account.groupToken() : item.token();
     return new Database(account, app, name(item.number()), item.id(), token, item.awayAt());
   }

@@ -38,6 +38,11 @@ abstract class SiteCommand implements Callable<Integer> {
 
   @Mixin Workload workload = new Workload();
 
+  SiteCommand() {
+    workload.ownSchemas = 0.5;
+    workload.empty = 100;
+  }
+
   /** Gives the exit code. */
   abstract int run(Site site) throws IOException, InterruptedException, SQLException;
 
@@ -73,9 +78,5 @@ abstract class SiteCommand implements Callable<Integer> {
 
   final int awayAmong(int count) {
     return (int) (count * workload.remote);
-  }
-
-  final int databases(Site site) {
-    return (int) Math.ceil(workload.databases * site.share());
   }
 }

@@ -2,6 +2,7 @@ package dev.flotilla.bench.site;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.flotilla.bench.app.Account;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.load.Audit;
 import dev.flotilla.bench.load.Load;
@@ -12,7 +13,6 @@ import dev.flotilla.bench.load.Workload;
 import dev.flotilla.bench.measure.StoreMeter;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
     })
 public final class SiteLoad extends SiteCommand {
   private static final int PROBED_DATABASES = 4;
+  private static final int SHARED_EVERY = 400;
 
   @Option(
       names = "--start",
@@ -54,6 +56,13 @@ public final class SiteLoad extends SiteCommand {
       description = "The whole fleet's rates, one after another.")
   List<String> stages = List.of();
 
+  @Option(
+      names = "--shared",
+      description =
+          "Databases that all sites query: the most popular, and as many that soon will be. By"
+              + " default, one in 400.")
+  @Nullable Integer shared;
+
   @Option(names = "--record", required = true, description = "The file to write.")
   Path record = Path.of("");
 
@@ -65,21 +74,41 @@ public final class SiteLoad extends SiteCommand {
 
   @Override
   int run(Site site) throws IOException, InterruptedException, SQLException {
-    Rates rates = new Rates(stages.stream().map(Rates.Stage::parse).toList()).times(site.share());
+    Rates rates =
+        new Rates(stages.stream().map(Rates.Stage::parse).toList()).sharingLifecycles(site.share());
     Workers home = site.workers().only(this::isOwn);
-    try (Writer file = Files.newBufferedWriter(record);
-        Balancer balancer = new Balancer(site.cluster().edges(), name, workload.remote)) {
-      Timeline timeline = new Timeline(file, workload.timeout());
-      Population active = new Population(home, workload, site.mix().accounts(), takeActive(site));
+    List<ClusterFile.Edge> edges = site.cluster().edges();
+    Ranking ranking =
+        new Ranking(
+            edges, name, workload, shared == null ? workload.databases / SHARED_EVERY : shared);
+    try (Timeline timeline = new Timeline(Files.newBufferedWriter(record), workload.timeout());
+        Balancer balancer = new Balancer(edges, name, workload.remote, timeline)) {
+      Account common = site.mix().open("fleet-shared-" + startSecond).join();
+      SharedDatabases popular = new SharedDatabases(home, workload, common, ranking, name);
+      Population active =
+          new Population(
+              home,
+              workload,
+              concat(List.of(common), site.mix().accounts()),
+              concat(popular.open(), takeActive(site, ranking.own())));
       UsageProbe probe = new UsageProbe(site.workers(), balancer, probed(site, home), timeline);
       Thread.sleep(Audit.USAGE_LAG); // Usage must first have counted what a fill has just written.
       Map<String, Long> before = new Audit(home, active, timeline::wrong).counted();
+      before.remove(common.slug()); // It is new, and other sites may still be setting theirs up.
 
       Duration wait = Duration.between(Instant.now(), Instant.ofEpochSecond(startSecond));
       checkArgument(!wait.isNegative(), "--start passed before this site was ready");
       Thread.sleep(wait);
       Load load =
-          new Load(site.workers(), workload, active, balancer, rates, timeline, timeline::sentLate);
+          new Load(
+              site.workers(),
+              workload,
+              active,
+              ranking,
+              balancer,
+              rates,
+              timeline,
+              timeline::sentLate);
       watch(
           Duration.ofMillis((long) (rates.seconds() * 1e3)),
           costs(site, timeline),
@@ -90,14 +119,19 @@ public final class SiteLoad extends SiteCommand {
 
       terminal.progress("Reading the writes back, and comparing them with usage");
       Workers near = site.workers().only(balancer.homes()::contains);
-      timeline.finish(new Audit(near, active, timeline::wrong).charges(before, Audit.USAGE_LAG));
+      List<Audit.Charge> accounts =
+          new Audit(near, active, timeline::wrong).charges(before, Audit.USAGE_LAG);
+      timeline.finish(concat(accounts, popular.charges()));
       terminal.progress("Done");
     }
     return 0;
   }
 
-  private List<Database> takeActive(Site site) throws SQLException {
-    int count = databases(site);
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  private List<Database> takeActive(Site site, int count) throws SQLException {
     Iterator<Inventory.Item> away = shuffled(site.inventory().take(awayAmong(count), true));
     Iterator<Inventory.Item> own = shuffled(site.inventory().take(count - awayAmong(count), false));
     List<Database> active = new ArrayList<>();

@@ -3,6 +3,7 @@ package dev.flotilla.bench.site;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.flotilla.bench.load.Audit;
+import dev.flotilla.bench.measure.Sample;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.ByteBuffer;
@@ -41,6 +42,15 @@ record Slice(
   static final String SEND_DELAY = "send_delay";
 
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** The name of a kind of query's waits with their round trips between sites left in. */
+  static String whole(Sample.Kind kind) {
+    return switch (kind) {
+      case WRITE -> "whole_write";
+      case WAKE_UP -> "whole_wake_up";
+      default -> "whole_warm_read";
+    };
+  }
 
   static List<Slice> readAll(Path record) throws IOException {
     try (MappingIterator<Slice> lines = JSON.readerFor(Slice.class).readValues(record.toFile())) {

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Adds samples up by the second, and writes them out as {@link Slice}s. Any thread may call it. */
-final class Timeline implements Consumer<Sample> {
+final class Timeline implements Consumer<Sample>, AutoCloseable {
   /** A second is written once most of its requests have ended. The rest make a slice of theirs. */
   private static final int SETTLING_SECONDS = 3;
 
@@ -32,7 +32,10 @@ final class Timeline implements Consumer<Sample> {
   @Override
   public synchronized void accept(Sample sample) {
     Totals totals = at(sample.dueNanos());
-    totals.waited(sample.kind().label(), sample.chargedNanos(timeout));
+    totals.waited(sample.kind().label(), sample.netNanos(timeout));
+    if (sample.kind().isQuery()) {
+      totals.waited(Slice.whole(sample.kind()), sample.chargedNanos(timeout));
+    }
     int queries = sample.kind().isQuery() ? 1 : 0;
     totals.count(Slice.OFFERED, queries);
     switch (sample.verdict()) {
@@ -63,6 +66,11 @@ final class Timeline implements Consumer<Sample> {
   void finish(List<Audit.Charge> charges) throws IOException {
     writeBefore(Long.MAX_VALUE);
     new Totals().slice(secondOf(System.nanoTime()), charges).writeTo(record);
+  }
+
+  @Override
+  public void close() throws IOException {
+    record.close();
   }
 
   private void writeBefore(long end) throws IOException {
