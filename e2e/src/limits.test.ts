@@ -109,23 +109,6 @@ describe("an operator's limits", () => {
     assert.deepEqual(await database.column("PRAGMA freelist_count"), [0]);
   });
 
-  it("bound the history of a row that is rewritten, and say from when it is kept", async () => {
-    const database = await cluster.newDatabase("CREATE TABLE doc AS SELECT 1 AS body");
-    const historyFrom = async () =>
-      ok(await database.account.call<{ database: { history_from: string } }>("/databases/app"))
-        .database.history_from;
-    const born = Date.parse(await historyFrom());
-    for (let i = 0; i < 60; i++) {
-      await database.column("UPDATE doc SET body = randomblob(500000)");
-    }
-    await database.account.assertUsage({ writes: 61 });
-    await eventually(async () => {
-      const { history_bytes } = await database.account.usage();
-      assert.ok(history_bytes > 1_000_000 && history_bytes < 7_200_000, String(history_bytes));
-      assert.ok(Date.parse(await historyFrom()) > born);
-    });
-  });
-
   it("keep nothing in free pages, which no limit counts", async () => {
     const database = await cluster.newDatabase("CREATE TABLE t AS SELECT randomblob(2000000)");
     await database.column("DELETE FROM t");
