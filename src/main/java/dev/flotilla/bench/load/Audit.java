@@ -61,7 +61,7 @@ public final class Audit {
 
     @Override
     public String toString() {
-      return "%s made %d to %d writes, but %d were counted"
+      return "%s made %d to %d writes, but its usage says %d"
           .formatted(account, made, made + doubtful, counted());
     }
   }

@@ -138,7 +138,8 @@ public final class Merge implements Callable<Integer> {
         "Writes: %,d made, %,d in doubt, %,d in usage",
         writes.made(), writes.doubtful(), writes.counted());
     List<Audit.Charge> wrong = run.charges().stream().filter(it -> !it.addsUp()).toList();
-    wrong.forEach(charge -> note("  %s", charge));
+    wrong.forEach(
+        it -> note("  %s", SharedDatabases.isOfDatabase(it) ? SharedDatabases.describe(it) : it));
     return whole.count(Slice.WRONG) == 0 && wrong.isEmpty();
   }
 

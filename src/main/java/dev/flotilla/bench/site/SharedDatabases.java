@@ -70,6 +70,12 @@ final class SharedDatabases {
     return charge.account().startsWith(CHARGE_PREFIX);
   }
 
+  static String describe(Audit.Charge charge) {
+    return "%s had %d to %d writes, but holds %d"
+        .formatted(
+            charge.account(), charge.made(), charge.made() + charge.doubtful(), charge.after());
+  }
+
   private CompletableFuture<?> make(int index) {
     String name = Population.name(index);
     return workers
