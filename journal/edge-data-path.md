@@ -39,7 +39,7 @@ What is left in `edge` is mostly cache misses: the table, the key, the `Access`,
 | Large frames go in parts, shortest first | Few are then half sent, so the receiver holds little. | Rotation, which has it hold all of them. |
 | A detour is a typed call | It is rare, and so serves settlements and look-ups too. | A flag on queries, which leaves those that were in flight at the cut with 504. |
 
-A miss in the cache costs about 8 KB and 15 µs, most of it the JWT library's and the collector's. With 400,000 tokens at one edge,
+A miss in the cache allocates about 8 KB, and is estimated at 15 µs. With 400,000 tokens at one edge,
 a read cost 40 µs where it cost 31 to 35. The cache holds 131,072, in about 100 MB.
 
 The fuzzer found two inputs that our chunk parser took and Netty's refused. Extensions now follow the RFC's grammar, in ASCII, and a trailer may not name the framing.
@@ -49,7 +49,7 @@ The fuzzer found two inputs that our chunk parser took and Netty's refused. Exte
 The [shedder](overload.md) counted queries under way. With SQL on the loop there are hardly any: the excess waits in the sockets, and a turn
 that reads 2,700 of them runs for 80 ms. Now a turn starts queries for 1 ms, and the rest wait in a line for each account.
 
-A refusal costs a loop a read and a write, which is about half of an answer. So refusing all the excess at twice the peak would leave nothing:
+A refusal costs a loop a read and a write, which is estimated at half of an answer. So refusing all the excess at twice the peak would leave nothing:
 goodput is (1 - 2r) / (1 - r) of the peak, for a refusal that costs r. Refusals therefore get a share of the time.
 
 The node was pinned to one core, and 2,700 connections offered it over twice its peak. The variants took turns in one warm process, four runs of 6 s each.
