@@ -35,7 +35,9 @@ so replicas stay identical and a scrub is one hash of a key range.
 
 **Deleted sources.** At first a deleted source kept every page of each revision that a branch had left from, so a database that was
 restored again and again never gave its forebears' pages back. Asking all of a source's branches about each page would cost a template
-with 10,000 branches that much at each of their expiries (reasoned about). Only a source with one living heir is pruned further.
+with 10,000 branches that much at each of their expiries (reasoned about). At first only a source with one living heir was pruned further. That let an account
+fill a database, branch it and empty both, again and again, and the pages stayed for good, counted nowhere. Now a visit asks the descendants about each page, newest first, and stops
+at the first that reads it. A branch's expiry brings on such a visit only if it has shrunk to under half, which a template's branches seldom do.
 
 **Left out.** A running checksum of the whole database, as LTX keeps. Each record has its page's CRC and
 the scrub compares replicas, so it would have caught nothing more.

@@ -4,8 +4,8 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static dev.flotilla.storage.Space.STATE;
 import static java.util.Comparator.comparingLong;
 
+import dev.flotilla.pages.Lineage.Fork;
 import dev.flotilla.storage.Key;
-import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.Ancestry;
 import dev.flotilla.wire.pages.Garbage;
@@ -20,10 +20,10 @@ import java.util.function.LongFunction;
 /**
  * One bounded pass over the layers that deletes and expired history have queued for a visit.
  *
- * <p>A layer keeps what is above its floor, what makes up the floor, and what makes up each
- * revision that a branch left from, unless a sole heir (see {@link Lineage}) has stopped reading
- * it. Floors only rise and no branch starts below one, so what is garbage in one snapshot of the
- * store is garbage for good.
+ * <p>A layer keeps what is above its floor, what makes up the floor, and the pages of each revision
+ * that a branch left from, as far as the branch or its descendants still read them. Floors only
+ * rise and no branch starts below one, so what is garbage in one snapshot of the store is garbage
+ * for good.
  */
 public final class GarbageFinder {
   /** The keys that one pass removes or looks at. Applying the result takes about a millisecond. */
@@ -85,13 +85,15 @@ public final class GarbageFinder {
   /** False if the pass filled up first. */
   private boolean visit(long layer) {
     Optional<Revision> floor = liveVolumes.apply(layer).map(Volume::getFloor);
-    Ancestry ancestry = Records.get(snapshot, STATE, keys.ancestry(layer), Ancestry.parser());
+    Ancestry ancestry = lineage.ancestryOf(layer);
     long family = ancestry == null ? layer : ancestry.getLayersList().getLast();
     long newest = floor.map(Revision::getVersion).orElse(Long.MAX_VALUE);
-    List<Revision> needed = lineage.forks(layer);
-    floor.ifPresent(needed::add);
-    needed.removeIf(revision -> revision.getVersion() > newest);
-    needed.sort(comparingLong(Revision::getVersion).reversed());
+    // A live layer counts as its own first fork, at its floor.
+    List<Fork> needed = new ArrayList<>();
+    floor.ifPresent(at -> needed.add(new Fork(layer, at)));
+    needed.addAll(lineage.forks(layer));
+    needed.removeIf(fork -> fork.at().getVersion() > newest);
+    needed.sort(comparingLong(fork -> -fork.at().getVersion()));
 
     boolean isRoot = layer == family;
     if (isRoot && needed.isEmpty()) {
@@ -100,19 +102,13 @@ public final class GarbageFinder {
       removeAll(keys.history(layer));
       return true;
     }
-    Optional<Lineage.Heir> heir = floor.isEmpty() ? lineage.soleHeirOf(layer) : Optional.empty();
     int firstPage = page;
     try (WrittenPages pages = new WrittenPages(snapshot, keys, family, layer);
         View.Scan records = snapshot.scanPrefix(STATE, keys.records(family))) {
       for (int next = pages.from(page); next != WrittenPages.NONE; next = pages.from(page + 1)) {
         page = next;
-        List<Revision> readers =
-            heir.isEmpty() || heir.get().reads(layer, page) ? needed : List.of();
-        if (isFull() || !prunePage(records, family, layer, newest, readers)) {
+        if (isFull() || !prunePage(records, family, layer, newest, needed)) {
           return false;
-        }
-        if (readers.isEmpty() && !isRoot) {
-          remove(keys.written(layer, page));
         }
       }
     }
@@ -125,7 +121,7 @@ public final class GarbageFinder {
     if (needed.isEmpty() && ancestry != null && !hasPagesBefore(layer, firstPage)) {
       leaveSource(layer, ancestry);
     } else if (floor.isPresent() && ancestry != null) {
-      garbage.addAllRevisit(lineage.leftTo(ancestry));
+      garbage.addAllRevisit(lineage.worthVisiting(layer, floor.get(), ancestry));
     }
     return true;
   }
@@ -138,10 +134,12 @@ public final class GarbageFinder {
 
   /** Removes the page's records, up to {@code newest}, that no needed revision is made of. */
   private boolean prunePage(
-      View.Scan records, long family, long layer, long newest, List<Revision> needed) {
+      View.Scan records, long family, long layer, long newest, List<Fork> needed) {
     byte[] end = Key.after(keys.records(family, page, layer));
     int passed = 0;
     boolean inChain = false;
+    // A live layer may write the page again without saying that it is the first time.
+    boolean isWritten = newest != Long.MAX_VALUE;
     steps++;
     for (boolean more = records.seek(keys.record(family, page, layer, newest));
         more && isBefore(records.key(), end);
@@ -151,10 +149,11 @@ public final class GarbageFinder {
         break;
       }
       long version = PageKeys.versionOfRecord(records.key());
-      for (; passed < needed.size() && needed.get(passed).getVersion() >= version; passed++) {
-        inChain |= page <= needed.get(passed).getPageCount();
+      for (; passed < needed.size() && needed.get(passed).at().getVersion() >= version; passed++) {
+        inChain = inChain || isNeeded(layer, needed.get(passed));
       }
       if (inChain) {
+        isWritten = true;
         inChain = !PageCodec.isImage(records.value());
       } else {
         remove(records.key());
@@ -163,7 +162,15 @@ public final class GarbageFinder {
         }
       }
     }
+    if (!isWritten && layer != family) {
+      remove(keys.written(layer, page));
+    }
     return true;
+  }
+
+  private boolean isNeeded(long layer, Fork fork) {
+    return page <= fork.at().getPageCount()
+        && (fork.branch() == layer || lineage.isRead(layer, page, fork.branch()));
   }
 
   /** Removes the records that hold no revision above the floor. */
@@ -192,7 +199,7 @@ public final class GarbageFinder {
             .filter(volume -> volume.getFloor().getVersion() <= ancestry.getVersions(0))
             .isPresent();
     if (!keptAnyway && !garbage.getRevisitList().contains(source)) {
-      garbage.addRevisit(source);
+      garbage.addRevisit(source).addAllRevisit(lineage.behind(source));
     }
   }
 

@@ -1,33 +1,34 @@
 package dev.flotilla.pages;
 
 import static dev.flotilla.storage.Space.STATE;
-import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.Ancestry;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Who descends from whom, in one snapshot of the store.
- *
- * <p>A deleted layer has a <em>sole heir</em> if its only branch is a live database, or is a
- * deleted layer that has one. Restoring a database and deleting the old one makes such a line. Only
- * the heir can read it, so what the heir has stopped reading is garbage.
+ * Who descends from whom, in one snapshot of the store, and which inherited pages they still read.
  */
 final class Lineage {
-  /** A live database, with the oldest revision that it or a branch of it can read. */
-  record Heir(PageReader reader, Revision oldest) {
-    /** A later revision rests on no older record than this one does. */
+  /** A branch, and the revision of its source that it left from. */
+  record Fork(long branch, Revision at) {}
+
+  private record Live(PageReader reader, Revision floor) {
+    /** A later revision, or a later branch, rests on no older record than the floor does. */
     boolean reads(long ancestor, int page) {
-      return page <= oldest.getPageCount() && reader.restsOn(ancestor, page, oldest.getVersion());
+      return page <= floor.getPageCount() && reader.restsOn(ancestor, page, floor.getVersion());
     }
   }
 
@@ -36,8 +37,9 @@ final class Lineage {
   private final Volumes volumes;
   private final LongFunction<Optional<Volume>> liveVolumes;
 
-  /** So that a long line is walked once. */
-  private final Map<Long, Optional<Heir>> heirs = new HashMap<>();
+  // So that each layer is looked up once.
+  private final Map<Long, List<Fork>> forks = new HashMap<>();
+  private final Map<Long, Optional<Live>> live = new HashMap<>();
 
   Lineage(View snapshot, int shard, LongFunction<Optional<Volume>> liveVolumes) {
     this.snapshot = snapshot;
@@ -46,35 +48,78 @@ final class Lineage {
     this.liveVolumes = liveVolumes;
   }
 
-  /** The revisions at which branches left a layer. */
-  List<Revision> forks(long layer) {
-    List<Revision> forks = new ArrayList<>();
-    try (View.Scan scan = snapshot.scanPrefix(STATE, keys.forks(layer))) {
-      while (scan.next()) {
-        forks.add(Records.parse(Revision.parser(), scan.value()));
+  /** The newest branch first, since it is the likeliest still to read a page. */
+  List<Fork> forks(long layer) {
+    return forks.computeIfAbsent(layer, this::scanForks);
+  }
+
+  /** Whether a branch, or any live database that descends from it, reads an ancestor's page. */
+  boolean isRead(long ancestor, int page, long branch) {
+    Deque<Long> rest = new ArrayDeque<>(List.of(branch));
+    while (!rest.isEmpty()) {
+      long layer = rest.pop();
+      if (live.computeIfAbsent(layer, this::open)
+          .filter(it -> it.reads(ancestor, page))
+          .isPresent()) {
+        return true;
+      }
+      forks(layer).forEach(fork -> rest.add(fork.branch()));
+    }
+    return false;
+  }
+
+  /**
+   * The ancestors of a live branch that are worth a visit once its floor has risen. A template's
+   * branches each rewrite a few pages, and must not each have it searched. So these are the deleted
+   * ones that only this line reads, as a restore by branching leaves, or all of them if the branch
+   * has shrunk so far that its storage no longer stands for what it pins.
+   */
+  List<Long> worthVisiting(long branch, Revision floor, Ancestry ancestry) {
+    byte[] fork = keys.fork(ancestry.getLayers(0), branch);
+    Revision birth = requireNonNull(Records.get(snapshot, STATE, fork, Revision.parser()));
+    boolean shrunk = floor.getPagesInUse() < birth.getPagesInUse() / 2;
+    return ancestry.getLayersList().stream()
+        .takeWhile(layer -> shrunk || (isDeleted(layer) && !hasSeveralBranches(layer)))
+        .filter(layer -> hasPages(ancestry.getLayersList().getLast(), layer))
+        .toList();
+  }
+
+  /**
+   * The ancestors of a deleted layer, up to the first live one, if it has several branches. With
+   * one left to lose, it would itself go, and its source be visited then.
+   */
+  List<Long> behind(long layer) {
+    List<Long> ancestors = new ArrayList<>();
+    if (isDeleted(layer) && hasSeveralBranches(layer)) {
+      Ancestry ancestry = ancestryOf(layer);
+      while (ancestry != null) {
+        long source = ancestry.getLayers(0);
+        ancestors.add(source);
+        ancestry = isDeleted(source) ? ancestryOf(source) : null;
       }
     }
-    return forks;
+    return ancestors;
   }
 
-  Optional<Heir> soleHeirOf(long deleted) {
-    List<Long> line = new ArrayList<>();
-    Optional<Long> next = Optional.of(deleted);
-    while (next.isPresent() && !heirs.containsKey(next.get()) && isDeleted(next.get())) {
-      line.add(next.get());
-      next = onlyBranchOf(next.get());
+  @Nullable Ancestry ancestryOf(long layer) {
+    return Records.get(snapshot, STATE, keys.ancestry(layer), Ancestry.parser());
+  }
+
+  private List<Fork> scanForks(long layer) {
+    List<Fork> found = new ArrayList<>();
+    try (View.Scan scan = snapshot.scanPrefix(STATE, keys.forks(layer))) {
+      while (scan.next()) {
+        Revision at = Records.parse(Revision.parser(), scan.value());
+        found.add(new Fork(PageKeys.branchOfFork(scan.key()), at));
+      }
     }
-    Optional<Heir> heir = next.flatMap(last -> heirs.getOrDefault(last, asHeir(last)));
-    line.forEach(layer -> heirs.put(layer, heir));
-    return heir;
+    return found.reversed();
   }
 
-  /** The layers whose sole heir has this ancestry, and that still hold pages. */
-  List<Long> leftTo(Ancestry heir) {
-    return heir.getLayersList().stream()
-        .takeWhile(layer -> isDeleted(layer) && onlyBranchOf(layer).isPresent())
-        .filter(layer -> hasPages(heir.getLayersList().getLast(), layer))
-        .toList();
+  private Optional<Live> open(long layer) {
+    return liveVolumes
+        .apply(layer)
+        .map(volume -> new Live(volumes.reader(layer, volume), volume.getFloor()));
   }
 
   private boolean hasPages(long family, long layer) {
@@ -83,24 +128,10 @@ final class Lineage {
     }
   }
 
-  private Optional<Heir> asHeir(long layer) {
-    return liveVolumes
-        .apply(layer)
-        .map(volume -> {
-          List<Revision> needed = forks(layer);
-          needed.add(volume.getFloor());
-          needed.sort(comparingLong(Revision::getVersion));
-          return new Heir(volumes.reader(layer, volume), needed.getFirst());
-        });
-  }
-
-  private Optional<Long> onlyBranchOf(long layer) {
+  private boolean hasSeveralBranches(long layer) {
     try (View.Scan scan = snapshot.scanPrefix(STATE, keys.forks(layer))) {
-      if (!scan.next()) {
-        return Optional.empty();
-      }
-      long branch = PageKeys.branchOfFork(scan.key());
-      return scan.next() ? Optional.empty() : Optional.of(branch);
+      boolean hasOne = scan.next();
+      return hasOne && scan.next();
     }
   }
 

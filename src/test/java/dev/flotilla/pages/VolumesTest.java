@@ -150,6 +150,41 @@ class VolumesTest {
   }
 
   @Test
+  void whatOnlyForksPinGoesOnceNoDescendantReadsIt() {
+    Model source = create();
+    commit(source, 1_000, false);
+    Model first = branch(source, now);
+    Model second = branch(source, now);
+    Model middle = branch(source, now);
+    Model last = branch(middle, now);
+    Model reader = branch(middle, now);
+    delete(middle);
+
+    for (Model emptied : List.of(source, first, second, last)) {
+      empty(emptied);
+    }
+    assertThat(keyCount()).isGreaterThan(1_000);
+    delete(reader);
+    collect();
+
+    live.values().forEach(this::verify);
+    assertThat(keyCount()).isLessThan(50);
+  }
+
+  @Test
+  void aBranchThatShrinksLetsItsLiveSourcesOldPagesGo() {
+    Model source = create();
+    commit(source, 1_000, false);
+    Model branch = branch(source, now);
+
+    empty(source);
+    assertThat(keyCount()).isGreaterThan(1_000);
+    empty(branch);
+
+    assertThat(keyCount()).isLessThan(20);
+  }
+
+  @Test
   void aBranchAThousandDeepSeesItsWholeAncestry() {
     Model model = create();
     commit(model, 8, false);
@@ -197,6 +232,7 @@ class VolumesTest {
         head.toBuilder()
             .setVersion(head.getVersion() + 1)
             .setPageCount(pageCount)
+            .setPagesInUse(pageCount)
             .setTimeMillis(++now)
             .build();
     PageReader reader = volumes.reader(model.layer, model.volume);
@@ -237,6 +273,13 @@ class VolumesTest {
     model.volume = write(batch -> volumes.expire(++now, model.layer, model.volume, floor, batch));
     model.filesByTime.headMap(floor.getTimeMillis()).clear();
     assertThat(volumes.history(model.layer, model.volume).at(floor.getTimeMillis() - 1)).isEmpty();
+  }
+
+  private void empty(Model model) {
+    commit(model, 1, false);
+    expire(model, now);
+    collect();
+    live.values().forEach(this::verify);
   }
 
   private void delete(Model model) {
