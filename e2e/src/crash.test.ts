@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
@@ -13,7 +14,9 @@ const cluster = await Cluster.plan("crash");
 const library = join(import.meta.dirname, "crash.so");
 const source = join(import.meta.dirname, "../../src/test/c/crash.c");
 await promisify(execFile)("gcc", ["-shared", "-fPIC", "-o", library, source]);
+const waiting = `${cluster.dir}.waiting`;
 process.env.LD_PRELOAD = library;
+process.env.ASINH_WAITS = waiting;
 await cluster.up();
 
 const CRASH = "UPDATE t SET x = acosh(x + 1)";
@@ -83,6 +86,7 @@ it("a node commits nothing after a crash", async () => {
   const leader = await cluster.leaderOf(database);
   const neighbour = await neighbourOn(leader);
   await keepBusy(neighbour, leader, `UPDATE t SET x = asinh((${LONG}))`);
+  await eventually(() => rm(waiting));
 
   await database.probe(cluster.edgeAt(leader) + 1, CRASH);
   await restartOnlyVictim(leader);

@@ -1,4 +1,6 @@
 // Preloaded into a node, it stands in for a bug in SQLite: the SQL function acosh() crashes.
+#include <fcntl.h>
+#include <stdlib.h>
 #include <unistd.h>
 
 static volatile int crashed;
@@ -8,8 +10,10 @@ double acosh(double x) {
   return x + *(volatile double *)0;
 }
 
-// Returns well after the crash, in a process that should be gone by then.
+// Says that it waits by making a file. Returns well after the crash, in a process that should be
+// gone by then.
 double asinh(double x) {
+  close(creat(getenv("ASINH_WAITS"), 0600));
   while (!crashed) usleep(1000);
   usleep(300000);
   return x;
