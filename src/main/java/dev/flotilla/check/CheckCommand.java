@@ -54,10 +54,13 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--names", description = "Names that are being created and deleted at a time.")
   private int names = 4;
 
+  @Option(names = "--megabytes", description = "The least size of every sixth lasting database.")
+  private int megabytes;
+
   @Override
   public Integer call() throws IOException {
     if (!judgeOnly) {
-      Workload.Load load = new Workload.Load(rate, databases, names);
+      Workload.Load load = new Workload.Load(rate, databases, names, megabytes);
       try (Workload workload = new Workload(ClusterFile.read(dir), load, history)) {
         System.out.printf("Running for %d s, and recording to %s%n", seconds, history);
         workload.run(Duration.ofSeconds(seconds));

@@ -116,11 +116,15 @@ final class Fleet implements AutoCloseable {
   Machine newGuest(String site) throws IOException {
     int port = store.port() + 1;
     String name = "guest-" + (guests.size() + 1);
+    String region =
+        machines(each -> each.entry().site().equals(site)).stream()
+            .map(each -> each.entry().region())
+            .findFirst()
+            .orElse(Layout.REGION);
     NodeEntry entry =
         site.equals(Layout.CENTRAL)
             ? Layout.node(name, site, site, List.of(Role.CONTROL), port)
-            : Layout.node(
-                name, site, Layout.REGION, List.of(Role.EDGE, Role.ROUTING, Role.HOST), port);
+            : Layout.node(name, site, region, List.of(Role.EDGE, Role.ROUTING, Role.HOST), port);
     List<NodeEntry> nodes = new ArrayList<>(file.nodes());
     nodes.add(entry);
     FleetFile view = file.with("catalog_url", store.url(store.port()));

@@ -19,7 +19,9 @@ enum Layout {
   /** Each role can fail alone. */
   SPLIT_ROLES(3, List.of(List.of(EDGE), List.of(ROUTING), List.of(HOST))),
   /** A site has a second routing replica to fall back on. */
-  PAIRS(3, List.of(List.of(EDGE, ROUTING, HOST), List.of(EDGE, ROUTING, HOST)));
+  PAIRS(3, List.of(List.of(EDGE, ROUTING, HOST), List.of(EDGE, ROUTING, HOST))),
+  /** Three sites in each, so that queries, moves and the feed cross between regions. */
+  TWO_REGIONS(6, List.of(List.of(EDGE, ROUTING, HOST)));
 
   static final String REGION = "region-1";
   static final String CENTRAL = "central";
@@ -32,11 +34,17 @@ enum Layout {
     this.site = site;
   }
 
+  /** One site serves its clients as a larger machine would, on loops that run lone reads. */
+  static int clientLoops(NodeEntry node) {
+    return node.site().equals("site-2") ? 2 : 0;
+  }
+
   /** Each node takes three ports. */
   List<NodeEntry> nodes(int firstPort) {
     List<NodeEntry> nodes = new ArrayList<>();
     for (int number = 1; number <= sites; number++) {
-      addSite(nodes, "site-" + number, REGION, site, firstPort);
+      String region = this == TWO_REGIONS && number > 3 ? "region-2" : REGION;
+      addSite(nodes, "site-" + number, region, site, firstPort);
     }
     addSite(nodes, CENTRAL, CENTRAL, List.of(List.of(CONTROL), List.of(CONTROL)), firstPort);
     return nodes;

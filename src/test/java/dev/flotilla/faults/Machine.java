@@ -52,6 +52,7 @@ final class Machine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + run.resolve("node-jvm.options"),
                 "-XX:ActiveProcessorCount=2",
+                "-Dflotilla.fronts=" + Layout.clientLoops(entry),
                 "-Djava.io.tmpdir=" + home,
                 "-XX:AOTCache=" + run.resolve("program/node.aot"),
                 "-cp",

@@ -33,7 +33,7 @@ final class Soak implements Callable<Integer> {
           List.of(Kind.POWER_LOSS_EVERYWHERE),
           List.of(Kind.KILL_CENTRE));
 
-  private static final Workload.Load SHORT_LOAD = new Workload.Load(40, 6, 2);
+  private static final Workload.Load SHORT_LOAD = new Workload.Load(40, 6, 2, 0);
 
   @Parameters(hidden = true, description = "The folder that bin/soak has prepared.")
   private Path run;
@@ -59,6 +59,9 @@ final class Soak implements Callable<Integer> {
   @Option(names = "--rate", description = "Transactions a second.")
   private int rate = 200;
 
+  @Option(names = "--megabytes", description = "The least size of every sixth database.")
+  private int megabytes;
+
   @Option(names = "--port", description = "The first of up to 37 ports.")
   private int port = 7301;
 
@@ -79,7 +82,7 @@ final class Soak implements Callable<Integer> {
       long start = Micros.now();
       fleet.found();
       windows.add(new Fault("first start", Fault.Scope.SITES, start, Micros.now(), List.of()));
-      Workload.Load load = shortForm ? SHORT_LOAD : new Workload.Load(rate, 24, 6);
+      Workload.Load load = shortForm ? SHORT_LOAD : new Workload.Load(rate, 24, 6, megabytes);
       try (Workload workload = new Workload(fleet.cluster(), load, history)) {
         CompletableFuture<Boolean> nemesis =
             CompletableFuture.supplyAsync(

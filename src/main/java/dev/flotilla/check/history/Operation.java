@@ -240,6 +240,32 @@ public sealed interface Operation {
   /** The last answer to a restore that made no database. A {@link Create} has it too. */
   record RefusedRestore(Exchange exchange, String sourceId) implements Call {}
 
+  /** An attempt to give the object {@code id} the whole content that {@code stamp} stands for. */
+  record Overwrite(Exchange exchange, Name name, String id, Means means, long stamp)
+      implements Call {
+    /** A transaction, or a restore in place. */
+    public enum Means {
+      SQL,
+      RESTORE_OF_PAST,
+      RESTORE_OF_OTHER
+    }
+  }
+
+  /**
+   * A read of what an {@link Overwrite} left.
+   *
+   * @param whole all that it holds belongs to that stamp, and passes the integrity check
+   */
+  record Sight(Exchange exchange, String id, long stamp, boolean whole) implements Call {}
+
+  /**
+   * A read on a stream that was left open with no transaction.
+   *
+   * @param temporary the stream has a temporary table
+   * @param same it has its row, its {@code last_insert_rowid()} and its {@code foreign_keys}
+   */
+  record Resumption(Exchange exchange, boolean temporary, boolean same) implements Call {}
+
   /** A call with a current token, or with one whose revocation must already hold on that edge. */
   record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
 

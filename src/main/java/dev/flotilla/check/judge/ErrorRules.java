@@ -46,6 +46,8 @@ final class ErrorRules {
             case UsageReading reading -> withId(lives, reading.id());
             case Audit audit -> withId(lives, audit.id());
             case Branch branch -> withId(lives, branch.id());
+            case Operation.Overwrite overwrite -> withId(lives, overwrite.id());
+            case Operation.Sight sight -> withId(lives, sight.id());
             case TokenUse use -> lives.named(use.name());
             case OldToken use -> lives.named(use.name());
             case Move move -> lives.named(move.name());
@@ -173,6 +175,8 @@ final class ErrorRules {
               case 400 ->
                   operation instanceof Unsupported
                       || inDoubt.contains(exchange)
+                      || (operation instanceof Operation.Overwrite overwrite
+                          && ContentRules.trustsWrongClock(overwrite, evidence))
                       || SQL_ERRORS.contains(exchange.code());
               case 404 -> namesOneThing(operation);
               case 401 ->
@@ -240,6 +244,8 @@ final class ErrorRules {
   private static boolean onlyReads(Operation operation) {
     return operation instanceof Lookup
         || operation instanceof Audit
+        || operation instanceof Operation.Sight
+        || operation instanceof Operation.Resumption
         || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
   }
 }

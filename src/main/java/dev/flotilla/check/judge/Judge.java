@@ -10,6 +10,8 @@ public enum Judge {
   INTACT(TransactionRules::intact),
   BRANCHES(TransactionRules::branches),
   RESTORES(TransactionRules::restores),
+  RESTORES_IN_PLACE(ContentRules::restoresInPlace),
+  STREAMS(ContentRules::streams),
   EXPORTS(TransactionRules::exports),
   ONE_OBJECT(CatalogRules::oneObject),
   DELETED_STAYS_DELETED(CatalogRules::deletedStaysDeleted),

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Audit;
+import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
 import dev.flotilla.check.judge.Log.Claim;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -138,11 +140,12 @@ final class UsageRules {
     }
   }
 
-  /** Leaves out the accounts with limits, whose writes are not recorded as transactions. */
+  /** Leaves out the accounts whose writes are not recorded as transactions. */
   private static List<UsageReading> readingsOfKnownWrites(Evidence evidence) {
-    Set<String> limited = evidence.limitedAccounts();
+    Set<String> unknown = new HashSet<>(evidence.limitedAccounts());
+    evidence.all(Overwrite.class).forEach(overwrite -> unknown.add(overwrite.name().account()));
     return evidence.all(UsageReading.class).stream()
-        .filter(reading -> reading.exchange().ok() && !limited.contains(reading.account()))
+        .filter(reading -> reading.exchange().ok() && !unknown.contains(reading.account()))
         .toList();
   }
 

@@ -53,7 +53,7 @@ final class Branching {
         Deadline.dawdle(PAUSE_MILLIS);
       }
       if (disposable) {
-        delete(source, end);
+        tenant.delete(source, end);
       }
     }
   }
@@ -71,17 +71,12 @@ final class Branching {
         if (branch != null) {
           transactions.any(branch);
           if (i != LITTER - 1) {
-            delete(branch, end);
+            tenant.delete(branch, end);
           }
         }
         Deadline.dawdle(2 * PAUSE_MILLIS);
       }
     }
-  }
-
-  private void delete(Database database, Deadline end) {
-    String key = Tenant.newKey();
-    end.retry(() -> tenant.delete(database.name(), 0, key), done -> !done.inconclusive());
   }
 
   /** A recent time within the source's history, or {@code NEVER} for the present. */

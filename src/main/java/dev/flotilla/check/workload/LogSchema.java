@@ -42,6 +42,17 @@ final class LogSchema {
 
   private LogSchema() {}
 
+  /** It counts as no changed row. */
+  static Sql ballast(int megabytes) {
+    return Sql.of(
+        """
+        CREATE TABLE IF NOT EXISTS ballast AS
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+        SELECT randomblob(100000) AS pad FROM n\
+        """
+            .formatted(10 * megabytes));
+  }
+
   static Sql append(long value) {
     return Sql.of("INSERT INTO log (value) VALUES (?) RETURNING position, value", value);
   }

@@ -164,12 +164,16 @@ final class Tenant {
         reply.exchange(), created == null ? null : new Database(name, id, created.token()));
   }
 
+  /** Repeats the create of a name that is used only once, until its outcome is known. */
+  Creation create(String database, Deadline deadline) {
+    String key = newKey();
+    return deadline.retry(
+        () -> create(name(database), 0, key), done -> !done.exchange().inconclusive());
+  }
+
   /** Creates a database that the run cannot do without. */
   Database mustCreate(String database, Deadline deadline) {
-    String key = newKey();
-    Creation creation =
-        deadline.retry(
-            () -> create(name(database), 0, key), done -> !done.exchange().inconclusive());
+    Creation creation = create(database, deadline);
     checkState(creation.database() != null, "cannot create a database: %s", creation.exchange());
     return creation.database();
   }
@@ -185,6 +189,12 @@ final class Tenant {
                     .exchange(),
             Exchange::ok);
     checkState(exchange.ok(), "cannot make the tables of %s: %s", database.name(), exchange);
+  }
+
+  /** Repeats the delete until its outcome is known. */
+  void delete(Database database, Deadline deadline) {
+    String key = newKey();
+    deadline.retry(() -> delete(database.name(), 0, key), done -> !done.inconclusive());
   }
 
   Exchange delete(Name name, int generation, String key) {

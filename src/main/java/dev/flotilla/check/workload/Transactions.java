@@ -61,9 +61,10 @@ final class Transactions {
   }
 
   /** Makes the tables if they are not there yet, and appends. */
-  boolean migrate(Database database) {
+  boolean migrate(Database database, Sql... moreTables) {
     Draft draft = new Draft(database, edges.any());
     List<Sql> statements = new ArrayList<>(LogSchema.TABLES);
+    Collections.addAll(statements, moreTables);
     statements.add(draft.append());
     return draft.batch(statements).outcome() == Outcome.COMMITTED;
   }

@@ -11,6 +11,7 @@ import dev.flotilla.check.history.Operation.Roster;
 import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
+import dev.flotilla.client.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,14 +22,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in six accounts of its own: one whose databases last, one that reuses
- * names, one that keeps crossing its storage limit, one whose groups and tokens come and go, and
- * two whose settings change.
+ * One run against a cluster, in seven accounts of its own: one whose databases last, one that
+ * reuses names, one that keeps crossing its storage limit, one whose groups and tokens come and go,
+ * one whose databases are restored in place, and two whose settings change.
  */
 public final class Workload implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  private static final int LARGE_EVERY = 6;
   private static final int MAX_IN_FLIGHT = 2_000;
   private static final double USAGE_READINGS_PER_SECOND = 4;
   private static final int LIST_PAUSE_MILLIS = 1_000;
@@ -42,8 +44,9 @@ public final class Workload implements AutoCloseable {
    *
    * @param rate transactions a second on the lasting databases, however slowly they are answered
    * @param names how many names are being created and deleted at a time
+   * @param megabytes the least size of every sixth lasting database
    */
-  public record Load(int rate, int databases, int names) {
+  public record Load(int rate, int databases, int names, int megabytes) {
     public Load {
       checkArgument(
           rate > 0 && databases > 0 && names > 0, "rate, databases and names must be positive");
@@ -64,6 +67,8 @@ public final class Workload implements AutoCloseable {
   private final Tenant rotating;
   private final Tenant configured;
   private final Tenant sized;
+  private final Tenant restored;
+  private final Lingering lingering;
   private final LimitCycle limitCycle;
   private final Rotation rotation;
   private final GroupRotation groupRotation;
@@ -83,6 +88,7 @@ public final class Workload implements AutoCloseable {
     rotating = new Tenant(edges, cluster.adminToken(), "rotating", null);
     configured = new Tenant(edges, cluster.adminToken(), "configured", null);
     sized = new Tenant(edges, cluster.adminToken(), "sized", null);
+    restored = new Tenant(edges, cluster.adminToken(), "restored", null);
     moving = new Moving(edges, cluster.adminToken());
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
@@ -93,16 +99,20 @@ public final class Workload implements AutoCloseable {
       Tenant tenant = setting == Setting.SIZE_LIMIT ? sized : configured;
       settings.add(new Configuring(edges, tenant, setting, setUp));
     }
+    lingering = new Lingering(edges, restored, setUp);
     template = withLog("template", setUp);
     for (int i = 0; i < load.databases(); i++) {
-      databases.add(withLog("db-" + i, setUp));
+      databases.add(
+          load.megabytes() > 0 && i % LARGE_EVERY == 1
+              ? withLog("db-" + i, setUp, LogSchema.ballast(load.megabytes()))
+              : withLog("db-" + i, setUp));
     }
   }
 
-  private Database withLog(String name, Deadline setUp) {
+  private Database withLog(String name, Deadline setUp, Sql... moreTables) {
     Database database = lasting.mustCreate(name, setUp);
     checkState(
-        setUp.retry(() -> transactions.migrate(database), done -> done),
+        setUp.retry(() -> transactions.migrate(database, moreTables), done -> done),
         "cannot make the tables of %s",
         database.name());
     return database;
@@ -126,6 +136,9 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> branching.chains(this::anyDatabase, end));
       clients.start(() -> branching.litters(template, end));
       clients.start(() -> export(end));
+      clients.start(() -> new Rewinding(edges, restored).run(end));
+      clients.start(() -> lingering.run(/* temporary= */ false, end));
+      clients.start(() -> lingering.run(/* temporary= */ true, end));
       clients.start(() -> new Misunderstandings(edges, lasting, template).run(end));
       settings.forEach(setting -> clients.start(() -> setting.run(end)));
       clients.start(() -> rotation.run(end));
@@ -152,7 +165,8 @@ public final class Workload implements AutoCloseable {
   public void audit() {
     Auditor auditor = new Auditor(edges, Deadline.after(PATIENCE));
     try (Clients clients = new Clients()) {
-      for (Tenant tenant : List.of(lasting, reusing, limited, rotating, configured, sized)) {
+      for (Tenant tenant :
+          List.of(lasting, reusing, limited, rotating, configured, sized, restored)) {
         clients.start(() -> auditor.audit(tenant));
       }
     }
@@ -184,11 +198,13 @@ public final class Workload implements AutoCloseable {
   /** A database to which something besides queries is likely to happen soon. */
   private Name anyOddity() {
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(11)) {
       case 0 -> template.name();
       case 1 -> rotation.name();
       case 2, 3 -> lasting.newest();
       case 4, 5 -> settings.get(random.nextInt(settings.size())).name();
+      case 6 -> restored.newest();
+      case 7 -> lingering.name();
       default -> reusing.newest();
     };
   }

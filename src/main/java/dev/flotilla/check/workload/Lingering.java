@@ -1,0 +1,75 @@
+package dev.flotilla.check.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.check.history.Exchange;
+import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.Resumption;
+import dev.flotilla.check.workload.Edges.Timed;
+import dev.flotilla.client.Answer;
+import dev.flotilla.client.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Keeps streams open with no transaction, through failovers and moves, and uses any edge. */
+final class Lingering {
+  private static final int PAUSE_MILLIS = 1_000;
+
+  private final Edges edges;
+  private final Database database;
+
+  Lingering(Edges edges, Tenant tenant, Deadline setUp) {
+    this.edges = edges;
+    this.database = tenant.mustCreate("lingering", setUp);
+    tenant.prepare(database, setUp, Sql.of("CREATE TABLE IF NOT EXISTS marks (n)"));
+  }
+
+  Name name() {
+    return database.name();
+  }
+
+  /** A stream that has a temporary table has something to lose. */
+  void run(boolean temporary, Deadline end) {
+    String table = temporary ? "scraps" : "marks";
+    while (!end.passed()) {
+      long mark = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+      List<Sql> opening = new ArrayList<>(List.of(Sql.of("PRAGMA foreign_keys = OFF")));
+      if (temporary) {
+        opening.add(Sql.of("CREATE TEMP TABLE scraps (n)"));
+      }
+      opening.add(Sql.of("INSERT INTO " + table + " (rowid) VALUES (?)", mark));
+      Timed<Answer> opened =
+          edges.chore("open a stream", edge -> database.at(edge).stream(null, opening, false));
+      if (opened.exchange().ok()) {
+        follow(requireNonNull(opened.body()), table, mark, temporary, end);
+      }
+      Deadline.dawdle(PAUSE_MILLIS);
+    }
+  }
+
+  /** Until the stream ends, or an answer is lost with its baton. */
+  private void follow(Answer opened, String table, long mark, boolean temporary, Deadline end) {
+    List<Sql> probe =
+        List.of(
+            Sql.of("SELECT rowid FROM " + table + " WHERE rowid = last_insert_rowid()"),
+            Sql.of("PRAGMA foreign_keys"));
+    Answer last = opened;
+    while (!end.passed()) {
+      Deadline.dawdle(PAUSE_MILLIS);
+      String baton = last.baton();
+      Timed<Answer> reply =
+          Edges.send(edges.any(), edge -> database.at(edge).stream(baton, probe, false));
+      Exchange exchange = reply.exchange();
+      last = exchange.ok() ? requireNonNull(reply.body()) : last;
+      boolean same =
+          exchange.ok()
+              && last.rows(0).rows().equals(List.of(List.of(mark)))
+              && last.rows(1).rows().equals(List.of(List.of(0L)));
+      edges.record(new Resumption(exchange, temporary, same));
+      if (!exchange.ok() && (exchange.unknown() || !exchange.inconclusive())) {
+        return;
+      }
+    }
+  }
+}
