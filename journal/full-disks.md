@@ -44,7 +44,7 @@ and 12 KB of history. An export of such a file still held the random bytes. `sec
 can turn it off. So the leader reads the freelist's trunks that a commit wrote, and stores each new leaf as an empty image. What it held counts as history. That alone
 would have cut the moment before a large `DROP` out of history within a second, so the bound also allows for the free pages of one database. The cost to a commit is not measured.
 
-Still open: the pages at a branch's start stay while the branch lives, unless it is the only one of a deleted source. Once both have deleted those rows, they are counted nowhere.
+The pages at a branch's start were a fourth: they stayed, counted nowhere, after both sides had deleted those rows. They now go once no descendant reads them.
 
 **Clocks.** Expiry went by the leader's wall clock. Asking the other members is not enough, since a local cluster has one clock, and following a jump slowly
 is not enough, since a node can start with a wrong clock. Both are done.
