@@ -14,12 +14,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Streams the state of the shards that this node leads to followers that the log cannot help. One
- * chunk of a transfer is under way at a time, and a transfer that fails starts again from nothing.
+ * chunk of a transfer is under way at a time, and one that is lost is sent again. A transfer starts
+ * from nothing only in a new term, after a restart, or after a long silence.
  */
 final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int MAX_TRANSFERS = 4;
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+  /** A transfer holds one of a few places, so it waits only this long for a silent follower. */
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private record Destination(int shard, String node) {}
 
@@ -87,9 +93,13 @@ final class SnapshotSender {
     }
 
     private void send(SnapshotChunk.Builder chunk) {
+      send(chunk.build(), context.loop().nanoTime());
+    }
+
+    private void send(SnapshotChunk chunk, long firstSentNanos) {
       Futures.on(
           context.loop(),
-          context.network().call(follower, PeerCalls.SNAPSHOT, chunk.build(), CHUNK_TIMEOUT),
+          context.network().call(follower, PeerCalls.SNAPSHOT, chunk, CHUNK_TIMEOUT),
           reply -> {
             if (reply.getWantsMore() && member.raft.role() == leader) {
               readNext();
@@ -97,10 +107,19 @@ final class SnapshotSender {
               end();
             }
           },
-          _ -> {
-            LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
-            end();
-          });
+          _ -> onLost(chunk, firstSentNanos));
+    }
+
+    /** Keys can arrive twice. A header cannot: a late one would delete what had come since. */
+    private void onLost(SnapshotChunk chunk, long firstSentNanos) {
+      if (!chunk.hasHeader()
+          && member.raft.role() == leader
+          && context.loop().nanoTime() - firstSentNanos < PATIENCE.toNanos()) {
+        context.loop().schedule(RETRY_PAUSE, () -> send(chunk, firstSentNanos));
+      } else {
+        LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
+        end();
+      }
     }
 
     private void readNext() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sim.SimNetwork;
 import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,6 +151,23 @@ final class ReplicationTest {
     rig.runSeconds(15);
     assertThat(rig.counter("c", "snapshots.installed")).isEqualTo(1);
     assertThat(rig.tally("c").count()).isGreaterThan(rig.tally("a").count() - 5);
+  }
+
+  @Test
+  void aSnapshotGoesOnAfterALostChunk() {
+    Rig rig = Rig.ofThree();
+    rig.write(50);
+    List<SimNetwork.Message> sent = new ArrayList<>();
+    rig.world.network().observe(sent::add);
+    rig.restartEmpty("c");
+    rig.world.runUntil(() -> rig.state("c", SHARD).size() > 10);
+    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
+    rig.runSeconds(3);
+    rig.loseNoMessages();
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(sent)
+        .filteredOn(message -> message.body() instanceof SnapshotChunk it && it.hasHeader())
+        .hasSize(1);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.flotilla.storage;
 
+import static dev.flotilla.storage.Rocks.Access.READ;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +46,8 @@ class DiskSpaceTest {
     open();
     assertThat(bytesIn(".sst")).isGreaterThan(30 * MIB);
 
-    write(asRange ? new Batch().deleteRange(Space.STATE, key(1, 0), key(1, RECORDS)) : deletes);
+    Batch range = new Batch().deleteRange(Space.STATE, key(1, 0), key(1, RECORDS));
+    write((asRange ? range : deletes).put(Space.LOG, key(3, 0), new byte[] {8}));
 
     Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
     while (bytesIn(".sst") + bytesIn(".trash") > MIB && Instant.now().isBefore(deadline)) {
@@ -53,6 +56,13 @@ class DiskSpaceTest {
     }
     assertThat(bytesIn(".sst") + bytesIn(".trash")).isLessThan(MIB);
     assertThat(rig.store().get(Space.STATE, key(2, 0))).containsExactly(7);
+
+    rig.stop();
+    try (Rocks tables = new Rocks(dataDir.resolve("store-v2"), READ, AbsoluteConsistency)) {
+      assertThat(tables.db().get(tables.family(Space.LOG), key(3, 0)))
+          .as("a compaction flushes every space, so that the tables stay one moment")
+          .containsExactly(8);
+    }
   }
 
   @Test
