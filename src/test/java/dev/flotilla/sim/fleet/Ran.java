@@ -67,8 +67,12 @@ record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
     return reply + " " + error().getMessage();
   }
 
+  /** A request whose time runs out while its connection opens must have run no step. */
   private BatchResult batch() {
     StreamResult result = Typed.answer(reply.value().answer()).getResults(0);
+    if (result.getError().getCode().equals("SQLITE_INTERRUPT")) {
+      return BatchResult.newBuilder().putStepErrors(0, result.getError()).build();
+    }
     EXPECTED_ERRORS.require(result.hasOk(), "%s: %s", reply, result.getError());
     return result.getOk().getBatch().getResult();
   }
