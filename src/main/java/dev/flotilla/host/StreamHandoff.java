@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseObject;
-import dev.flotilla.object.Pipelines;
+import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Futures;
@@ -54,7 +54,7 @@ final class StreamHandoff {
   /** Whether a query must wait for the hand-over. One that the hand-over waits for does not. */
   boolean holds(QueryCall call) {
     if (!turnstile.isClosed(SHARD)
-        || (call.baton.isEmpty() && Pipelines.closesStream(call.requests))) {
+        || (call.baton.isEmpty() && new PipelinePeek().closesStream(call.requests))) {
       return false;
     }
     DatabaseObject object = awake.get(call.route.getSequence());

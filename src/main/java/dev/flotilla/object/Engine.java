@@ -194,7 +194,7 @@ final class Engine {
     if (version != pages.stored()
         && request.restartable
         && !request.granted
-        && (request.readOnly || Pipelines.looksLikeRead(request.requests))) {
+        && (request.readOnly || node.peek.looksLikeRead(request.requests))) {
       version = pages.stored();
     }
     request.connection.beginTurn(version, /* mayWrite= */ true);

@@ -20,6 +20,7 @@ final class LoneReader implements QueryCall.Reader {
   private final Resources node;
   private final Function<String, @Nullable OpenDatabase> byId;
   private final BiPredicate<Grant, Database> admits;
+  private final PipelinePeek peek = new PipelinePeek();
   private final BriefPace pace;
   private @Nullable Connection idle;
 
@@ -40,8 +41,8 @@ final class LoneReader implements QueryCall.Reader {
         || !call.baton.isEmpty()
         || !call.idempotencyKey.isEmpty()
         || !Engine.mayBeBrief(call.requests, database.pages)
-        || !Pipelines.closesStream(call.requests)
-        || !Pipelines.looksLikeRead(call.requests)
+        || !peek.closesStream(call.requests)
+        || !peek.looksLikeRead(call.requests)
         || !admits.test(call.grant, database.record)) {
       return false;
     }

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import dev.flotilla.pages.Page;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,17 @@ final class PageCache {
   private static final int WORDS = 3;
   private static final int VERSION = 1;
   private static final int FACTS = 2;
-  private static final int CHAIN_COST = 0xffff;
-  private static final long INHERITED = 1 << 16;
-  private static final long USED = 1 << 17;
-  private static final long AT_HAND = 1 << 18;
+  private static final int CHAIN_COST = (1 << 13) - 1;
+  private static final long INHERITED = 1 << 13;
+  private static final long USED = 1 << 14;
+  private static final long AT_HAND = 1 << 15;
+
+  // A page's first run of zeros, in lines of the processor's cache: its start, and its end.
+  private static final int GAP_START = 16;
+  private static final int GAP_END = 24;
+  private static final int LINE_BYTES = 64;
+
+  private static final byte[] ZEROS = new byte[Page.BYTES];
 
   private final Arena arena = Arena.ofAuto();
   private final Object[] locks = Stream.generate(Object::new).limit(LOCKS).toArray();
@@ -58,7 +66,7 @@ final class PageCache {
     synchronized (lockOf(set)) {
       int slot = use(set, owner, number, version);
       if (slot >= 0) {
-        MemorySegment.copy(slabOf(slot), offsetOf(slot), memory, offset, Page.BYTES);
+        copyOut(slot, memory, offset);
       }
       return slot >= 0;
     }
@@ -72,7 +80,7 @@ final class PageCache {
       if (slot < 0) {
         return null;
       }
-      MemorySegment.copy(slabOf(slot), JAVA_BYTE, offsetOf(slot), into, 0, Page.BYTES);
+      copyOut(slot, MemorySegment.ofArray(into), 0);
       long facts = slots[slot * WORDS + FACTS];
       return new Page(
           slots[slot * WORDS + VERSION], into, (int) facts & CHAIN_COST, (facts & INHERITED) != 0);
@@ -81,6 +89,7 @@ final class PageCache {
 
   void put(long owner, int number, Page page) {
     int set = setOf(owner, number);
+    long gap = gapOf(page.bytes());
     synchronized (lockOf(set)) {
       int found = find(set, owner, number);
       int slot = found >= 0 ? found : evict(set);
@@ -91,12 +100,38 @@ final class PageCache {
           (long) number << Integer.SIZE
               | (slots[at + FACTS] & (USED | AT_HAND))
               | (page.inherited() ? INHERITED : 0)
+              | gap
               | Math.min(page.chainCost(), CHAIN_COST);
       if (slabOf(slot) == null) {
         slabs[slot / SLAB_SLOTS] = arena.allocate((long) SLAB_SLOTS * Page.BYTES, Page.BYTES);
       }
       MemorySegment.copy(page.bytes(), 0, slabOf(slot), JAVA_BYTE, offsetOf(slot), Page.BYTES);
     }
+  }
+
+  /**
+   * A b-tree's page fills from both ends, and a small database's are mostly the gap between. Zeros
+   * come from the processor's cache, and the page's own bytes from memory.
+   */
+  private void copyOut(int slot, MemorySegment memory, long offset) {
+    int facts = (int) slots[slot * WORDS + FACTS];
+    int start = (facts >>> GAP_START & 0xff) * LINE_BYTES;
+    int end = (facts >>> GAP_END) * LINE_BYTES;
+    MemorySegment slab = slabOf(slot);
+    MemorySegment.copy(slab, offsetOf(slot), memory, offset, start);
+    MemorySegment.copy(ZEROS, 0, memory, JAVA_BYTE, offset + start, end - start);
+    MemorySegment.copy(slab, offsetOf(slot) + end, memory, offset + end, Page.BYTES - end);
+  }
+
+  private static long gapOf(byte[] page) {
+    for (int start = 0; start < Page.BYTES; start += LINE_BYTES) {
+      int zeros = Arrays.mismatch(page, start, Page.BYTES, ZEROS, start, Page.BYTES);
+      if (zeros < 0 || zeros >= 2 * LINE_BYTES) {
+        int end = zeros < 0 ? Page.BYTES : start + zeros;
+        return (long) (start / LINE_BYTES) << GAP_START | (long) (end / LINE_BYTES) << GAP_END;
+      }
+    }
+    return 0;
   }
 
   private int use(int set, long owner, int number, long version) {

@@ -128,7 +128,7 @@ final class Request {
 
   /** If so, it cannot keep the write lock past its turn. */
   boolean closesStream() {
-    return Pipelines.closesStream(requests);
+    return new PipelinePeek().closesStream(requests);
   }
 
   /** Its encoded answer, for whoever else wants it. */

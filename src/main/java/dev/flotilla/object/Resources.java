@@ -15,6 +15,7 @@ final class Resources {
   final Workers workers;
   final Connections connections;
   final BriefPace briefPace;
+  final PipelinePeek peek = new PipelinePeek();
   final PageCache cache;
   final Counter overruns;
 

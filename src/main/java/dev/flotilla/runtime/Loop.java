@@ -25,6 +25,11 @@ public interface Loop extends Executor {
 
   Timer schedule(Duration delay, Runnable task);
 
+  /** Runs {@code task} after the rest of this turn's work, so that it can act on all of it. */
+  default void atEndOfTurn(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} now, from where an exception would otherwise be logged or swallowed. */
   default void runOrHalt(Runnable task) {
     task.run();

@@ -165,7 +165,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return Ticks.until(nanoTime(), period);
   }
 
-  /** Runs {@code task} after the rest of this turn's work, so that it can act on all of it. */
+  @Override
   public void atEndOfTurn(Runnable task) {
     eventLoop.executeAfterEventLoopIteration(() -> runOrHalt(task));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,8 @@ class PageCacheTest {
   private Page page(long version) {
     byte[] bytes = new byte[Page.BYTES];
     random.nextBytes(bytes);
+    int gap = random.nextInt(Page.BYTES);
+    Arrays.fill(bytes, gap, Math.min(Page.BYTES, gap + random.nextInt(Page.BYTES)), (byte) 0);
     return new Page(version, bytes, random.nextInt(Page.BYTES), random.nextBoolean());
   }
 }

@@ -13,6 +13,7 @@ import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,8 +155,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   }
 
   /** Gives the number of a response's bytes that could go straight to the kernel. */
-  int sendAtOnce(Buffer head, Buffer body) {
-    return plain == null || probe != null ? 0 : server.plainSockets().send(plain, head, body);
+  int sendAtOnce(ByteBuffer bytes, int from, int until) {
+    return plain == null || probe != null ? 0 : PlainSockets.send(plain, bytes, from, until);
   }
 
   /** Writes the first bytes of a response, which the caller flushes. */

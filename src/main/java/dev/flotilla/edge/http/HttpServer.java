@@ -38,6 +38,7 @@ public final class HttpServer {
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
 
   // What the connections take turns to use, so that it stays in the processor's cache.
+  private final Outbox outbox;
   private final PlainSockets plainSockets = new PlainSockets(READS_PER_TURN);
   private final Head parser = new Head();
   private final Buffer input = new Buffer();
@@ -48,6 +49,7 @@ public final class HttpServer {
 
   public HttpServer(NodeContext context, Service service, ConnectionLimit connectionLimit) {
     this.context = context;
+    this.outbox = new Outbox(context.loop());
     this.service = service;
     this.log = new RequestLog(context);
 
@@ -101,6 +103,10 @@ public final class HttpServer {
 
   RequestLog log() {
     return log;
+  }
+
+  Outbox outbox() {
+    return outbox;
   }
 
   PlainSockets plainSockets() {

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.http;
 
-import dev.flotilla.runtime.Buffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -16,7 +15,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes one loop's sockets that have no TLS through two buffers of its own. Netty's
+ * Reads and writes one loop's sockets that have no TLS through buffers of its own. Netty's
  * allocator and its queue of writes would cost a small query more than parsing its head does.
  */
 final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
@@ -24,7 +23,6 @@ final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final ByteBuf in =
       Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BUFFER_BYTES)));
-  private final ByteBuffer out = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
   PlainSockets(int readsPerTurn) {
     super(readsPerTurn);
@@ -62,15 +60,13 @@ final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
    * Sends as much as the kernel takes at once, and gives the count. Nothing may be waiting in the
    * channel's queue. The rest goes there, which also reports any error.
    */
-  int send(Socket socket, Buffer first, Buffer second) {
-    int length = first.size() + second.size();
+  static int send(Socket socket, ByteBuffer bytes, int from, int until) {
     // A closed socket's descriptor may be another's by now.
-    if (length > BUFFER_BYTES || !socket.isOpen()) {
+    if (!socket.isOpen()) {
       return 0;
     }
-    out.put(0, first.array(), 0, first.size()).put(first.size(), second.array(), 0, second.size());
     try {
-      return socket.send(out, 0, length);
+      return socket.send(bytes, from, until);
     } catch (IOException reportedByTheChannel) {
       return 0;
     }

@@ -9,13 +9,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one connection's requests to their {@link Shortcut}s, and writes the answers. Whatever is
  * unusual about an answer makes it an ordinary {@link Exchange}'s.
  */
-final class ShortExchange implements Shortcut.Responder {
+final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
   private static final byte[] START = "HTTP/1.1 200 OK\r\ncontent-length: ".getBytes(US_ASCII);
   private static final byte[] END_OF_LINE = {'\r', '\n'};
 
@@ -30,6 +31,7 @@ final class ShortExchange implements Shortcut.Responder {
 
   private boolean awaitsAnswer;
   private boolean hasOrigin;
+  private boolean isLast;
   private boolean untaken;
 
   ShortExchange(HttpServer server, Connection connection) {
@@ -90,20 +92,27 @@ final class ShortExchange implements Shortcut.Responder {
     if (hasOrigin) {
       head.put(Cors.ALLOWING_FIELDS);
     }
-    boolean isLast = server.isStopping();
+    isLast = server.isStopping();
     if (isLast) {
       head.put("connection: close\r\n".getBytes(US_ASCII));
     }
     head.put(END_OF_LINE);
-    int length = head.size() + body.size();
-    int sent = connection.sendAtOnce(head, body);
-    if (sent == length && !isLast) {
-      connection.onFinished();
-      return;
+    if (!server.outbox().add(this, head, body)) {
+      ByteBuf whole = connection.channel().alloc().ioBuffer(head.size() + body.size());
+      enqueue(
+          whole.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size()));
     }
-    ByteBuf rest = connection.channel().alloc().ioBuffer(length);
-    rest.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size());
-    enqueue(rest.skipBytes(sent), isLast);
+  }
+
+  @Override
+  public void deliver(ByteBuffer bytes, int from, int until) {
+    int rest = from + connection.sendAtOnce(bytes, from, until);
+    if (rest == until && !isLast) {
+      connection.onFinished();
+    } else {
+      ByteBuf unsent = connection.channel().alloc().ioBuffer(until - rest);
+      enqueue(unsent.writeBytes(bytes.slice(rest, until - rest)));
+    }
   }
 
   @Override
@@ -117,7 +126,7 @@ final class ShortExchange implements Shortcut.Responder {
     return untaken;
   }
 
-  private void enqueue(ByteBuf response, boolean isLast) {
+  private void enqueue(ByteBuf response) {
     int length = response.readableBytes();
     Channel channel = connection.channel();
     connection.beginResponse(response);

@@ -1,0 +1,94 @@
+package dev.flotilla.object;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.wire.hrana.Execute;
+import dev.flotilla.wire.hrana.RunBatch;
+import dev.flotilla.wire.hrana.Step;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StoreSql;
+import dev.flotilla.wire.hrana.StreamRequest;
+
+/** What can be told of an encoded pipeline without running it. For one thread. */
+public final class PipelinePeek {
+  private static final String[] QUERIES = {"select", "with", "values"};
+  private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
+  private static final int LOWER_CASE = 0x20;
+
+  private final WireReader pipeline = new WireReader();
+  private final WireReader request = new WireReader();
+  private final WireReader step = new WireReader();
+
+  public boolean closesStream(Buffer requests) {
+    request.close();
+    for (pipeline.open(requests); pipeline.next(); ) {
+      request.enter(pipeline);
+    }
+    return request.next(StreamRequest.CLOSE_FIELD_NUMBER);
+  }
+
+  /**
+   * A guess, from each statement's first word, that the pipeline only reads and leaves no
+   * transaction open. A wrong one costs a second run, and never an answer.
+   */
+  boolean looksLikeRead(Buffer requests) {
+    boolean closes = closesStream(requests);
+    for (pipeline.rewind(); pipeline.next(); ) {
+      if (request.enter(pipeline).next() && !requestReads(closes)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean requestReads(boolean closes) {
+    return switch (request.field()) {
+      case StreamRequest.EXECUTE_FIELD_NUMBER ->
+          !request.enter(request).next(Execute.STMT_FIELD_NUMBER)
+              || textReads(request, Stmt.SQL_FIELD_NUMBER, closes);
+      case StreamRequest.STORE_SQL_FIELD_NUMBER ->
+          textReads(request, StoreSql.SQL_FIELD_NUMBER, closes);
+      case StreamRequest.BATCH_FIELD_NUMBER ->
+          !request.enter(request).next(RunBatch.BATCH_FIELD_NUMBER) || stepsRead(closes);
+      case StreamRequest.SEQUENCE_FIELD_NUMBER -> false;
+      default -> true;
+    };
+  }
+
+  private boolean stepsRead(boolean closes) {
+    for (request.enter(request); request.next(); ) {
+      if (step.enter(request).next(Step.STMT_FIELD_NUMBER)
+          && !textReads(step, Stmt.SQL_FIELD_NUMBER, closes)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A statement with no text names one that a closing pipeline has usually just stored. */
+  private static boolean textReads(WireReader at, int textField, boolean closes) {
+    if (!at.enter(at).next(textField)) {
+      return closes;
+    }
+    return startsWithOneOf(at, QUERIES) || (closes && startsWithOneOf(at, TRANSACTIONS));
+  }
+
+  private static boolean startsWithOneOf(WireReader text, String[] words) {
+    byte[] sql = text.array();
+    int start = text.from();
+    while (start < text.until() && sql[start] <= ' ') {
+      start++;
+    }
+    for (String word : words) {
+      int length = 0;
+      int most = Math.min(word.length(), text.until() - start);
+      while (length < most && (sql[start + length] | LOWER_CASE) == word.charAt(length)) {
+        length++;
+      }
+      if (length == word.length()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
