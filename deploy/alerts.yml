@@ -1,5 +1,5 @@
 # Example alerts for Prometheus, whose job "flotilla" scrapes every node's metrics_port.
-# Each runbook is a section of docs/operations.md.
+# Each runbook is a section of docs/operate/runbook.md.
 groups:
   - name: flotilla
     rules:

@@ -28,7 +28,7 @@ Three details follow from it.
 ## Figures
 
 `bench turnover` holds 6,000 creates and 6,000 deletes a second at 12 million databases;
-`docs/performance.md` has the run.
+`docs/reference/performance.md` has the run.
 
 ## Wrong guesses
 

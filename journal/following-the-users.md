@@ -15,4 +15,4 @@ Only the chosen ones were built.
 | When to move | A fixed share over a fixed number of queries. By arithmetic, 6 of 8 moves an evenly shared database one time in seven. | Two thirds, and a lead of four standard deviations. A database that gets a query every 7 s still moves within two minutes, and a quieter one later. |
 | How to stay put | A record of the last move in the catalog. | A rest in the sequencer's memory, which doubles. Losing it costs at most one early move. |
 
-`docs/placement.md` has the figures, which are from the simulator. Nothing was measured on real machines.
+`docs/internals/placement.md` has the figures, which are from the simulator. Nothing was measured on real machines.

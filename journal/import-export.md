@@ -1,7 +1,7 @@
 # Import and export
 
 **Problem.** A gigabyte must go in and out with bounded memory, a broken input must change nothing, and one transaction may change
-only 256 MiB. The options were reasoned about; the chosen ones are measured in `docs/import-export.md`.
+only 256 MiB. The options were reasoned about; the chosen ones are measured in `docs/use/import-export.md`.
 
 | Where an upload is converted | Verdict |
 |---|---|

@@ -64,7 +64,7 @@ Two more tried the newer judges.
 
 ## What it found
 
-No lost write or stale read; `docs/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
+No lost write or stale read; `docs/reference/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
 
 | Finding | How it showed | Outcome |
 |---|---|---|
@@ -112,7 +112,7 @@ The simulator passed 60,000 seeds on 556dfc7, 30,000 each on 89dcd2c and b01eba1
 | Separate machines | 2 of `available` | The list of faults. A machine's clock had drifted 80 ms from the client's, so a kill was listed just after the calls that it broke. Clocks are now set before a run, and each fault is listed from 0.1 s earlier. |
 | | 7 of `management-deadline` | In the first 12 s, with TLS and a client of 2 cores. Put down to the checker, but not measured. The next run's client had 8. |
 
-The whole check was repeated on 67daaec, and `docs/guarantees.md` has it. Seeds 61, 63 and 64 failed there, and were not run again. On 16 cores, four
+The whole check was repeated on 67daaec, and `docs/reference/guarantees.md` has it. Seeds 61, 63 and 64 failed there, and were not run again. On 16 cores, four
 soaks run close to the point where the hottest database's lock cannot keep up. The workload had grown since 0350869, and 6e04234 had made
 new JVMs compile for longer; which of the two tipped it over was not measured. The same four seeds had passed for 20 minutes on 556dfc7, two to a machine of 8 cores.
 

@@ -7,7 +7,7 @@ for each replica. It had to even out leaders, replicas, disk and load on 1,000 h
 
 ## Options
 
-All but the chosen ones were only reasoned about. [Placement](../docs/placement.md) has the measurements.
+All but the chosen ones were only reasoned about. [Placement](../docs/internals/placement.md) has the measurements.
 
 | Question | Set aside | Chosen |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** Hrana over WebSocket has connection-wide state: streams, stored SQL and cursors. Hosts know
 only pipelines and batons. The options were reasoned about, and the result was checked with the clients'
-own test suites (see `docs/api.md`).
+own test suites (see `docs/reference/api.md`).
 
 | Option | Verdict |
 |---|---|

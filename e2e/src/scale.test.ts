@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { Cluster, flotilla } from "./support/cluster.js";
 
-// The scenarios of docs/performance.md, in short. They exit with 1 after a wrong answer. Only
+// The scenarios of docs/reference/performance.md, in short. They exit with 1 after a wrong answer. Only
 // counts are asserted here; times are for a quiet machine.
 
 interface Waits {

@@ -17,7 +17,7 @@ const rules = groups.flatMap((group) => group.rules);
 describe("the example alerts", () => {
   it("name only metrics and labels that nodes serve, as does the manual", async () => {
     const served = (await Promise.all(cluster.nodes.map((node) => node.metrics()))).join("");
-    const text = rules.map((rule) => rule.expr).join() + read("docs/monitoring.md");
+    const text = rules.map((rule) => rule.expr).join() + read("docs/operate/monitoring.md");
     const named = text.match(/flotilla_\w+(\{.*?\})?/g) ?? [];
     assert.ok(named.length >= rules.length);
     assert.deepEqual(
@@ -27,7 +27,7 @@ describe("the example alerts", () => {
   });
 
   it("each point to a section of the runbook", () => {
-    const runbook = read("docs/operations.md");
+    const runbook = read("docs/operate/runbook.md");
     assert.deepEqual(
       rules.filter((rule) => !runbook.includes(`# ${rule.annotations.runbook}\n`)),
       [],

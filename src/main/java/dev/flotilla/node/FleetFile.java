@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A fleet's configuration, of which every node has a copy with the secrets of its own roles. {@code
- * docs/deployment.md} describes each field.
+ * docs/operate/deployment.md} describes each field.
  *
  * @param id tells this fleet's data from another's, so it never changes
  * @param onlyFor the node whose copy this is, unless it is whole
