@@ -65,7 +65,7 @@ public final class DatabaseClient {
     return edge.http().send(edge.url(), request, edge.timeout());
   }
 
-  private CompletableFuture<Reply<Answer>> post(JsonNode body, Function<JsonNode, Answer> decoder) {
-    return edge.call(HttpMethod.POST, path + "v2/pipeline", token, headers, body, decoder);
+  private CompletableFuture<Reply<Answer>> post(byte[] body, Function<JsonNode, Answer> decoder) {
+    return edge.send(HttpMethod.POST, path + "v2/pipeline", token, headers, body, decoder);
   }
 }

@@ -54,7 +54,17 @@ public record EdgeClient(Http http, URI url, Duration timeout) {
       Map<String, String> headers,
       @Nullable JsonNode body,
       Function<JsonNode, T> decoder) {
-    FullHttpRequest request = Http.request(method, path, body == null ? NO_BODY : Json.write(body));
+    return send(method, path, token, headers, body == null ? NO_BODY : Json.write(body), decoder);
+  }
+
+  <T> CompletableFuture<Reply<T>> send(
+      HttpMethod method,
+      String path,
+      String token,
+      Map<String, String> headers,
+      byte[] body,
+      Function<JsonNode, T> decoder) {
+    FullHttpRequest request = Http.request(method, path, body);
     request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
     request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     headers.forEach(request.headers()::set);

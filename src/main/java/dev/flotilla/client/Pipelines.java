@@ -1,8 +1,9 @@
 package dev.flotilla.client;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -13,16 +14,18 @@ final class Pipelines {
   private static final Sql BEGIN = Sql.of("BEGIN IMMEDIATE");
   private static final Sql COMMIT = Sql.of("COMMIT");
 
-  static JsonNode statements(@Nullable String baton, List<Sql> statements, boolean close) {
-    ObjectNode pipeline = Json.object().put("baton", baton);
-    ArrayNode requests = pipeline.putArray("requests");
-    for (Sql sql : statements) {
-      putStatement(requests.addObject().put("type", "execute"), sql);
-    }
-    if (close) {
-      requests.addObject().put("type", "close");
-    }
-    return pipeline;
+  static byte[] statements(@Nullable String baton, List<Sql> statements, boolean close) {
+    return Json.write(json -> {
+      json.writeStartObject();
+      json.writeStringField("baton", baton);
+      json.writeArrayFieldStart("requests");
+      for (Sql sql : statements) {
+        startTyped(json, "execute");
+        writeStatement(json, sql);
+        json.writeEndObject();
+      }
+      endPipeline(json, close);
+    });
   }
 
   static Answer statementsAnswer(JsonNode json, int statements) {
@@ -38,16 +41,22 @@ final class Pipelines {
   }
 
   /** Each step needs the one before it, and closing the stream rolls back what did not commit. */
-  static JsonNode transaction(List<Sql> statements) {
-    ObjectNode pipeline = Json.object();
-    ArrayNode requests = pipeline.putArray("requests");
-    ArrayNode steps =
-        requests.addObject().put("type", "batch").putObject("batch").putArray("steps");
-    addStep(steps, BEGIN);
-    statements.forEach(sql -> addStep(steps, sql));
-    addStep(steps, COMMIT);
-    requests.addObject().put("type", "close");
-    return pipeline;
+  static byte[] transaction(List<Sql> statements) {
+    return Json.write(json -> {
+      json.writeStartObject();
+      json.writeArrayFieldStart("requests");
+      startTyped(json, "batch");
+      json.writeObjectFieldStart("batch");
+      json.writeArrayFieldStart("steps");
+      int step = 0;
+      for (Sql sql : Iterables.concat(List.of(BEGIN), statements, List.of(COMMIT))) {
+        writeStep(json, step++, sql);
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+      json.writeEndObject();
+      endPipeline(json, /* close= */ true);
+    });
   }
 
   /** An error of the whole batch, or of its BEGIN, is reported as the first result. */
@@ -73,28 +82,50 @@ final class Pipelines {
     return answer;
   }
 
-  private static void addStep(ArrayNode steps, Sql sql) {
-    int previous = steps.size() - 1;
-    ObjectNode step = steps.addObject();
-    if (previous >= 0) {
-      step.putObject("condition").put("type", "ok").put("step", previous);
+  private static void endPipeline(JsonGenerator json, boolean close) throws IOException {
+    if (close) {
+      startTyped(json, "close");
+      json.writeEndObject();
     }
-    putStatement(step, sql);
+    json.writeEndArray();
+    json.writeEndObject();
   }
 
-  private static void putStatement(ObjectNode parent, Sql sql) {
-    ArrayNode arguments = parent.putObject("stmt").put("sql", sql.text()).putArray("args");
+  private static void writeStep(JsonGenerator json, int step, Sql sql) throws IOException {
+    json.writeStartObject();
+    if (step > 0) {
+      json.writeFieldName("condition");
+      startTyped(json, "ok").writeNumberField("step", step - 1);
+      json.writeEndObject();
+    }
+    writeStatement(json, sql);
+    json.writeEndObject();
+  }
+
+  private static void writeStatement(JsonGenerator json, Sql sql) throws IOException {
+    json.writeObjectFieldStart("stmt");
+    json.writeStringField("sql", sql.text());
+    json.writeArrayFieldStart("args");
     for (Object argument : sql.arguments()) {
-      ObjectNode json = arguments.addObject();
       switch (argument) {
-        case null -> json.put("type", "null");
-        case Long _, Integer _ -> json.put("type", "integer").put("value", argument.toString());
-        case Double real -> json.put("type", "float").put("value", real);
-        case String text -> json.put("type", "text").put("value", text);
-        case byte[] blob -> json.put("type", "blob").put("base64", blob);
+        case null -> startTyped(json, "null");
+        case Long _, Integer _ ->
+            startTyped(json, "integer").writeStringField("value", argument.toString());
+        case Double real -> startTyped(json, "float").writeNumberField("value", real);
+        case String text -> startTyped(json, "text").writeStringField("value", text);
+        case byte[] blob -> startTyped(json, "blob").writeBinaryField("base64", blob);
         default -> throw new IllegalArgumentException("SQLite has no " + argument.getClass());
       }
+      json.writeEndObject();
     }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private static JsonGenerator startTyped(JsonGenerator json, String type) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("type", type);
+    return json;
   }
 
   private static Result failed(JsonNode error) {
