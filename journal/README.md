@@ -27,10 +27,72 @@ queries/s at 184 µs of CPU, and workerd with a Durable Object each did 7,396 at
 
 ## Decisions since
 
-Each of the other files here is named for its topic.
+Each file gives the state of things when it was written, under the names that the code had then.
 
-[comparison.md](comparison.md) says how Flotilla is measured beside other systems, and has the figures of f6cb6e1 that later work starts from.
+### The way of a query
 
-[hosts-state.md](hosts-state.md), [full-disks.md](full-disks.md) and [restore-in-place.md](restore-in-place.md) cover what a replica stores for a commit, the bounds on that, and undo.
+- [The cost of a query](cost-of-a-query.md)
+- [From the client's socket to the host](edge-data-path.md)
+- [One loop a node](one-loop-a-node.md)
+- [Loops for the clients' connections](front-loops.md)
+- [The transport](transport.md)
+- [WebSocket and cursors end at the edge](websocket-at-the-edge.md)
+- [Resending a write exactly once](exactly-once.md)
+- [The queue for a database's write lock](write-queue.md)
+- [Refusing overload](overload.md)
+- [Large requests and answers on one core](large-messages.md)
+- [Four trade-offs, built both ways](trade-offs.md)
+- [Cold starts and planned stops](cold-start.md)
 
-[reusing-connections.md](reusing-connections.md) says what made a used connection give wrong answers, and what a warm read costs in the SQL engine.
+### SQL
+
+- [Reusing SQLite connections](reusing-connections.md)
+- [Knowing what SQLite committed](sql-commits.md)
+- [Bounding a stranger's SQL](sql-memory.md)
+- [The pool of SQL threads](sql-workers.md)
+- [Statements that will not stop, or that kill their host](runaway-statements.md)
+- [Never running a database on an older SQLite](sqlite-versions.md)
+- [What we assumed of our libraries](outside-assumptions.md)
+
+### Replication and storage
+
+- [Raft's log, snapshots and heartbeats in one RocksDB](raft-log-and-snapshots.md)
+- [The restart rule, and what the fault test did to it](restart-rule.md)
+- [Silent voters](silent-voters.md)
+- [Telling a whole store from an old, torn or corrupt one](store-recovery.md)
+- [The page store](page-store.md)
+- [The hosts' state](hosts-state.md)
+- [Full disks](full-disks.md)
+- [Backups: a design that is not built yet](backups.md)
+
+### The catalog and the fleet
+
+- [The catalog as one compacted log](catalog-log.md)
+- [Publishing the catalog at the sites](publishing.md)
+- [Finding a database by name at the edge](finding-a-database.md)
+- [The control side of a create](cost-of-a-create.md)
+- [Changing the fleet while it runs](changing-the-fleet.md)
+- [Five faults of the fleet's control](fleet-faults.md)
+- [What the placer balances, and how it hears](placer.md)
+- [Moving a database between shards](moves.md)
+- [Moving a database to its users](following-the-users.md)
+- [What grew with the fleet](large-fleets.md)
+- [Usage: versioned totals, and a waiting call for limits](usage-ledger.md)
+
+### The API
+
+- [Honouring or refusing all of a call](strict-api.md)
+- [Revoking API tokens, and rotating the signing key](revoking-tokens.md)
+- [Creating from a template](templates.md)
+- [Restoring in place](restore-in-place.md)
+- [Import and export](import-export.md)
+- [Expiry, and usage by period](expiry-and-periods.md)
+- [Seeing the fleet](seeing-the-fleet.md)
+
+### Measuring and checking
+
+- [An honest comparison](comparison.md)
+- [A load generator that checks every answer](load-generator.md)
+- [Loading a fleet of many machines](many-machines.md)
+- [The simulator: what it runs, how it judges, and what it found](simulator.md)
+- [Checking the promises from outside](outside-checker.md)

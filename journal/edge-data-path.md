@@ -3,7 +3,7 @@
 **Problem.** In f6cb6e1 a warm read made 12 KB of garbage and about 30 futures, and Netty's HTTP codec alone cost a
 prototype 9 µs of 39. No layer stood out, because the cost was the cold lines that all of them touched.
 
-**The design** is in [architecture.md](../docs/internals/architecture.md#a-querys-way). This file has what was measured, and what was set aside.
+**The design** is in [architecture.md](../docs/internals/architecture.md#a-query). This file has what was measured, and what was set aside.
 
 ## What a read costs
 

@@ -1,7 +1,7 @@
 # Import and export
 
 **Problem.** A gigabyte must go in and out with bounded memory, a broken input must change nothing, and one transaction may change
-only 256 MiB. The options were reasoned about; the chosen ones are measured in `docs/use/import-export.md`.
+only 256 MiB. The options were reasoned about; the chosen ones are measured below.
 
 | Where an upload is converted | Verdict |
 |---|---|
@@ -28,3 +28,12 @@ table's content. Dumps spell out rowids for the same reason.
 
 **A wrong guess:** that 18 digits bring any real back exactly. Of 25,000 random bit patterns SQLite 3.40 misread about 60, all
 below 1e-290. Those are now written as a product with a power of two.
+
+## Measured before release 0.1.0
+
+`flotilla db import` and `db export`, once each, on a local cluster of three sites, with a file of 1.06 GB (2 million rows and an index) whose
+dump is 1.53 GB. The machine is that of the benchmarks, at a load average of about 50.
+
+| Import the file | Export the file | Export a dump | Import the dump | Peak resident memory of a node |
+|---|---|---|---|---|
+| 50 s | 14 s | 23 s | 63 s | 1,156 MiB |

@@ -85,3 +85,61 @@ These came from reading the code with large numbers in mind.
 - **Five times PostgreSQL's rate of create, migrate, seed and first answer.** In a profile of `bin/compare` with 120,000
   databases, the control nodes took 14% of the CPU and applying the catalog at the sites about 5%. The rest is SQL,
   replication and HTTP, so no change to the management path comes near it.
+
+## The census before release 0.1.0
+
+```sh
+bin/simulate census
+bin/simulate census --nodes 25 --creates 3000 --writes 25000 --databases 12000
+```
+
+It runs 40 sites in 8 regions in the simulator, with round trips of 50 to 240 ms between
+regions. Every node of a site is an edge and a host, and two are routing replicas. The table gives packets a
+second, sent and received, for the busiest node of each kind. Commit 4342f16.
+
+| | 122 nodes, idle | 6,000 creates, 6,000 deletes and 50,000 writes a second | 1,002 nodes, idle | Half of that load |
+|---|---|---|---|---|
+| Edge and host | 150 | 6,201 | 169 | 1,038 |
+| With a routing replica | 198 | 8,465 | 417 | 2,718 |
+| Leader of a ledger shard | 412 | 7,878 | 617 | 3,750 |
+| Sequencer | 772 | 6,812 | 920 | 6,653 |
+| Standby | 400 | 425 | 400 | 415 |
+| A create's wait, p50; p99 in ms | | 325; 551 | | 317; 539 |
+| The longest lag of usage, in ms | | 848 | | 845 |
+
+The simulator's tasks take no time, so these are counts and network waits, and say nothing of CPU. It has no
+pings or TCP acknowledgements, and the census makes no reads. `LargeFleetTest` runs smaller fleets, and fails
+if the counts grow with them.
+
+## What a routing replica cost then
+
+Every replica, and each control node, applies every entry. `ReplicaBenchmark` feeds one real store:
+
+```sh
+bin/simulate --seeds 0   # builds the tests
+"$(bin/find-jdk)/bin/java" --enable-native-access=ALL-UNNAMED -cp "target/test-classes:target/classes:$(<target/test.classpath)" \
+  dev.flotilla.catalog.ReplicaBenchmark /tmp 12000000 4000000
+```
+
+Commit 4342f16, on 18 cores of an AMD EPYC virtual machine at a load average of 50 to 60.
+
+| With 12 million databases | CPU µs, with compaction | Of which on the loop |
+|---|---|---|
+| An entry, while filling or copying | 20 | 11 |
+| An entry under churn, in two halves of the run | 39; 26 | 16; 16 |
+| Looking up a name that exists; one that does not | 27; 7 | 26; 7 |
+
+The tables then took 3.0 GB. At 12,000 changes a second a replica needs 0.3 to 0.5 cores, so 80 of them need
+25 to 40. That is the largest cost of creates and deletes in a large fleet, and one replica a site halves it.
+
+## On real processes, before release 0.1.0
+
+Three sites of three nodes, with TLS and PostgreSQL, over loopback on the same machine, at a load average of 48 to 68.
+Commit a5ccf91. `bin/flotilla bench turnover --databases 700000 --creates 3000 --seconds 20` filled the fleet, by gateways.
+
+| | |
+|---|---|
+| CPU of an idle node over 15 s: edge and host; with a routing replica; control | 2.3 to 2.6%; 3.1 to 3.5%; 1.0 to 2.3% |
+| An emptied routing replica, from the start of its copy to entry 880,708, in an idle fleet | About 13 s, or 70,000 entries a second |
+
+Under the full load a copy of 12 million databases took longer than 210 s, and was not timed to its end.

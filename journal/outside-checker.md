@@ -64,7 +64,7 @@ Two more tried the newer judges.
 
 ## What it found
 
-No lost write or stale read; `docs/reference/guarantees.md` has the runs. What it did find takes real time and real sockets to show.
+No lost write or stale read; the last section has the runs. What it did find takes real time and real sockets to show.
 
 | Finding | How it showed | Outcome |
 |---|---|---|
@@ -112,7 +112,7 @@ The simulator passed 60,000 seeds on 556dfc7, 30,000 each on 89dcd2c and b01eba1
 | Separate machines | 2 of `available` | The list of faults. A machine's clock had drifted 80 ms from the client's, so a kill was listed just after the calls that it broke. Clocks are now set before a run, and each fault is listed from 0.1 s earlier. |
 | | 7 of `management-deadline` | In the first 12 s, with TLS and a client of 2 cores. Put down to the checker, but not measured. The next run's client had 8. |
 
-The whole check was repeated on 67daaec, and `docs/reference/guarantees.md` has it. Seeds 61, 63 and 64 failed there, and were not run again. On 16 cores, four
+The whole check was repeated on 67daaec, and the last section has it. Seeds 61, 63 and 64 failed there, and were not run again. On 16 cores, four
 soaks run close to the point where the hottest database's lock cannot keep up. The workload had grown since 0350869, and 6e04234 had made
 new JVMs compile for longer; which of the two tipped it over was not measured. The same four seeds had passed for 20 minutes on 556dfc7, two to a machine of 8 cores.
 
@@ -147,3 +147,45 @@ in builds that had it. Real processes try few interleavings.
   threads woke late, but a second clock on the I/O thread agreed with theirs. `TCP_INFO` settled it. With four fleets on 8 cores, the edge took
   at most 2.4 s, and the bytes waited for up to 10 s in the checker's one I/O thread. Creates and deletes now have their own (7e30f04), which
   in that setting left 5 late calls of 40, the worst at 3.3 s.
+
+## The last check before release 0.1.0
+
+On commit 67daaec, 143 minutes of faults on real processes and 4.5 million operations lost no write and returned no wrong data.
+**Three of the seven runs failed all the same**, on a machine that was short of CPU: 119 writes gave up waiting for one database's lock, and
+a drain was 2 s late. Both are open.
+
+| Run | Minutes | Operations | Faults | Outcome |
+|---|---|---|---|---|
+| `bin/soak --seed 61 --layout three_sites` | 18 of 23 | 516,272 | 76 | No violation, but a drain took 92 s of the 90 allowed, which ended the run |
+| `bin/soak --seed 52 --layout five_sites` | 23 | 681,702 | 100 | Passed |
+| `bin/soak --seed 63 --layout split_roles` | 23 | 704,159 | 98 | 72 violations of `available` |
+| `bin/soak --seed 64 --layout pairs` | 23 | 737,195 | 90 | 11 of `available`, 36 of `available-without-centre` |
+| `bin/soak --seed 132 --layout pairs` | 14 | 506,377 | 72 | Passed |
+| `bin/soak --seed 122 --layout three_sites`, with nine kinds of fault, six of them of disks and power | 12 | 279,778 | 65 | Passed |
+| `flotilla check` on separate machines | 30 | 1,112,296 | 111 | Passed |
+
+The rate was 200 transactions a second. The first four soaks ran side by side on 16 cores of a 32-core AMD EPYC virtual
+machine, whose load average was about 70. They saw about 4,800 moves arrive, and 41 nodes join and leave. The other two shared a machine of 8 cores.
+
+The separate machines were five sites of one node each, two control nodes with PostgreSQL on one of them, and one for nodes
+that came and went, all of 2 cores, and a client of 8. Nodes and clients used TLS. The faults were real partitions (also one-way),
+packet loss and delay between nodes, power losses that drop unsynced writes (three times of every machine of the fleet), kills,
+pauses, slow, old and empty disks, an old and an empty store, and clock jumps of up to 6 hours. Meanwhile 2,046 moves
+arrived, and `fleet apply` added and drained a site, a node and a control node three times each. A process or power
+fault that struck several machines counts once for each, as does the first start. Each is listed from 0.1 s before it began, since the machines' clocks drift apart.
+
+| Simulator seeds | Simulated hours | Faults | Failed |
+|---|---|---|---|
+| 100,000, from 3,000,001 | 840 | 1,327,149 | 0 |
+
+### Open
+
+None of these loses data. New JVMs compiling on too few cores probably make them more likely.
+
+| What | When | Seen in |
+|---|---|---|
+| Writers that keep a stream open get `SQLITE_BUSY` after 30 s, with nothing broken. | They come to one database faster than their round trips let them take turns at its lock. The workload's hottest database has about 11 a second, which is too many once a read takes about 70 ms. | 119 writes with seeds 63 and 64, and on 40 sites |
+| In such a queue, a writer may get `SQLITE_INTERRUPT` instead, or its answer after more than 35 s. | Its 30 s run out just as it gets the lock, or the shard's leader changes. | Two writes, and one 503 after 35.02 s, on 442bd02 with seeds 172 and 171 |
+| A drain is slow. | A host takes two copies at a time, and on starved cores a snapshot of a few megabytes took up to 22 s. | 92 s for 32 shards, with seed 61 |
+| An export of 1.5 MB takes over 3 s, which `available-without-centre` counts as waiting for the centre. | Its node is cold and starved. | One of 3.46 s, on 442bd02 with seed 63 |
+| The checker counts its own delay against a create's 3 s. | In its first seconds, if it is starved itself. | Five creates of up to 3.3 s, with four soaks on 8 cores |

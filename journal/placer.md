@@ -26,3 +26,22 @@ All but the chosen ones were only reasoned about. [Placement](../docs/internals/
   margin, and one still fired in the fourth minute. Weights now ignore changes of under an eighth.
 - One limit of two changes at a time served the whole fleet. A lost site of 25 hosts has 300 replicas, and would have stayed
   short of a copy for 150 turns. The limit is now for each host that receives.
+
+## Measured before release 0.1.0
+
+In the simulator, with real control nodes and routing replicas and stand-ins for the shards: 1,000 hosts on 40 sites in 8 regions.
+`mvn -Dquick test -Dtest=BalanceTest -Dbalance.regions=8 -Dbalance.hosts=25` runs it; the default is 40 hosts.
+
+| Event | Changes, until 30 s pass with none | Shards changed | Replicas on a host of that region | Most leaders on a host |
+|---|---|---|---|---|
+| The fleet is founded | 0 | 0 | 11 to 13 | 5 |
+| A site of 25 hosts and one more host are added | 191 | 188 | 11 to 13 | 5 |
+| A site is drained | 345 | 311 | 14 to 16 | 6 |
+| A site is lost | 327 | 308 | 14 to 16 | 6 |
+| It returns | 395 | 361 | 11 to 13 | 5 |
+
+In the new fleet a host shares shards with at most 10 others, and follows at most 4 shards of any one site. So that site's loss
+at worst doubles the data shards that it leads, until the replicas are made anew. Leave room for that.
+
+On 40 hosts, shards of 1 and 7 GiB took 39 changes to narrow the hosts' disks from 12 to 84 GiB to 33 to 77 GiB. Six minutes of
+sizes that wobbled by 5% then moved nothing. `ReliefTest` holds the moves of databases to the same rest, on a model of one site.

@@ -69,3 +69,22 @@ A scan of 3 million rows took 220 to 340 ms, and the same library on a file 220 
   that ends well after a callback has failed now fails, and cannot commit.
 - **Leaving others a third of every pool** made the limit on a stream's memory unreachable while that pool was no larger than the limit.
   A pool has to be half as large again as one stream's limit.
+
+## The cost of a whole stream
+
+A whole stream, from its request's bytes to its answer's, over pages in memory:
+
+```sh
+bin/flotilla --version && mvn -q -Dquick test-compile
+"$(bin/find-jdk)/bin/java" --enable-native-access=ALL-UNNAMED \
+  -cp 'target/test-classes:target/program/*' dev.flotilla.session.SessionBenchmark
+```
+
+One run on the machine of the benchmarks, at a load average of about 30, with SQLite 3.54.1. Runs differ by up to a half.
+
+| µs of CPU | One database | 10,000, of one schema | 10,000, half with their own schema |
+|---|---|---|---|
+| Point read, which allocates nothing | 2.1 | 6.5 | 10 |
+| Update and commit | 6.5 | 14 | 19 |
+
+A read that has to be compiled takes 9 µs, and one that has to open its connection 114 µs. An idle connection holds about 50 KiB.

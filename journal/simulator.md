@@ -71,3 +71,47 @@ stack traces took it from 1.35 to 3.9 seeds a second for each core. The flags we
   a named scenario instead.
 - Twice the audit itself was wrong. It compared the ledger's count of databases without allowing for
   its lag, and the write that was to pass a limit sometimes shrank its own row.
+
+## The planted bugs, before release 0.1.0
+
+All are caught. The seeds are those of commit `442bd02`.
+
+| Bug | Caught by | First seed |
+|---|---|---|
+| `FOLLOWER_SKIPS_FSYNC` | `DURABLE_PROMISES` | 1 |
+| `LEADER_SKIPS_FSYNC` | `DURABLE_PROMISES` | 1 |
+| `VOTE_SKIPS_FSYNC` | `DURABLE_PROMISES` | 1 |
+| `VOTE_IGNORES_LOG` | Raft's own assertion | 6 |
+| `VOTE_FROM_OLD_DISK` | Raft's own assertion | 25 |
+| `RECOVERY_FORGETS_FLOOR` | Raft's own assertion | 25 |
+| `LEASE_IS_NOT_CHECKED` | `FRESH_READS` | 97 |
+| `LEASE_OUTLASTS_ELECTION` | `FRESH_READS` | 97 |
+| `RESTART_FORGETS_LEASE` | `LEASES_ARE_KEPT` | 6 |
+| `OUTPUT_GATE_IS_OPEN` | `ONE_HISTORY` | 2 |
+| `READS_PASS_THE_GATE` | `FRESH_READS` | 4 |
+| `LOST_WRITE_IS_REFUSED` | `ONE_HISTORY` | 41 |
+| `STALE_SNAPSHOT_WRITES` | `ONE_HISTORY` | 4 |
+| `EDGE_RESENDS_BLINDLY` | `ONE_HISTORY` | 4 |
+| `EARLY_DELETE_ACKNOWLEDGEMENT` | `NOTHING_AFTER_DELETE` | 1 |
+| `EARLY_CREATE_ACKNOWLEDGEMENT` | `CREATED_IS_FOUND` | 1 |
+| `REPEATED_DELETE_HITS_NEW_DATABASE` | `HONEST_CONFLICT` | 4 |
+| `PUBLISHED_AT_ONE_SITE` | `CREATED_IS_FOUND` | 21 |
+| `ROUTING_SKIPS_FSYNC` | `EXPECTED_ERRORS` | 364 |
+| `OLD_ROUTING_DISK_COUNTS` | `CREATED_IS_FOUND` | 423 |
+| `NOT_FOUND_FROM_ONE_SITE` | `CREATED_IS_FOUND` | 28 |
+| `FROZEN_MOVE_IS_CALLED_OFF` | `ONE_HOME` | 4 |
+| `FREEZE_OVERRIDES_BAR` | `ONE_HOME` | 4 |
+| `COPY_MISSES_A_CHANGED_PAGE` | `MOVE_KEEPS_HISTORY` | 4 |
+| `NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG` | `MOVE_KEEPS_HISTORY` | 42 |
+| `RECEIPTS_STAY_BEHIND` | `ONE_HISTORY` | 4 |
+| `MOVED_SIZE_LEAVES_TWICE` | `NO_ORPHANS` | 2 |
+| `OLD_TOKEN_IS_NOT_FOLLOWED` | `CREATED_IS_FOUND` | 2 |
+| `RESTORE_TAKES_THE_PRESENT` | `FAITHFUL_BRANCH` | 2 |
+| `ROUND_USES_FILE` | `WORKS_WITHOUT_CENTRE` | 196 |
+| `VOTERS_CHANGE_AT_ONCE` | `CREATED_IS_FOUND` | 135 |
+| `DRAINED_TOO_SOON` | `DRAINED_IS_IDLE` | 3409 |
+| `LEADERS_SEESAW` | `PLACER_RESTS` | 7 |
+| `DOUBLED_REPORT` | `EXACT_USAGE` | 3 |
+| `LATE_REPORT_WINS` | `TIMELY_USAGE` | 22 |
+| `NEW_LEADER_REPORTS_NOTHING` | `NO_ORPHANS` | 6 |
+| `LIMIT_IS_HEARD_LATE` | `TIMELY_USAGE` | 1 |

@@ -2,7 +2,7 @@
 
 **Problem.** Hrana over WebSocket has connection-wide state: streams, stored SQL and cursors. Hosts know
 only pipelines and batons. The options were reasoned about, and the result was checked with the clients'
-own test suites (see `docs/reference/api.md`).
+own test suites (see below).
 
 | Option | Verdict |
 |---|---|
@@ -31,3 +31,18 @@ machine at load 80), hence the limit of 100,000 statements.
 **Cursors over HTTP looked slow, and it was the client.** 80,000 rows as protobuf took 1,335 ms over HTTP and 449 ms over a WebSocket
 (medians of 7, on a busy machine). `@libsql/hrana-client` copies its whole receive buffer for each entry. With that one copy removed
 from a scratch install, the times were 499 and 411 ms.
+
+## The clients' suites, before release 0.1.0
+
+The clients' own test suites, run against a three-site cluster:
+
+| Suite | Setting | Passed | Failed |
+|---|---|---|---|
+| `libsql/hrana-client-ts` | version 2, HTTP; WebSocket | 72; 70 | 0 |
+| | version 3, as JSON and as protobuf, HTTP; WebSocket | 92; 90 | 0 |
+| `tursodatabase/libsql-client-ts`, `SERVER=test_v2` | HTTP | 140 | 0 |
+| | WebSocket | 139 | 6 |
+
+The six are the group "network errors", which sends `.close_ws` and `.close_tcp`, commands that only the
+suite's fake server knows. The first suite always picks protobuf, so for the other rows its list of
+offers was shortened.
