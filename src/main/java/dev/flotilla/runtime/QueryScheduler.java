@@ -32,6 +32,12 @@ public final class QueryScheduler {
 
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
+  /**
+   * A cold or starved loop spends long on its other work, and a slice a turn would then leave
+   * queries almost none of it. So they get half as long as that work took, up to this.
+   */
+  private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(20);
+
   /** An account's time in each rotation. What it overdraws, up to a slice, it pays back. */
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
@@ -78,6 +84,7 @@ public final class QueryScheduler {
 
   private boolean inTurn;
   private long turnStartNanos;
+  private long yieldedNanos;
 
   private long crowdedNanos;
   private long waitedNanos;
@@ -141,6 +148,7 @@ public final class QueryScheduler {
     if (waiting == 0) {
       inTurn = false;
     } else {
+      yieldedNanos = loop.nanoTime();
       // Unlike a task, a timer waits until what this turn wrote has left and the sockets are read.
       loop.schedule(Duration.ZERO, serve);
     }
@@ -149,7 +157,8 @@ public final class QueryScheduler {
   private void serve() {
     long startNanos = loop.nanoTime();
     long nowNanos = startNanos;
-    while (waiting > 0 && nowNanos - startNanos < SLICE_NANOS) {
+    long sliceNanos = Math.clamp((startNanos - yieldedNanos) / 2, SLICE_NANOS, MAX_SLICE_NANOS);
+    while (waiting > 0 && nowNanos - startNanos < sliceNanos) {
       Line line = rotation.element();
       if (line.creditNanos > 0) {
         waiting--;

@@ -83,6 +83,7 @@ class QuerySchedulerTest implements Loop {
   private final List<Runnable> timers = new ArrayList<>();
   private long readNanos = READ_NANOS;
   private long refuseNanos = 30_000;
+  private long otherWorkNanos;
   private long now;
   private long turnStart;
   private long arrivedUpTo;
@@ -148,6 +149,15 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
+  void longTurnsOfOtherWorkDoNotStarveQueries() {
+    otherWorkNanos = 10 * MILLI;
+    modest.serveNanos = 200_000;
+    offer(0, Duration.ofSeconds(10));
+    assertThat(modest.refused).isZero();
+    assertThat(modest.longestWait).isLessThan(50 * MILLI);
+  }
+
+  @Test
   void aClosedLoopIsNeverRefusedHoweverSlowTheNode() {
     greedy.serveNanos *= 100;
     greedy.connections = 256;
@@ -186,6 +196,7 @@ class QuerySchedulerTest implements Loop {
       }
       greedy.send();
       modest.send();
+      now += otherWorkNanos;
       tasks.addAll(timers);
       timers.clear();
       while (!tasks.isEmpty()) {
