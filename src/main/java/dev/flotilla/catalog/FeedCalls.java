@@ -9,7 +9,7 @@ import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Sample;
 import dev.flotilla.wire.feed.Segment;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 
 /** The calls that spread the catalog's log. Routing replicas serve all but the last three. */
@@ -18,8 +18,8 @@ public final class FeedCalls {
   public static final Duration RENEWAL = Duration.ofSeconds(2);
 
   /** A promise is on disk before it is answered. */
-  public static final Method<Inquiry, Standing> INQUIRE =
-      new Method<>(250, "feed.inquire", Lane.URGENT, Inquiry.parser(), Standing.parser());
+  public static final Method<Inquiry, FeedStatus> INQUIRE =
+      new Method<>(250, "feed.inquire", Lane.URGENT, Inquiry.parser(), FeedStatus.parser());
 
   public static final Method<Append, Appended> APPEND =
       new Method<>(251, "feed.append", Lane.REPLICATION, Append.parser(), Appended.parser());

@@ -13,7 +13,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Segment;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -61,7 +61,7 @@ public final class FeedReader {
   private final NodeContext context;
   private final CatalogLog log;
   private final SharedRun<Void> passes;
-  private final Map<Source, Standing> offers = new LinkedHashMap<>();
+  private final Map<Source, FeedStatus> offers = new LinkedHashMap<>();
   private boolean closed;
   private long progressNanos;
 
@@ -76,25 +76,25 @@ public final class FeedReader {
   }
 
   /** Starts to read from a routing replica, if it is ahead. */
-  public void offer(Node replica, Standing standing) {
-    offer(new Source(replica, FeedCalls.READ), standing);
+  public void offer(Node replica, FeedStatus status) {
+    offer(new Source(replica, FeedCalls.READ), status);
   }
 
   /** Starts to read from a sequencer, after any nearer node. */
   public void offerSequencer(Node sequencer, long published) {
-    Standing standing = Standing.newBuilder().setWhole(true).setPublished(published).build();
-    offer(new Source(sequencer, FeedCalls.READ_SEQUENCER), standing);
+    FeedStatus status = FeedStatus.newBuilder().setWhole(true).setPublished(published).build();
+    offer(new Source(sequencer, FeedCalls.READ_SEQUENCER), status);
   }
 
-  private void offer(Source source, Standing standing) {
-    if (isAhead(standing)) {
-      offers.merge(source, standing, FeedReader::better);
+  private void offer(Source source, FeedStatus status) {
+    if (isAhead(status)) {
+      offers.merge(source, status, FeedReader::better);
       passes.join();
     }
   }
 
   /** An offer may speak only of its log's end, or only of what is published. */
-  private static Standing better(Standing one, Standing other) {
+  private static FeedStatus better(FeedStatus one, FeedStatus other) {
     return one.toBuilder()
         .setLast(Positions.later(one.getLast(), other.getLast()))
         .setPublished(Math.max(one.getPublished(), other.getPublished()))
@@ -115,36 +115,36 @@ public final class FeedReader {
     closed = true;
   }
 
-  private boolean isAhead(Standing standing) {
-    return standing.getWhole()
-        && (Positions.isAfter(standing.getLast(), log.last())
-            || standing.getPublished() > log.published().getSequence());
+  private boolean isAhead(FeedStatus status) {
+    return status.getWhole()
+        && (Positions.isAfter(status.getLast(), log.last())
+            || status.getPublished() > log.published().getSequence());
   }
 
   private CompletableFuture<Void> pass() {
-    target = offers.values().stream().mapToLong(Standing::getPublished).max().orElse(0);
+    target = offers.values().stream().mapToLong(FeedStatus::getPublished).max().orElse(0);
     CompletableFuture<Void> chosen =
         isFarBehind() ? Futures.delay(context.loop(), CHOOSING) : completedFuture(null);
     return chosen.thenCompose(_ -> readOffers()).thenRun(() -> target = 0);
   }
 
   private CompletableFuture<Void> readOffers() {
-    List<Map.Entry<Source, Standing>> nearestFirst =
+    List<Map.Entry<Source, FeedStatus>> nearestFirst =
         offers.entrySet().stream()
             .map(Map.Entry::copyOf)
             .sorted(comparingInt(offer -> distanceTo(offer.getKey())))
             .toList();
     offers.clear();
     CompletableFuture<Void> pass = completedFuture(null);
-    for (Map.Entry<Source, Standing> offer : nearestFirst) {
+    for (Map.Entry<Source, FeedStatus> offer : nearestFirst) {
       pass = pass.thenCompose(_ -> readIfAhead(offer.getKey(), offer.getValue()));
     }
     return pass;
   }
 
-  private CompletableFuture<Void> readIfAhead(Source source, Standing standing) {
+  private CompletableFuture<Void> readIfAhead(Source source, FeedStatus status) {
     CompletableFuture<Void> done = new CompletableFuture<>();
-    if (isAhead(standing)) {
+    if (isAhead(status)) {
       readPage(source, 0, done);
     } else {
       done.complete(null);

@@ -27,17 +27,17 @@ final class Accounts {
   private static final int MAX_GROUPS = 1_000;
   private static final int MAX_API_TOKENS = 100;
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogMap map;
   private final AccountMap accounts;
   private final Sequencer sequencer;
   private final ShardChooser chooser;
   private final Pins pins;
 
-  Accounts(Term term, Sequencer sequencer, ShardChooser chooser, Pins pins) {
+  Accounts(Epoch epoch, Sequencer sequencer, ShardChooser chooser, Pins pins) {
     this.pins = pins;
-    this.term = term;
-    this.map = term.log.map();
+    this.epoch = epoch;
+    this.map = epoch.log.map();
     this.accounts = map.accounts();
     this.sequencer = sequencer;
     this.chooser = chooser;
@@ -118,7 +118,7 @@ final class Accounts {
   }
 
   private ApiTokens withToken(ApiTokens tokens, String name) {
-    return TokenLists.with(tokens, name, term.context.loop().wallMillis());
+    return TokenLists.with(tokens, name, epoch.context.loop().wallMillis());
   }
 
   /** {@code change} refuses by throwing. */
@@ -146,7 +146,7 @@ final class Accounts {
 
   void createGroup(Request<Group> request, Group wanted) {
     String name = wanted.getName();
-    List<String> sites = term.context.topology().sitesWith(Role.HOST);
+    List<String> sites = epoch.context.topology().sitesWith(Role.HOST);
     if (!wanted.getLocation().isEmpty() && !sites.contains(wanted.getLocation())) {
       throw Code.BAD_REQUEST.because("the location must be one of " + String.join(", ", sites));
     }
@@ -162,7 +162,7 @@ final class Accounts {
       if (!wanted.getLocation().isEmpty()) {
         pins.check(wanted.getLocation());
       }
-      Group group = wanted.toBuilder().setId(Ids.random(term.context.random())).build();
+      Group group = wanted.toBuilder().setId(Ids.random(epoch.context.random())).build();
       save(request, Entry.newBuilder().setGroupCreated(group), group);
       pins.add(group.getLocation());
     }

@@ -35,7 +35,7 @@ final class Admission {
 
   private record Open(Request<?> request, long deadlineNanos) {}
 
-  private final Term term;
+  private final Epoch epoch;
   private final Sequencer sequencer;
   private final long places;
   private final Multiset<Long> openByAccount = HashMultiset.create();
@@ -43,13 +43,13 @@ final class Admission {
   private final Counter shed;
   private boolean closed;
 
-  Admission(Term term, Sequencer sequencer, int operationsPerSecond) {
-    this.term = term;
+  Admission(Epoch epoch, Sequencer sequencer, int operationsPerSecond) {
+    this.epoch = epoch;
     this.sequencer = sequencer;
     this.places = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
-    this.shed = term.context.metrics().counter("flotilla.catalog.shed");
+    this.shed = epoch.context.metrics().counter("flotilla.catalog.shed");
 
-    term.onEnd(_ -> abandonAll());
+    epoch.onEnd(_ -> abandonAll());
   }
 
   <A> CompletableFuture<A> admit(long account, Consumer<Request<A>> decision) {
@@ -61,13 +61,13 @@ final class Admission {
       shed.increment();
       throw Code.OVERLOADED.because("the organization has too many changes under way");
     }
-    Request<A> request = new Request<>(term, sequencer);
+    Request<A> request = new Request<>(epoch, sequencer);
     openByAccount.add(account);
     request.answer().whenComplete((_, _) -> openByAccount.remove(account));
     if (byDeadline.isEmpty()) {
-      term.after(SWEEP_PERIOD, this::sweep);
+      epoch.after(SWEEP_PERIOD, this::sweep);
     }
-    byDeadline.add(new Open(request, term.nanoTime() + DEADLINE.toNanos()));
+    byDeadline.add(new Open(request, epoch.nanoTime() + DEADLINE.toNanos()));
     request.decide(() -> decision.accept(request));
     return request.answer();
   }
@@ -75,11 +75,11 @@ final class Admission {
   /** Refuses new calls, and completes once the open ones are answered or have had their time. */
   CompletableFuture<?> close() {
     closed = true;
-    return Futures.poll(term.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty);
+    return Futures.poll(epoch.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty);
   }
 
   private void sweep() {
-    long now = term.nanoTime();
+    long now = epoch.nanoTime();
     while (!byDeadline.isEmpty()
         && (byDeadline.getFirst().request().answer().isDone()
             || now - byDeadline.getFirst().deadlineNanos() >= 0)) {
@@ -87,7 +87,7 @@ final class Admission {
       fail(request, request.sequence() != 0, "the change was not confirmed in time");
     }
     if (!byDeadline.isEmpty()) {
-      term.after(SWEEP_PERIOD, this::sweep);
+      epoch.after(SWEEP_PERIOD, this::sweep);
     }
   }
 

@@ -29,25 +29,25 @@ final class Checkpoints {
   /** Repeats are entries too, so there must be more to gain, or an idle log would never rest. */
   private static final int WORTH_REPEATING = 100;
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogLog log;
   private final Sequencer sequencer;
-  private final Courier courier;
+  private final ShardFeeder shardFeeder;
   private long appendedAtMillis;
   private boolean isClockDue;
 
-  Checkpoints(Term term, Sequencer sequencer) {
-    this.term = term;
-    this.log = term.log;
+  Checkpoints(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
+    this.log = epoch.log;
     this.sequencer = sequencer;
-    this.courier = sequencer.courier();
+    this.shardFeeder = sequencer.shardFeeder();
   }
 
   void start() {
-    term.every(PERIOD, this::appendIfFurther);
+    epoch.every(PERIOD, this::appendIfFurther);
   }
 
-  /** Has a checkpoint note the clock each minute. A new term loses the time after the last. */
+  /** Has a checkpoint note the clock each minute. A new epoch loses the time after the last. */
   void keepClock() {
     isClockDue |= sequencer.clockMillis() - appendedAtMillis >= CLOCK_PERIOD.toMillis();
   }
@@ -56,7 +56,7 @@ final class Checkpoints {
     Entry previous = log.map().checkpoint();
     Checkpoint before =
         previous == null ? Checkpoint.getDefaultInstance() : previous.getCheckpoint();
-    long delivered = courier.delivered(_ -> true);
+    long delivered = shardFeeder.delivered(_ -> true);
     long assured = Math.max(delivered, before.getTrimmable());
     long trimmable = passStuckShards(assured);
     if (!isClockDue
@@ -78,12 +78,12 @@ final class Checkpoints {
 
   /** How far trimming may go, which is beyond {@code assured} only after repeats. */
   private long passStuckShards(long assured) {
-    long reach = courier.delivered(shard -> !courier.isStuck(shard));
+    long reach = shardFeeder.delivered(shard -> !shardFeeder.isStuck(shard));
     if (log.horizon().getTrimmed() < assured || reach - assured < WORTH_REPEATING) {
       return assured;
     }
     List<Entry.Builder> repeats = new ArrayList<>();
-    courier
+    shardFeeder
         .stuck()
         .forEach((shard, committed) -> {
           for (Entry entry :

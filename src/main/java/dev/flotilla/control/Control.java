@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * The control role. A node goes round these states, and any failure takes it back to the first:
  *
  * <pre>
- * {@link Standby} --> {@link Takeover} --> {@link Sequencer#open} --> {@link Office}
+ * {@link Standby} --> {@link Takeover} --> {@link Sequencer#open} --> {@link ActiveSequencer}
  * </pre>
  */
 public final class Control {
@@ -56,7 +56,7 @@ public final class Control {
 
   private static final Duration RENEWAL_POLL = Duration.ofMillis(10);
 
-  /** Edges try this node until they find its heir, and a call cut off by the exit is in doubt. */
+  /** Edges try this node until they find its successor, and a call cut off by the exit is in doubt. */
   private static final Duration LINGER = Duration.ofMillis(1_500);
 
   private final NodeContext context;
@@ -66,8 +66,8 @@ public final class Control {
   private final int operationsPerSecond;
   private final Policy policy;
   private @Nullable Standby standby;
-  private @Nullable Office office;
-  private @Nullable Term lastTerm;
+  private @Nullable ActiveSequencer active;
+  private @Nullable Epoch lastTerm;
   private boolean stopping;
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
@@ -80,40 +80,40 @@ public final class Control {
   }
 
   public void start() {
-    serve(ControlCalls.CREATE_ACCOUNT, _ -> OPERATOR, office -> office.accounts::create);
+    serve(ControlCalls.CREATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::create);
     serve(
-        ControlCalls.UPDATE_ACCOUNT, UpdateAccount::getAccount, office -> office.accounts::update);
-    serve(ControlCalls.CREATE_GROUP, Group::getAccount, office -> office.accounts::createGroup);
+        ControlCalls.UPDATE_ACCOUNT, UpdateAccount::getAccount, active -> active.accounts::update);
+    serve(ControlCalls.CREATE_GROUP, Group::getAccount, active -> active.accounts::createGroup);
     serve(
-        ControlCalls.DELETE_GROUP, DeleteGroup::getAccount, office -> office.accounts::deleteGroup);
+        ControlCalls.DELETE_GROUP, DeleteGroup::getAccount, active -> active.accounts::deleteGroup);
     serve(
         ControlCalls.CREATE_DATABASE,
         CreateDatabase::getAccount,
-        office -> office.databases::create);
+        active -> active.databases::create);
     serve(
         ControlCalls.DELETE_DATABASE,
         DeleteDatabase::getAccount,
-        office -> office.databases::delete);
+        active -> active.databases::delete);
     serve(
         ControlCalls.CHANGE_DATABASE,
         ChangeDatabase::getAccount,
-        office -> office.databases::change);
+        active -> active.databases::change);
     serve(
-        ControlCalls.ROTATE_GROUP, RotateGroup::getAccount, office -> office.accounts::rotateGroup);
-    serve(MoveCalls.START, _ -> OPERATOR, office -> office.moves::start);
-    serve(MoveCalls.WATCH, _ -> OPERATOR, office -> office.moves::watch);
+        ControlCalls.ROTATE_GROUP, RotateGroup::getAccount, active -> active.accounts::rotateGroup);
+    serve(MoveCalls.START, _ -> OPERATOR, active -> active.moves::start);
+    serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
     context.network().serve(FleetCalls.REFOUND, (_, order) -> active().refounding.refound(order));
-    serve(FleetCalls.PUT_NODE, _ -> OPERATOR, office -> office.steward.nodes::put);
-    serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, office -> office.steward.nodes::remove);
+    serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
+    serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);
     serve(
         ControlCalls.CREATE_API_TOKEN,
         ApiTokenName::getAccount,
-        office -> office.accounts::createToken);
+        active -> active.accounts::createToken);
     serve(
         ControlCalls.REVOKE_API_TOKEN,
         ApiTokenName::getAccount,
-        office -> office.accounts::revokeToken);
+        active -> active.accounts::revokeToken);
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(context, log, trimmer);
     context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));
@@ -135,10 +135,10 @@ public final class Control {
             .filter(node -> !node.equals(context.name()))
             .toList();
     CompletableFuture<?> answered =
-        office == null ? completedFuture(null) : office.admission.close();
+        active == null ? completedFuture(null) : active.admission.close();
     return answered
         .thenRun(this::endTerm)
-        .thenCompose(_ -> Succession.askInTurn(context.network(), others))
+        .thenCompose(_ -> SequencerHandover.askInTurn(context.network(), others))
         .thenCompose(_ -> Futures.delay(context.loop(), LINGER));
   }
 
@@ -149,9 +149,9 @@ public final class Control {
   }
 
   public void describe(NodeStatus.Builder status) {
-    if (office != null) {
+    if (active != null) {
       status.setFeedSequence(log.published().getSequence());
-      office.describe(status);
+      active.describe(status);
     } else if (standby == null) {
       status.addStuck(
           "this node is becoming the sequencer, and is bringing its log, the sites and the central"
@@ -164,7 +164,7 @@ public final class Control {
   private void standBy() {
     // Callers have been told that entries which never reached the store will not be applied.
     log.dropTail();
-    office = null;
+    active = null;
     standby = new Standby(context, log, store, this::takeOver);
     standby.start();
   }
@@ -181,26 +181,26 @@ public final class Control {
     return completedFuture(Empty.getDefaultInstance());
   }
 
-  private void takeOver(long epoch) {
+  private void takeOver(long number) {
     if (stopping) {
       return;
     }
     standby = null;
-    Term term = new Term(context, log, trimmer, store, epoch);
-    lastTerm = term;
-    term.onEnd(reason -> {
-      LOG.info("No longer the sequencer of epoch {}: {}", epoch, reason.getMessage());
+    Epoch epoch = new Epoch(context, log, trimmer, store, number);
+    lastTerm = epoch;
+    epoch.onEnd(reason -> {
+      LOG.info("No longer the sequencer of epoch {}: {}", number, reason.getMessage());
       standBy();
     });
-    new Takeover(term, storeHorizon -> open(term, storeHorizon)).start();
+    new Takeover(epoch, storeHorizon -> open(epoch, storeHorizon)).start();
   }
 
-  private void open(Term term, Horizon storeHorizon) {
-    Sequencer sequencer = new Sequencer(term);
+  private void open(Epoch epoch, Horizon storeHorizon) {
+    Sequencer sequencer = new Sequencer(epoch);
     sequencer.open(() -> {
-      LOG.info("Now the sequencer of epoch {}", term.epoch);
-      office = new Office(term, sequencer, operationsPerSecond, policy);
-      office.start(storeHorizon);
+      LOG.info("Now the sequencer of epoch {}", epoch.number);
+      active = new ActiveSequencer(epoch, sequencer, operationsPerSecond, policy);
+      active.start(storeHorizon);
     });
   }
 
@@ -210,27 +210,27 @@ public final class Control {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** Whether this node is in office at {@code fence} or later. If earlier, it ends that term. */
+  /** Whether this node is the sequencer at {@code fence} or later. If earlier, it ends that epoch. */
   private boolean moveOnTo(long fence) {
-    if (office != null && office.epoch() < fence) {
-      office.succession.handOver(
+    if (active != null && active.epoch() < fence) {
+      active.handover.handOver(
           context.name(), "a routing replica needs a new epoch to count again");
     }
-    return office != null && office.epoch() >= fence;
+    return active != null && active.epoch() >= fence;
   }
 
   private <Q extends MessageLite, A extends MessageLite> void serve(
       Method<Q, A> method,
       ToLongFunction<Q> account,
-      Function<Office, BiConsumer<Request<A>, Q>> decision) {
+      Function<ActiveSequencer, BiConsumer<Request<A>, Q>> decision) {
     context
         .network()
         .serve(
             method,
             (_, call) -> {
-              Office active = active();
-              BiConsumer<Request<A>, Q> decide = decision.apply(active);
-              return active.admission.admit(
+              ActiveSequencer current = active();
+              BiConsumer<Request<A>, Q> decide = decision.apply(current);
+              return current.admission.admit(
                   account.applyAsLong(call), request -> decide.accept(request, call));
             });
   }
@@ -240,11 +240,11 @@ public final class Control {
     return completedFuture(Empty.getDefaultInstance());
   }
 
-  private Office active() {
-    if (office == null) {
+  private ActiveSequencer active() {
+    if (active == null) {
       throw notInOffice();
     }
-    return office;
+    return active;
   }
 
   /** The obstacle itself is for operators: it can name the store's address. */

@@ -31,7 +31,7 @@ final class Databases {
   private static final int REQUEST_KEY_BYTES = 16;
   private static final int CACHED_ACCOUNTS = 100_000;
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogMap map;
   private final Sequencer sequencer;
   private final ShardChooser chooser;
@@ -41,9 +41,9 @@ final class Databases {
   private final Cache<Long, @Nullable Integer> ledgerShards =
       Caches.bounded(CACHED_ACCOUNTS).build();
 
-  Databases(Term term, Sequencer sequencer, ShardChooser chooser, Moves moves) {
-    this.term = term;
-    this.map = term.log.map();
+  Databases(Epoch epoch, Sequencer sequencer, ShardChooser chooser, Moves moves) {
+    this.epoch = epoch;
+    this.map = epoch.log.map();
     this.sequencer = sequencer;
     this.chooser = chooser;
     this.moves = moves;
@@ -115,7 +115,7 @@ final class Databases {
             .setGroup(group.getName())
             .setGroupId(group.getId())
             .setLedgerShard(ledgerShard)
-            .setCreatedAtMillis(term.context.loop().wallMillis());
+            .setCreatedAtMillis(epoch.context.loop().wallMillis());
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());
     }
@@ -128,7 +128,7 @@ final class Databases {
     return database
         .setRoute(
             Route.newBuilder()
-                .setId(Ids.random(term.context.random()))
+                .setId(Ids.random(epoch.context.random()))
                 .setSequence(sequencer.nextSequence())
                 .setShard(chooser.forDatabase(create, group)))
         .build();
@@ -227,7 +227,7 @@ final class Databases {
     return seconds == 0
         ? Expiry.getDefaultInstance()
         : Expiry.newBuilder()
-            .setAtMillis(term.context.loop().wallMillis() + millis)
+            .setAtMillis(epoch.context.loop().wallMillis() + millis)
             .setClockMillis(sequencer.clockMillis() + millis)
             .build();
   }
@@ -236,7 +236,7 @@ final class Databases {
   boolean hasExpired(Database database) {
     Expiry expiry = database.getExpiry();
     return expiry.getAtMillis() != 0
-        && expiry.getAtMillis() <= term.context.loop().wallMillis()
+        && expiry.getAtMillis() <= epoch.context.loop().wallMillis()
         && expiry.getClockMillis() <= sequencer.clockMillis()
         && !database.getConfiguration().getDeleteProtection();
   }
@@ -269,7 +269,7 @@ final class Databases {
   private Entry createOf(Entry live) {
     return live.hasDatabaseCreated()
         ? live
-        : requireNonNull(term.log.entry(Changes.database(live).getRoute().getSequence()));
+        : requireNonNull(epoch.log.entry(Changes.database(live).getRoute().getSequence()));
   }
 
   private static boolean isAbout(Entry entry, Database database) {

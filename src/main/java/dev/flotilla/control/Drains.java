@@ -25,10 +25,10 @@ final class Drains {
   /** If no successor took over from a draining sequencer, it tries again only after this long. */
   private static final Duration RESIGN_AGAIN = Duration.ofSeconds(15);
 
-  private final Term term;
+  private final Epoch epoch;
   private final Nodes nodes;
-  private final Placer placer;
-  private final Succession succession;
+  private final ShardFounder shardFounder;
+  private final SequencerHandover handover;
   private final long mayResignNanos;
 
   /** The nodes that had no duty at the last review, and where the log ended then. */
@@ -36,13 +36,13 @@ final class Drains {
 
   private long lastAtReview;
 
-  Drains(Term term, Nodes nodes, Placer placer, Succession succession) {
-    this.succession = succession;
-    this.term = term;
+  Drains(Epoch epoch, Nodes nodes, ShardFounder shardFounder, SequencerHandover handover) {
+    this.handover = handover;
+    this.epoch = epoch;
     this.nodes = nodes;
-    this.placer = placer;
-    boolean active = term.context.topology().isActive(term.context.name());
-    this.mayResignNanos = term.nanoTime() + (active ? 0 : RESIGN_AGAIN.toNanos());
+    this.shardFounder = shardFounder;
+    boolean active = epoch.context.topology().isActive(epoch.context.name());
+    this.mayResignNanos = epoch.nanoTime() + (active ? 0 : RESIGN_AGAIN.toNanos());
   }
 
   void describe(NodeStatus.Builder status) {
@@ -62,20 +62,20 @@ final class Drains {
   void review() {
     Map<String, List<String>> duties = duties();
     List<String> idleNow = List.copyOf(Maps.filterValues(duties, List::isEmpty).keySet());
-    if (term.log.published().getSequence() >= lastAtReview) {
+    if (epoch.log.published().getSequence() >= lastAtReview) {
       idleNow.stream().filter(idle::contains).forEach(nodes::finishDrain);
     }
     idle = idleNow;
-    lastAtReview = term.log.last().getSequence();
-    if (!term.context.topology().isActive(term.context.name())
-        && term.nanoTime() - mayResignNanos >= 0) {
-      term.context.topology().active(Role.CONTROL).forEach(this::resignIfReady);
+    lastAtReview = epoch.log.last().getSequence();
+    if (!epoch.context.topology().isActive(epoch.context.name())
+        && epoch.nanoTime() - mayResignNanos >= 0) {
+      epoch.context.topology().active(Role.CONTROL).forEach(this::resignIfReady);
     }
   }
 
   /** What each draining node still does. */
   private Map<String, List<String>> duties() {
-    Topology topology = term.context.topology();
+    Topology topology = epoch.context.topology();
     Map<String, List<String>> all = new TreeMap<>();
     topology.nodes().stream()
         .filter(node -> !topology.isActive(node.name()))
@@ -84,8 +84,8 @@ final class Drains {
       return all;
     }
     Multiset<String> replicas = HashMultiset.create();
-    placer.founders().forEach(replicas::add);
-    for (Placement placement : term.log.map().placements()) {
+    shardFounder.founders().forEach(replicas::add);
+    for (Placement placement : epoch.log.map().placements()) {
       Stream.concat(placement.getMembersList().stream(), placement.getWantedMembersList().stream())
           .distinct()
           .forEach(replicas::add);
@@ -94,10 +94,10 @@ final class Drains {
       if (replicas.contains(node)) {
         duties.add("is still a member of " + replicas.count(node) + " of the shards");
       }
-      if (term.log.map().fleet().mayVote(node)) {
+      if (epoch.log.map().fleet().mayVote(node)) {
         duties.add("still counts in the catalog's quorums");
       }
-      if (node.equals(term.context.name())) {
+      if (node.equals(epoch.context.name())) {
         duties.add("is still the sequencer");
       }
     });
@@ -106,18 +106,18 @@ final class Drains {
 
   /** A successor is ready once its copy of the catalog has nearly caught up. */
   private void resignIfReady(Node successor) {
-    Position recent = term.log.published();
-    Read read = Read.newBuilder().setCursor(recent).setHorizon(term.log.horizon()).build();
-    term.after(
+    Position recent = epoch.log.published();
+    Read read = Read.newBuilder().setCursor(recent).setHorizon(epoch.log.horizon()).build();
+    epoch.after(
         Duration.ofSeconds(1),
         () ->
-            term.after(
-                term.context
+            epoch.after(
+                epoch.context
                     .network()
                     .call(successor.name(), FeedCalls.READ_SEQUENCER, read, TIMEOUT),
                 segment -> {
                   if (segment.getPublished() >= recent.getSequence()) {
-                    succession.handOver(successor.name(), "this node is draining");
+                    handover.handOver(successor.name(), "this node is draining");
                   }
                 },
                 _ -> {}));

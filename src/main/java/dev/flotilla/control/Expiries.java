@@ -23,24 +23,24 @@ final class Expiries {
   private static final Duration PAGE_PAUSE = Duration.ofMillis(50);
   private static final Duration PASS_PAUSE = Duration.ofSeconds(2);
 
-  private final Term term;
+  private final Epoch epoch;
   private final Checkpoints checkpoints;
   private final Admission admission;
   private final Databases databases;
 
-  Expiries(Term term, Checkpoints checkpoints, Admission admission, Databases databases) {
-    this.term = term;
+  Expiries(Epoch epoch, Checkpoints checkpoints, Admission admission, Databases databases) {
+    this.epoch = epoch;
     this.checkpoints = checkpoints;
     this.admission = admission;
     this.databases = databases;
   }
 
   void start() {
-    term.after(PASS_PAUSE, () -> walkAfter(Database.getDefaultInstance()));
+    epoch.after(PASS_PAUSE, () -> walkAfter(Database.getDefaultInstance()));
   }
 
   private void walkAfter(Database last) {
-    term.after(term.log.map().expiring(last, PAGE_DATABASES), this::expire);
+    epoch.after(epoch.log.map().expiring(last, PAGE_DATABASES), this::expire);
   }
 
   private void expire(List<Database> page) {
@@ -48,13 +48,13 @@ final class Expiries {
       checkpoints.keepClock();
     }
     var deletes = page.stream().filter(databases::hasExpired).map(this::delete).toList();
-    term.after(
+    epoch.after(
         Futures.all(deletes),
         _ -> {
           if (page.size() < PAGE_DATABASES) {
             start();
           } else {
-            term.after(PAGE_PAUSE, () -> walkAfter(page.getLast()));
+            epoch.after(PAGE_PAUSE, () -> walkAfter(page.getLast()));
           }
         });
   }

@@ -8,7 +8,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.Position;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -39,10 +39,10 @@ final class FeedStream {
   /** At a high rate a batch is several messages, and peers that missed one would have to ask. */
   private static final int NEARLY_CURRENT = MAX_ENTRIES * MAX_IN_FLIGHT / 2;
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogLog log;
   private final String replica;
-  private final Stretches stretches;
+  private final EncodedRanges encodedRanges;
   private final BooleanSupplier isAnnouncing;
   private final Runnable onProgress;
 
@@ -73,16 +73,16 @@ final class FeedStream {
   private boolean copying;
 
   FeedStream(
-      Term term,
+      Epoch epoch,
       String replica,
       long stored,
-      Stretches stretches,
+      EncodedRanges encodedRanges,
       BooleanSupplier isAnnouncing,
       Runnable onProgress) {
     this.isAnnouncing = isAnnouncing;
-    this.stretches = stretches;
-    this.term = term;
-    this.log = term.log;
+    this.encodedRanges = encodedRanges;
+    this.epoch = epoch;
+    this.log = epoch.log;
     this.replica = replica;
     this.onProgress = onProgress;
     this.stored = stored;
@@ -99,7 +99,7 @@ final class FeedStream {
 
   /** How long an answer takes, or the one that it owes has taken if that is longer. */
   long delayNanos() {
-    return Math.max(roundTripNanos, inFlight.isEmpty() ? 0 : term.nanoTime() - inFlight.element());
+    return Math.max(roundTripNanos, inFlight.isEmpty() ? 0 : epoch.nanoTime() - inFlight.element());
   }
 
   void feed(Feeding how, List<String> peers) {
@@ -140,7 +140,7 @@ final class FeedStream {
     boolean hasNews = !flowing || sentPublished < log.published().getSequence();
     boolean due =
         (feeding == Feeding.AT_ONCE && hasNews)
-            || term.nanoTime() - sentNanos >= SLOW_HEARTBEAT.toNanos();
+            || epoch.nanoTime() - sentNanos >= SLOW_HEARTBEAT.toNanos();
     if (!due || !inFlight.isEmpty()) {
       return;
     }
@@ -170,9 +170,9 @@ final class FeedStream {
       flowing = false;
     } else {
       long through = Math.min(stored, sent + limit);
-      append.setPrevious(previous).setStretch(stretches.between(sent, through));
+      append.setPrevious(previous).setStretch(encodedRanges.between(sent, through));
       if (through - sent == MAX_ENTRIES) {
-        term.trimmer.hold();
+        epoch.trimmer.hold();
       }
       sent = through;
       // What a replica is sent while it catches up would only make its peers think themselves fed.
@@ -192,13 +192,13 @@ final class FeedStream {
   private void call(Append.Builder append) {
     append.setAnnouncing(isAnnouncing.getAsBoolean());
     sentRound = round;
-    sentNanos = term.nanoTime();
+    sentNanos = epoch.nanoTime();
     inFlight.add(sentNanos);
     Sent message = new Sent(round, generation, feeding != Feeding.BY_PEER);
-    term.after(
-        term.context
+    epoch.after(
+        epoch.context
             .network()
-            .call(replica, FeedCalls.APPEND, append.setEpoch(term.epoch).build(), TIMEOUT),
+            .call(replica, FeedCalls.APPEND, append.setEpoch(epoch.number).build(), TIMEOUT),
         appended -> onAnswer(message, appended),
         _ -> onSilence());
   }
@@ -206,30 +206,30 @@ final class FeedStream {
   private record Sent(long round, int generation, boolean feeds) {}
 
   private void onAnswer(Sent message, Appended appended) {
-    long tookNanos = term.nanoTime() - inFlight.remove();
+    long tookNanos = epoch.nanoTime() - inFlight.remove();
     // It falls at once and rises slowly, so that one late answer does not change the tree.
     roundTripNanos = Math.min(tookNanos, roundTripNanos + (tookNanos - roundTripNanos) / 16);
-    Standing standing = appended.getStanding();
-    if (standing.getPromised() > term.epoch) {
-      term.end(Code.NOT_LEADER.because(replica + " has promised a later epoch"));
+    FeedStatus status = appended.getStatus();
+    if (status.getPromised() > epoch.number) {
+      epoch.end(Code.NOT_LEADER.because(replica + " has promised a later epoch"));
       return;
     }
-    answering = standing.getCounts();
-    copying = !standing.getWhole();
+    answering = status.getCounts();
+    copying = !status.getWhole();
     if (appended.getAccepted()) {
       flowing = true;
     } else if (message.feeds() && message.generation() == generation) {
       generation++;
-      sent = Math.min(standing.getPublished(), stored);
+      sent = Math.min(status.getPublished(), stored);
       flowing = !copying && canContinue();
     }
-    if (standing.getCounts()) {
+    if (status.getCounts()) {
       // A log that ends in this epoch agrees with the sequencer's, whoever brought the entries.
-      Position last = standing.getLast();
+      Position last = status.getLast();
       held =
           Math.max(
-              held, last.getEpoch() == term.epoch && standing.getWhole() ? last.getSequence() : 0);
-      knownPublished = standing.getPublished();
+              held, last.getEpoch() == epoch.number && status.getWhole() ? last.getSequence() : 0);
+      knownPublished = status.getPublished();
       confirmedRound = Math.max(confirmedRound, message.round());
       onProgress.run();
     }

@@ -45,7 +45,7 @@ final class Moves {
   private static final Duration BAR_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration BAR_PAUSE = Duration.ofMillis(200);
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogMap map;
   private final Sequencer sequencer;
   private final Pins pins;
@@ -53,10 +53,10 @@ final class Moves {
   /** The moves that are being called off, by the sequence number of their start. */
   private final Map<Long, CompletableFuture<Void>> ending = new HashMap<>();
 
-  Moves(Term term, Sequencer sequencer, Pins pins) {
+  Moves(Epoch epoch, Sequencer sequencer, Pins pins) {
     this.pins = pins;
-    this.term = term;
-    this.map = term.log.map();
+    this.epoch = epoch;
+    this.map = epoch.log.map();
     this.sequencer = sequencer;
   }
 
@@ -69,7 +69,7 @@ final class Moves {
   CompletableFuture<Database> move(long account, String name, int shard) {
     MoveDatabase order =
         MoveDatabase.newBuilder().setAccount(account).setName(name).setShard(shard).build();
-    Request<Database> request = new Request<>(term, sequencer);
+    Request<Database> request = new Request<>(epoch, sequencer);
     request.decide(() -> {
       sequencer.checkAvailable();
       start(request, order);
@@ -174,7 +174,7 @@ final class Moves {
               .formatted(site, shard));
     }
     int source = database.getRoute().getShard();
-    if (sequencer.courier().isStuck(source)) {
+    if (sequencer.shardFeeder().isStuck(source)) {
       throw Code.UNAVAILABLE.because("shard " + source + " has no leader");
     }
   }
@@ -206,9 +206,9 @@ final class Moves {
             .setDeparture(
                 Departure.newBuilder().setDestination(moving.getMovingTo()).setStage(Stage.BARRED))
             .build();
-    term.after(
+    epoch.after(
         sequencer
-            .courier()
+            .shardFeeder()
             .client()
             .call(moving.getRoute().getShard(), MoveCalls.BAR, bar, BAR_TIMEOUT),
         stands -> {
@@ -217,7 +217,7 @@ final class Moves {
             record(start, reason);
           }
         },
-        _ -> term.after(BAR_PAUSE, () -> bar(start, reason)));
+        _ -> epoch.after(BAR_PAUSE, () -> bar(start, reason)));
   }
 
   /** Appends the outcome: that the database has moved, or else why it has not. */
@@ -235,7 +235,7 @@ final class Moves {
             Databases.succeeding(start)
                 .setMoveEnded(MoveEnded.newBuilder().setDatabase(database).setVacated(vacated))
                 .setShard(vacated.getShard())));
-    term.context.metrics().counter("flotilla.moves." + (moved ? "done" : "called.off")).increment();
+    epoch.context.metrics().counter("flotilla.moves." + (moved ? "done" : "called.off")).increment();
     CompletableFuture<Void> ended = ending.remove(start.getSequence());
     if (ended != null) {
       ended.complete(null);
@@ -245,7 +245,7 @@ final class Moves {
   /** The vacated shard's two entries cancel out, and so leave the log together. */
   private void conclude(Entry ended) {
     Database database = ended.getMoveEnded().getDatabase();
-    Entry joined = requireNonNull(term.log.entry(ended.getMoveEnded().getVacated().getSequence()));
+    Entry joined = requireNonNull(epoch.log.entry(ended.getMoveEnded().getVacated().getSequence()));
     sequencer.append(
         Sequencer.replacing(joined)
             .addReplaces(ended.getSequence())

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * </pre>
  */
 final class Nodes {
-  private final Term term;
+  private final Epoch epoch;
   private final Sequencer sequencer;
   private final FleetMap map;
   private final Pins pins;
@@ -34,17 +34,17 @@ final class Nodes {
   /** Each decision waits for the one before it to settle. */
   private CompletableFuture<Void> settled = completedFuture(null);
 
-  Nodes(Term term, Sequencer sequencer, Pins pins) {
+  Nodes(Epoch epoch, Sequencer sequencer, Pins pins) {
     this.pins = pins;
-    this.term = term;
+    this.epoch = epoch;
     this.sequencer = sequencer;
-    this.map = term.log.map().fleet();
+    this.map = epoch.log.map().fleet();
   }
 
   /** A new fleet's nodes are those of the first sequencer's file. */
   void start() {
     if (map.voters() == null) {
-      for (NodeRecord founder : term.context.topology().records()) {
+      for (NodeRecord founder : epoch.context.topology().records()) {
         if (map.node(founder.getName()) == null) {
           append(founder.toBuilder());
         }

@@ -16,21 +16,21 @@ import org.jspecify.annotations.Nullable;
  * region. Shards are shared, so no shard of such a region may leave it.
  */
 final class Pins {
-  private final Term term;
+  private final Epoch epoch;
 
-  /** Each group's location. It is read on first use, which most terms never come to. */
+  /** Each group's location. It is read on first use, which most epochs never come to. */
   private @Nullable Multiset<String> sites;
 
-  Pins(Term term) {
-    this.term = term;
+  Pins(Epoch epoch) {
+    this.epoch = epoch;
   }
 
   /** Throws unless the site's region can hold whole shards. */
   void check(String site) {
     String region = regionOf(site);
-    int needed = Math.min(Shards.MEMBERS, term.context.topology().active(Role.HOST).size());
+    int needed = Math.min(Shards.MEMBERS, epoch.context.topology().active(Role.HOST).size());
     long hosts =
-        term.context.topology().active(Role.HOST).stream()
+        epoch.context.topology().active(Role.HOST).stream()
             .filter(host -> host.region().equals(region))
             .count();
     if (hosts < needed) {
@@ -55,7 +55,7 @@ final class Pins {
   /** Whether some group is pinned to a site of the region. */
   boolean confine(String region) {
     if (sites == null) {
-      sites = HashMultiset.create(term.log.map().accounts().locations());
+      sites = HashMultiset.create(epoch.log.map().accounts().locations());
     }
     return sites.elementSet().stream().anyMatch(site -> regionOf(site).equals(region));
   }
@@ -71,7 +71,7 @@ final class Pins {
   List<Integer> shardsFor(String site) {
     String region = regionOf(site);
     List<Placement> within =
-        term.log.map().placements().stream()
+        epoch.log.map().placements().stream()
             .filter(shard -> !Shards.isLedger(shard.getShard()))
             .filter(shard ->
                 Stream.concat(
@@ -83,10 +83,10 @@ final class Pins {
   }
 
   private boolean isIn(String region, String host) {
-    return term.context.topology().node(host).region().equals(region);
+    return epoch.context.topology().node(host).region().equals(region);
   }
 
   private String regionOf(String site) {
-    return term.context.topology().regionOf(site);
+    return epoch.context.topology().regionOf(site);
   }
 }

@@ -36,7 +36,7 @@ final class Proximity {
 
   private static final int REMEMBERED_DATABASES = 200_000;
 
-  /** After each roll call. A move is three entries of the feed. */
+  /** After each host poll. A move is three entries of the feed. */
   private static final int MOVES_AT_ONCE = 200;
 
   /**
@@ -51,30 +51,30 @@ final class Proximity {
 
   private record Rest(Duration length, long untilNanos) {}
 
-  private final Term term;
-  private final Census census;
+  private final Epoch epoch;
+  private final HostReports hostReports;
   private final Policy policy;
   private final ShardChooser chooser;
-  private final Relief.Mover mover;
+  private final DatabaseRebalancer.Mover mover;
   private final Cache<Name, Rest> rests = Caches.bounded(REMEMBERED_DATABASES).build();
   private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
 
-  Proximity(Term term, Census census, Policy policy, ShardChooser chooser, Relief.Mover mover) {
-    this.term = term;
-    this.census = census;
+  Proximity(Epoch epoch, HostReports hostReports, Policy policy, ShardChooser chooser, DatabaseRebalancer.Mover mover) {
+    this.epoch = epoch;
+    this.hostReports = hostReports;
     this.policy = policy;
     this.chooser = chooser;
     this.mover = mover;
   }
 
   /**
-   * Call it after a roll call. A database that is passed over is reported again within a minute.
+   * Call it after a host poll. A database that is passed over is reported again within a minute.
    */
   void review() {
-    busyUntilNanos.values().removeIf(until -> term.nanoTime() - until >= 0);
+    busyUntilNanos.values().removeIf(until -> epoch.nanoTime() - until >= 0);
     int begun = 0;
-    for (Node host : term.context.topology().active(Role.HOST)) {
-      HostSummary summary = census.summary(host.name());
+    for (Node host : epoch.context.topology().active(Role.HOST)) {
+      HostSummary summary = hostReports.summary(host.name());
       for (ShardLoad source : summary == null ? List.<ShardLoad>of() : summary.getShardsList()) {
         for (DatabaseLoad database : source.getDistantList()) {
           begun += begun < MOVES_AT_ONCE && move(database, source.getShard()) ? 1 : 0;
@@ -84,7 +84,7 @@ final class Proximity {
   }
 
   private boolean move(DatabaseLoad database, int source) {
-    long now = term.nanoTime();
+    long now = epoch.nanoTime();
     long freeNanos = busyUntilNanos.getOrDefault(source, now);
     Name name = new Name(database.getAccount(), database.getName());
     Rest last = rests.getIfPresent(name);
@@ -100,9 +100,9 @@ final class Proximity {
     rests.put(name, new Rest(length, now + length.toNanos()));
     busyUntilNanos.put(
         source, freeNanos + Duration.ofMillis(database.getBytes() / BYTES_PER_MILLI).toNanos());
-    term.after(
+    epoch.after(
         mover.move(name.account(), name.name(), target.getAsInt()),
-        _ -> term.context.metrics().counter("flotilla.moves.toward.users").increment(),
+        _ -> epoch.context.metrics().counter("flotilla.moves.toward.users").increment(),
         refusal -> onRefused(name, last, refusal));
     return true;
   }
@@ -116,11 +116,11 @@ final class Proximity {
   }
 
   private OptionalInt target(DatabaseLoad database, int source) {
-    Topology topology = term.context.topology();
+    Topology topology = epoch.context.topology();
     String region = topology.regionOf(database.getUsersSite());
     IntPredicate inRegion =
         shard -> {
-          Entry placed = term.log.map().placementEntries().get(shard);
+          Entry placed = epoch.log.map().placementEntries().get(shard);
           return placed != null
               && topology.regionOf(placed.getPlacement().getHomeSite()).equals(region);
         };
@@ -128,6 +128,6 @@ final class Proximity {
         ? OptionalInt.empty()
         : chooser.wellAndNear(
             database.getUsersSite(),
-            inRegion.and(shard -> census.bytes(shard) + database.getBytes() <= policy.fullBytes()));
+            inRegion.and(shard -> hostReports.bytes(shard) + database.getBytes() <= policy.fullBytes()));
   }
 }

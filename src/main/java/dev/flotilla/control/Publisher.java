@@ -26,10 +26,10 @@ final class Publisher {
   /** With no quorum for this long, the sequencer makes way for one that may have it. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private final Term term;
+  private final Epoch epoch;
   private final Map<String, FeedStream> streams = new LinkedHashMap<>();
   private final Consumer<List<Entry>> onPublished;
-  private final Stretches stretches;
+  private final EncodedRanges encodedRanges;
   private final SharedRun<Void> batches;
 
   /** As in Raft, copies are counted only for entries of this epoch. */
@@ -46,16 +46,16 @@ final class Publisher {
   private long stored;
   private long quorumSeenNanos;
 
-  Publisher(Term term, Consumer<List<Entry>> onPublished) {
-    this.term = term;
-    this.stretches = new Stretches(term.log);
-    this.batches = new SharedRun<>(term.context.loop(), BATCH_PERIOD, this::sendBatch);
+  Publisher(Epoch epoch, Consumer<List<Entry>> onPublished) {
+    this.epoch = epoch;
+    this.encodedRanges = new EncodedRanges(epoch.log);
+    this.batches = new SharedRun<>(epoch.context.loop(), BATCH_PERIOD, this::sendBatch);
     this.onPublished = onPublished;
-    this.stored = term.log.last().getSequence();
+    this.stored = epoch.log.last().getSequence();
     this.opening = stored + 1;
-    this.quorumSeenNanos = term.nanoTime();
+    this.quorumSeenNanos = epoch.nanoTime();
     followFleet();
-    term.every(HEARTBEAT_PERIOD, this::heartbeat);
+    epoch.every(HEARTBEAT_PERIOD, this::heartbeat);
   }
 
   void onStored(long sequence) {
@@ -72,7 +72,7 @@ final class Publisher {
   /** Completes once the sites know what has been published so far, and so need no centre for it. */
   CompletableFuture<Void> announce() {
     scheduleRound();
-    return announced.reaching(term.log.published().getSequence());
+    return announced.reaching(epoch.log.published().getSequence());
   }
 
   boolean hasQuorum() {
@@ -92,21 +92,21 @@ final class Publisher {
 
   private void followFleet() {
     List<String> replicas =
-        quorums().replicas(term.context.topology()).stream().map(Node::name).toList();
+        quorums().replicas(epoch.context.topology()).stream().map(Node::name).toList();
     streams.keySet().retainAll(Set.copyOf(replicas));
     for (String replica : replicas) {
       streams.computeIfAbsent(
           replica,
           _ ->
               new FeedStream(
-                  term, replica, stored, stretches, announced::isAwaited, this::onProgress));
+                  epoch, replica, stored, encodedRanges, announced::isAwaited, this::onProgress));
     }
   }
 
   private void scheduleRound() {
     if (!roundScheduled) {
       roundScheduled = true;
-      term.after(Duration.ofMillis(1), this::startRound);
+      epoch.after(Duration.ofMillis(1), this::startRound);
     }
   }
 
@@ -127,7 +127,7 @@ final class Publisher {
   }
 
   private CompletableFuture<Void> sendBatch() {
-    if (!term.isOver()) {
+    if (!epoch.isOver()) {
       streams.values().forEach(stream -> stream.advance(stored, round));
     }
     return completedFuture(null);
@@ -135,21 +135,21 @@ final class Publisher {
 
   private void heartbeat() {
     followFleet();
-    FeedTree.arrange(streams.values(), quorums(), term.context.topology());
+    FeedTree.arrange(streams.values(), quorums(), epoch.context.topology());
     // A stream that has changed its place may be behind.
     sendBatch();
     streams.values().forEach(FeedStream::heartbeat);
     if (hasQuorum()) {
-      quorumSeenNanos = term.nanoTime();
-    } else if (term.nanoTime() - quorumSeenNanos > PATIENCE.toNanos()) {
-      term.end(Code.UNAVAILABLE.because("too few routing replicas are within reach"));
+      quorumSeenNanos = epoch.nanoTime();
+    } else if (epoch.nanoTime() - quorumSeenNanos > PATIENCE.toNanos()) {
+      epoch.end(Code.UNAVAILABLE.because("too few routing replicas are within reach"));
     }
   }
 
   private void onProgress() {
     long held = quorums().written(this::held);
-    if (held >= opening && held > term.log.published().getSequence()) {
-      onPublished.accept(term.log.publishOwn(held));
+    if (held >= opening && held > epoch.log.published().getSequence()) {
+      onPublished.accept(epoch.log.publishOwn(held));
     }
     confirmed.raise(quorums().written(replica -> progress(replica, FeedStream::confirmedRound)));
     if (announced.isAwaited()) {
@@ -163,6 +163,6 @@ final class Publisher {
   }
 
   private Quorums quorums() {
-    return term.log.map().fleet().quorums();
+    return epoch.log.map().fleet().quorums();
   }
 }

@@ -41,19 +41,19 @@ final class Refounding {
   private static final Logger LOG = LoggerFactory.getLogger(Refounding.class);
   private static final Duration TIMEOUT = Duration.ofMillis(800);
 
-  private final Term term;
+  private final Epoch epoch;
   private final Sequencer sequencer;
   private final Network network;
 
-  Refounding(Term term, Sequencer sequencer) {
-    this.term = term;
+  Refounding(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
     this.sequencer = sequencer;
-    this.network = term.context.network();
+    this.network = epoch.context.network();
   }
 
   /** The members come from here, since those of an old placement may be empty for having left. */
   CompletableFuture<Empty> refound(OverrideSafety order) {
-    Entry placed = term.log.map().placementEntries().get(order.getShard());
+    Entry placed = epoch.log.map().placementEntries().get(order.getShard());
     if (placed == null) {
       throw Code.NOT_FOUND.because("there is no shard " + order.getShard());
     }
@@ -83,7 +83,7 @@ final class Refounding {
             .setPreferredLeader(members.getFirst())
             // No disk knows the shard's last era. The clock only has to put this one above it.
             .setEra(
-                Math.toIntExact(TimeUnit.MILLISECONDS.toMinutes(term.context.loop().wallMillis())))
+                Math.toIntExact(TimeUnit.MILLISECONDS.toMinutes(epoch.context.loop().wallMillis())))
             .setFirstCommand(
                 Command.newBuilder()
                     .setOwn(firstCommand(shard).toByteString())
@@ -109,12 +109,12 @@ final class Refounding {
   private MessageLite firstCommand(int shard) {
     return Shards.isLedger(shard)
         ? Report.newBuilder().setAnew(true).build()
-        : DataCommand.newBuilder().setLostThrough(term.log.tallies().of(shard).getLast()).build();
+        : DataCommand.newBuilder().setLostThrough(epoch.log.tallies().of(shard).getLast()).build();
   }
 
   /** A host that is down misses this, but each new leader reports everything. */
   private void recount() {
-    for (Node host : term.context.topology().with(Role.HOST)) {
+    for (Node host : epoch.context.topology().with(Role.HOST)) {
       network.send(host.name(), FleetCalls.RECOUNT, Empty.getDefaultInstance());
     }
   }

@@ -25,13 +25,13 @@ final class Relocations {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private final Term term;
+  private final Epoch epoch;
   private final Sequencer sequencer;
   private final Set<Integer> driven = new HashSet<>();
   private final Set<Integer> unpublished = new HashSet<>();
 
-  Relocations(Term term, Sequencer sequencer) {
-    this.term = term;
+  Relocations(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
     this.sequencer = sequencer;
   }
 
@@ -41,7 +41,7 @@ final class Relocations {
 
   /** Takes up the changes that earlier sequencers began. */
   void start() {
-    term.log.map().placements().forEach(placement -> resume(placement.getShard()));
+    epoch.log.map().placements().forEach(placement -> resume(placement.getShard()));
   }
 
   /** False while the map does not show the shard's latest placement. */
@@ -80,9 +80,9 @@ final class Relocations {
             .setPreferredLeader(wanted.getFirst())
             .setVersion(entry.getSequence())
             .build();
-    term.after(
+    epoch.after(
         sequencer
-            .courier()
+            .shardFeeder()
             .client()
             .call(shard, ReplicaCalls.CHANGE_MEMBERS, change, TIMEOUT)
             .exceptionally(_ -> Members.getDefaultInstance()),
@@ -92,7 +92,7 @@ final class Relocations {
             Placement.Builder done = entry.getPlacement().toBuilder();
             publish(done.clearMembers().addAllMembers(wanted).clearWantedMembers());
           } else {
-            term.after(PAUSE, () -> drive(entry(shard)));
+            epoch.after(PAUSE, () -> drive(entry(shard)));
           }
         });
   }
@@ -102,7 +102,7 @@ final class Relocations {
     checkState(unpublished.add(shard), "shard %s is being placed twice", shard);
     Entry entry = sequencer.append(Sequencer.replacing(entry(shard)).setPlacement(placement));
     CompletableFuture<Void> published = sequencer.settling(entry);
-    term.after(
+    epoch.after(
         published,
         _ -> {
           unpublished.remove(shard);
@@ -112,6 +112,6 @@ final class Relocations {
   }
 
   private Entry entry(int shard) {
-    return requireNonNull(term.log.map().placementEntries().get(shard));
+    return requireNonNull(epoch.log.map().placementEntries().get(shard));
   }
 }

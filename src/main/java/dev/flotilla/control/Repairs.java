@@ -23,11 +23,11 @@ final class Repairs {
   private final Counter repairs;
   private int allowance = PER_SECOND;
 
-  Repairs(Term term, Sequencer sequencer) {
-    this.log = term.log;
+  Repairs(Epoch epoch, Sequencer sequencer) {
+    this.log = epoch.log;
     this.sequencer = sequencer;
-    this.repairs = term.context.metrics().counter("flotilla.catalog.repairs");
-    term.every(Duration.ofSeconds(1), () -> allowance = PER_SECOND);
+    this.repairs = epoch.context.metrics().counter("flotilla.catalog.repairs");
+    epoch.every(Duration.ofSeconds(1), () -> allowance = PER_SECOND);
   }
 
   void mend(Drift drift) {

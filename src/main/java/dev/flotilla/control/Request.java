@@ -7,15 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A management call that has been admitted, and the ways in which it can be decided. */
 final class Request<A> {
-  private final Term term;
+  private final Epoch epoch;
   private final Sequencer sequencer;
   private final CompletableFuture<A> answer = new CompletableFuture<>();
 
   /** The entry that carries out the call, or 0 while there is none. */
   private long sequence;
 
-  Request(Term term, Sequencer sequencer) {
-    this.term = term;
+  Request(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
     this.sequencer = sequencer;
   }
 
@@ -33,7 +33,7 @@ final class Request<A> {
   }
 
   Entry append(Entry.Builder change) {
-    if (change.getShard() != 0 && sequencer.courier().isStuck(change.getShard())) {
+    if (change.getShard() != 0 && sequencer.shardFeeder().isStuck(change.getShard())) {
       throw Failure.Code.UNAVAILABLE.because("shard " + change.getShard() + " has no leader");
     }
     return sequencer.append(change);
@@ -70,6 +70,6 @@ final class Request<A> {
 
   /** Runs {@code decision} after {@code future}, unless the call has been answered by then. */
   void decideAfter(CompletableFuture<Void> future, Runnable decision) {
-    term.after(future, _ -> decide(decision));
+    epoch.after(future, _ -> decide(decision));
   }
 }

@@ -14,21 +14,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers entries, and sees each through its three steps: stored ({@link Writer}), published
- * ({@link Publisher}) and committed by its shard ({@link Courier}). The map shows an entry from the
+ * Numbers entries, and sees each through its three steps: stored ({@link StoreWriter}), published
+ * ({@link Publisher}) and committed by its shard ({@link ShardFeeder}). The map shows an entry from the
  * moment that it is appended, so the next decision need not wait for any of them.
  */
 final class Sequencer {
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogLog log;
   private final Publisher publisher;
-  private final Writer writer;
-  private final Courier courier;
+  private final StoreWriter writer;
+  private final ShardFeeder shardFeeder;
   private final Checkpoints checkpoints;
   private final Watermark published;
 
-  /** The last entry of each shard that has had one in this term. */
+  /** The last entry of each shard that has had one in this epoch. */
   private final Map<Integer, Long> lastInShard = new HashMap<>();
 
   private final long clockOriginMillis;
@@ -36,26 +36,26 @@ final class Sequencer {
   private long lastChange;
 
   /** The store must hold exactly the log. */
-  Sequencer(Term term) {
-    this.term = term;
-    this.log = term.log;
-    this.publisher = new Publisher(term, this::onPublished);
-    this.writer = new Writer(term, publisher::onStored);
-    this.courier = new Courier(term);
-    this.checkpoints = new Checkpoints(term, this);
+  Sequencer(Epoch epoch) {
+    this.epoch = epoch;
+    this.log = epoch.log;
+    this.publisher = new Publisher(epoch, this::onPublished);
+    this.writer = new StoreWriter(epoch, publisher::onStored);
+    this.shardFeeder = new ShardFeeder(epoch);
+    this.checkpoints = new Checkpoints(epoch, this);
     this.published = new Watermark(log.published().getSequence());
     this.clockOriginMillis =
         log.last().equals(log.published())
             ? log.clockMillis()
             : requireNonNull(log.entry(log.last().getSequence())).getClockMillis();
-    this.clockOriginNanos = term.nanoTime();
+    this.clockOriginNanos = epoch.nanoTime();
   }
 
   /** Opens the epoch. Nothing else may be appended before {@code onOpen} runs. */
   void open(Runnable onOpen) {
     Opening.Builder opening =
-        Opening.newBuilder().setNode(term.context.name()).setId(Ids.random(term.context.random()));
-    term.after(
+        Opening.newBuilder().setNode(epoch.context.name()).setId(Ids.random(epoch.context.random()));
+    epoch.after(
         settling(append(Entry.newBuilder().setOpening(opening))),
         _ -> {
           checkpoints.start();
@@ -63,15 +63,15 @@ final class Sequencer {
         });
   }
 
-  Courier courier() {
-    return courier;
+  ShardFeeder shardFeeder() {
+    return shardFeeder;
   }
 
   Publisher publisher() {
     return publisher;
   }
 
-  Writer writer() {
+  StoreWriter writer() {
     return writer;
   }
 
@@ -81,7 +81,7 @@ final class Sequencer {
     Entry entry =
         change
             .setSequence(sequence)
-            .setEpoch(term.epoch)
+            .setEpoch(epoch.number)
             .setPreviousInShard(lastInShard.getOrDefault(shard, log.tallies().of(shard).getLast()))
             .setClockMillis(clockMillis())
             .build();
@@ -106,14 +106,14 @@ final class Sequencer {
         : Entry.newBuilder().addReplaces(earlier.getSequence());
   }
 
-  /** The last entry of this term that is not about the log itself. */
+  /** The last entry of this epoch that is not about the log itself. */
   long lastChange() {
     return lastChange;
   }
 
-  /** The catalog's clock, which never jumps. It counts from the last entry of the term before. */
+  /** The catalog's clock, which never jumps. It counts from the last entry of the epoch before. */
   long clockMillis() {
-    return clockOriginMillis + TimeUnit.NANOSECONDS.toMillis(term.nanoTime() - clockOriginNanos);
+    return clockOriginMillis + TimeUnit.NANOSECONDS.toMillis(epoch.nanoTime() - clockOriginNanos);
   }
 
   Checkpoints checkpoints() {
@@ -127,7 +127,7 @@ final class Sequencer {
   /** Completes once the entry is in effect, and will stay so if the centre dies. */
   CompletableFuture<Void> settling(Entry entry) {
     CompletableFuture<Void> done =
-        entry.getShard() == 0 ? published.reaching(entry.getSequence()) : courier.committing(entry);
+        entry.getShard() == 0 ? published.reaching(entry.getSequence()) : shardFeeder.committing(entry);
     return isIgnoredInTail(entry) ? done.thenCompose(_ -> publisher.announce()) : done;
   }
 
@@ -146,7 +146,7 @@ final class Sequencer {
 
   /** Refuses if a new entry could not be expected to get through in time. */
   void checkAvailable() {
-    if (term.store.isSlow()) {
+    if (epoch.store.isSlow()) {
       throw Code.UNAVAILABLE.because("the central store does not answer");
     }
     if (!publisher.hasQuorum()) {
@@ -155,7 +155,7 @@ final class Sequencer {
   }
 
   private void onPublished(List<Entry> entries) {
-    courier.onPublished(entries);
+    shardFeeder.onPublished(entries);
     published.raise(log.published().getSequence());
     writer.wake();
   }

@@ -23,9 +23,9 @@ import java.util.stream.Stream;
 
 /** Picks the shard for a new database or account. */
 final class ShardChooser {
-  private final Term term;
-  private final Courier courier;
-  private final Census census;
+  private final Epoch epoch;
+  private final ShardFeeder shardFeeder;
+  private final HostReports hostReports;
   private final Policy policy;
   private final Pins pins;
   private final Map<String, List<Integer>> shardsByPin = new HashMap<>();
@@ -34,12 +34,12 @@ final class ShardChooser {
   private final List<Integer> ledgerShards = new ArrayList<>();
   private long version;
 
-  ShardChooser(Term term, Courier courier, Census census, Policy policy, Pins pins) {
+  ShardChooser(Epoch epoch, ShardFeeder shardFeeder, HostReports hostReports, Policy policy, Pins pins) {
     this.pins = pins;
-    this.census = census;
+    this.hostReports = hostReports;
     this.policy = policy;
-    this.term = term;
-    this.courier = courier;
+    this.epoch = epoch;
+    this.shardFeeder = shardFeeder;
   }
 
   /**
@@ -52,7 +52,7 @@ final class ShardChooser {
     String pinned = group.getLocation();
     if (create.hasSeed()) {
       int shard = create.getSeed().getShard();
-      if (Shards.isLedger(shard) || !term.log.map().placementEntries().containsKey(shard)) {
+      if (Shards.isLedger(shard) || !epoch.log.map().placementEntries().containsKey(shard)) {
         throw Code.BAD_REQUEST.because("the seed names no data shard");
       }
       if (!pinned.isEmpty() && !shardsFor(pinned).contains(shard)) {
@@ -61,7 +61,7 @@ final class ShardChooser {
             "the source has not been copied to " + pinned + " yet",
             Integer.toString(at(pinned)));
       }
-      if (census.load(shard).getOutOfDisk()) {
+      if (hostReports.load(shard).getOutOfDisk()) {
         throw Code.UNAVAILABLE.because("a disk of the source's shard is nearly full");
       }
       return shard;
@@ -102,20 +102,20 @@ final class ShardChooser {
   private int choose(List<List<Integer>> tiers, String otherwise) {
     OptionalInt chosen = first(tiers, this::isWell);
     if (chosen.isEmpty()) {
-      chosen = first(tiers, shard -> !courier.isStuck(shard) && !census.load(shard).getOutOfDisk());
+      chosen = first(tiers, shard -> !shardFeeder.isStuck(shard) && !hostReports.load(shard).getOutOfDisk());
     }
     if (chosen.isPresent()) {
       return chosen.getAsInt();
     }
     boolean full =
-        tiers.stream().flatMap(List::stream).anyMatch(it -> census.load(it).getOutOfDisk());
+        tiers.stream().flatMap(List::stream).anyMatch(it -> hostReports.load(it).getOutOfDisk());
     throw Code.UNAVAILABLE.because(full ? "the hosts' disks are nearly full" : otherwise);
   }
 
   private boolean isWell(int shard) {
-    return !courier.isSlow(shard)
-        && census.bytes(shard) < policy.fullBytes()
-        && !census.load(shard).getShortOfDisk();
+    return !shardFeeder.isSlow(shard)
+        && hostReports.bytes(shard) < policy.fullBytes()
+        && !hostReports.load(shard).getShortOfDisk();
   }
 
   private OptionalInt first(List<List<Integer>> tiers, IntPredicate usable) {
@@ -134,11 +134,11 @@ final class ShardChooser {
   }
 
   private long load(int shard) {
-    return term.log.tallies().of(shard).getDatabases();
+    return epoch.log.tallies().of(shard).getDatabases();
   }
 
   private OptionalInt any(List<Integer> shards, IntPredicate usable) {
-    RandomGenerator random = term.context.random();
+    RandomGenerator random = epoch.context.random();
     int start = shards.isEmpty() ? 0 : random.nextInt(shards.size());
     for (int i = 0; i < shards.size(); i++) {
       int shard = shards.get((start + i) % shards.size());
@@ -150,13 +150,13 @@ final class ShardChooser {
   }
 
   private List<String> sitesNearestTo(String site) {
-    Topology topology = term.context.topology();
+    Topology topology = epoch.context.topology();
     Node from =
         topology.records().stream()
             .filter(node -> node.getSite().equals(site))
             .findFirst()
             .map(Node::of)
-            .orElse(term.context.self());
+            .orElse(epoch.context.self());
     return Stream.concat(
             topology.nearest(Role.HOST, from).stream().map(Node::site),
             dataShardsBySite.keySet().stream().sorted())
@@ -165,11 +165,11 @@ final class ShardChooser {
   }
 
   private void refresh() {
-    if (version == term.log.map().placementsVersion()) {
+    if (version == epoch.log.map().placementsVersion()) {
       return;
     }
-    version = term.log.map().placementsVersion();
-    List<Placement> placements = term.log.map().placements();
+    version = epoch.log.map().placementsVersion();
+    List<Placement> placements = epoch.log.map().placements();
     sitesNearestFirst.clear();
     shardsByPin.clear();
     ledgerShards.clear();

@@ -23,11 +23,11 @@ final class Shortage {
 
   record Wanted(Node leader, boolean ledger) {}
 
-  private final Census census;
+  private final HostReports hostReports;
   private final Policy policy;
 
-  Shortage(Census census, Policy policy) {
-    this.census = census;
+  Shortage(HostReports hostReports, Policy policy) {
+    this.hostReports = hostReports;
     this.policy = policy;
   }
 
@@ -40,7 +40,7 @@ final class Shortage {
       if (Shards.isLedger(placement.getShard())) {
         ledgerSites.add(placement.getHomeSite());
       } else {
-        data.put(placement.getHomeSite(), census.load(placement.getShard()));
+        data.put(placement.getHomeSite(), hostReports.load(placement.getShard()));
         led.add(Spread.target(placement).getFirst());
       }
     }

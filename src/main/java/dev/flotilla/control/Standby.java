@@ -5,7 +5,7 @@ import static java.util.Comparator.comparingLong;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.Survey;
+import dev.flotilla.catalog.QuorumPoll;
 import dev.flotilla.control.CatalogStore.Head;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -31,7 +31,7 @@ final class Standby {
   /** While there is a sequencer. The sites take a second to miss it in any case. */
   private static final Duration CALM_PERIOD = Duration.ofMillis(400);
 
-  /** How many more surveys each node waits than the one before it, so that they seldom collide. */
+  /** How many more polls each node waits than the one before it, so that they seldom collide. */
   private static final int SURVEYS_PER_RANK = 2;
 
   /** A sequencer that resigns knows at once of the vacancy, and the others only after a second. */
@@ -49,7 +49,7 @@ final class Standby {
   private final StoreQueue store;
   private final LongConsumer onTurn;
 
-  /** Null while a survey, or the step into office, is under way. */
+  /** Null while a poll, or the takeover, is under way. */
   private Loop.@Nullable Timer pause;
 
   private boolean reachesEnough;
@@ -81,7 +81,7 @@ final class Standby {
         context
             .loop()
             .schedule(
-                (sequencer.isEmpty() ? PERIOD : CALM_PERIOD).plusNanos(jitterNanos), this::survey);
+                (sequencer.isEmpty() ? PERIOD : CALM_PERIOD).plusNanos(jitterNanos), this::poll);
   }
 
   /** What would hold a takeover up, or empty. */
@@ -104,7 +104,7 @@ final class Standby {
     vacantSurveys = surveysToWait();
     if (pause != null) {
       pause.cancel();
-      survey();
+      poll();
     }
   }
 
@@ -118,18 +118,18 @@ final class Standby {
     return obstacle;
   }
 
-  private void survey() {
+  private void poll() {
     pause = null;
     List<Node> replicas = quorums().replicas(context.topology());
     Futures.on(
         context.loop(),
-        Survey.take(context, replicas, /* fence= */ 0, this::isEnough, reader::offer),
+        QuorumPoll.take(context, replicas, /* fence= */ 0, this::isEnough, reader::offer),
         this::consider,
         _ -> surveyLater());
   }
 
-  private boolean isEnough(Survey survey) {
-    return quorums().canFence(survey::counts);
+  private boolean isEnough(QuorumPoll poll) {
+    return quorums().canFence(poll::counts);
   }
 
   private Quorums quorums() {
@@ -143,15 +143,15 @@ final class Standby {
     return SURVEYS_PER_RANK * (rank >= 0 ? rank : active.size() + RANKS_WHILE_DRAINING);
   }
 
-  private void consider(Survey survey) {
+  private void consider(QuorumPoll poll) {
     sequencer =
-        survey
+        poll
             .sequencers()
             .filter(node -> !node.equals(context.name()) && !node.equals(resigned))
             .findFirst()
             .orElse("");
     resigned = "";
-    reachesEnough = isEnough(survey);
+    reachesEnough = isEnough(poll);
     if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
       waitBecause("");
@@ -159,10 +159,10 @@ final class Standby {
       Quorum lacking =
           Collections.min(
               quorums().all(),
-              comparingLong(it -> Quorums.count(it, survey::counts) - Quorums.fence(it)));
+              comparingLong(it -> Quorums.count(it, poll::counts) - Quorums.fence(it)));
       waitBecause(
           "%d routing replicas are ready, and %d are needed"
-              .formatted(Quorums.count(lacking, survey::counts), Quorums.fence(lacking)));
+              .formatted(Quorums.count(lacking, poll::counts), Quorums.fence(lacking)));
     } else if (vacantSurveys++ < surveysToWait()) {
       waitBecause("");
     } else {
@@ -176,7 +176,7 @@ final class Standby {
           head -> {
             over = true;
             reader.close();
-            onTurn.accept(Math.max(head.epoch(), survey.highestPromise()) + 1);
+            onTurn.accept(Math.max(head.epoch(), poll.highestPromise()) + 1);
           },
           failure -> waitBecause(failure.getMessage()));
     }

@@ -17,19 +17,19 @@ final class StoreTrimmer {
   private static final Duration YIELD_PAUSE = Duration.ofMillis(5);
   private static final int STEP_ENTRIES = 5 * CatalogStore.MAX_ROWS;
 
-  private final Term term;
-  private final Writer writer;
+  private final Epoch epoch;
+  private final StoreWriter writer;
   private Horizon horizon;
 
-  StoreTrimmer(Term term, Writer writer, Horizon horizon) {
-    this.term = term;
+  StoreTrimmer(Epoch epoch, StoreWriter writer, Horizon horizon) {
+    this.epoch = epoch;
     this.writer = writer;
     this.horizon = horizon;
   }
 
   void start() {
     for (Sweep sweep : Sweep.values()) {
-      term.after(IDLE_PAUSE, () -> collect(sweep, new ArrayList<>()));
+      epoch.after(IDLE_PAUSE, () -> collect(sweep, new ArrayList<>()));
     }
   }
 
@@ -38,16 +38,16 @@ final class StoreTrimmer {
     long after = due.isEmpty() ? sweep.cursor(horizon) : due.getLast().getSequence();
     if (due.size() >= STEP_ENTRIES) {
       remove(sweep, due, Duration.ZERO);
-    } else if (after >= term.trimmer.limit(sweep, horizon)) {
+    } else if (after >= epoch.trimmer.limit(sweep, horizon)) {
       remove(sweep, due, IDLE_PAUSE);
     } else {
       read(
           after,
           page -> {
-            List<Entry> more = term.trimmer.due(sweep, horizon, page);
+            List<Entry> more = epoch.trimmer.due(sweep, horizon, page);
             due.addAll(more);
             if (more.size() < page.size()) {
-              long millis = term.trimmer.millisUntilDue(sweep, page.get(more.size()));
+              long millis = epoch.trimmer.millisUntilDue(sweep, page.get(more.size()));
               remove(sweep, due, IDLE_PAUSE.plusMillis(Math.max(0, millis)));
             } else if (page.isEmpty()) {
               remove(sweep, due, IDLE_PAUSE);
@@ -60,27 +60,27 @@ final class StoreTrimmer {
 
   private void read(long after, Consumer<List<Entry>> next) {
     if (writer.hasFullBatch()) {
-      term.after(YIELD_PAUSE, () -> read(after, next));
+      epoch.after(YIELD_PAUSE, () -> read(after, next));
     } else {
-      // A damaged row must not end the term. The scrub reports it, and the writer finds an outage.
-      term.after(term.store.call(1, store -> store.read(after)), next, _ -> next.accept(List.of()));
+      // A damaged row must not end the epoch. The scrub reports it, and the writer finds an outage.
+      epoch.after(epoch.store.call(1, store -> store.read(after)), next, _ -> next.accept(List.of()));
     }
   }
 
   private void remove(Sweep sweep, List<Entry> due, Duration pause) {
-    Runnable again = () -> term.after(pause, () -> collect(sweep, new ArrayList<>()));
+    Runnable again = () -> epoch.after(pause, () -> collect(sweep, new ArrayList<>()));
     if (due.isEmpty()) {
       again.run();
       return;
     }
     List<Long> obsolete = due.stream().flatMap(entry -> sweep.obsolete(entry).stream()).toList();
-    // Calls run in order, and a failure ends the term, so the other pass can build on this at once.
+    // Calls run in order, and a failure ends the epoch, so the other pass can build on this at once.
     horizon = sweep.advance(horizon, due.getLast().getSequence());
     Horizon next = horizon;
-    term.after(
-        term.store.call(
+    epoch.after(
+        epoch.store.call(
             CatalogStore.trimOperations(obsolete.size()),
-            store -> store.trim(term.epoch, next, obsolete)),
+            store -> store.trim(epoch.number, next, obsolete)),
         _ -> again.run());
   }
 }

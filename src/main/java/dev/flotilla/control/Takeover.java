@@ -5,7 +5,7 @@ import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Positions;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.Survey;
+import dev.flotilla.catalog.QuorumPoll;
 import dev.flotilla.control.CatalogStore.Head;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
@@ -14,7 +14,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.feed.Position;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The start of a term. It fences the store and the sites, and leaves the best of their logs both on
+ * The start of an epoch. It fences the store and the sites, and leaves the best of their logs both on
  * this node and in the store.
  *
  * <table>
@@ -44,63 +44,63 @@ final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
   private static final Duration KEEP_ALIVE_PERIOD = Duration.ofMillis(250);
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogLog log;
   private final Set<Node> asked = new LinkedHashSet<>();
-  private final Map<String, Standing> answers = new LinkedHashMap<>();
+  private final Map<String, FeedStatus> answers = new LinkedHashMap<>();
   private final Consumer<Horizon> onReady;
   private FeedReader reader;
 
   /** The answers whose best log has been read. */
-  private Survey basis = new Survey(Map.of());
+  private QuorumPoll basis = new QuorumPoll(Map.of());
 
   private boolean ready;
 
   /** {@code onReady} is given the store's horizon. */
-  Takeover(Term term, Consumer<Horizon> onReady) {
-    this.term = term;
-    this.log = term.log;
+  Takeover(Epoch epoch, Consumer<Horizon> onReady) {
+    this.epoch = epoch;
+    this.log = epoch.log;
 
-    this.reader = new FeedReader(term.context, log);
+    this.reader = new FeedReader(epoch.context, log);
     this.onReady = onReady;
   }
 
   /** The store comes first, so that a node that cannot reach it disturbs nobody. */
   void start() {
-    term.onEnd(_ -> reader.close());
-    term.after(term.store.call(2, store -> store.claim(term.epoch)), _ -> fenceSites());
+    epoch.onEnd(_ -> reader.close());
+    epoch.after(epoch.store.call(2, store -> store.claim(epoch.number)), _ -> fenceSites());
   }
 
   private void fenceSites() {
-    Topology topology = term.context.topology();
-    reader = new FeedReader(term.context, log);
-    answers.forEach((name, standing) -> reader.offer(topology.node(name), standing));
+    Topology topology = epoch.context.topology();
+    reader = new FeedReader(epoch.context, log);
+    answers.forEach((name, status) -> reader.offer(topology.node(name), status));
     List<Node> fresh = quorums().voters(topology).stream().filter(asked::add).toList();
-    term.after(
-        Survey.take(term.context, fresh, term.epoch, _ -> isFenced(answers), this::onAnswer),
+    epoch.after(
+        QuorumPoll.take(epoch.context, fresh, epoch.number, _ -> isFenced(answers), this::onAnswer),
         _ -> {
           if (!isFenced(answers)) {
-            term.end(Code.UNAVAILABLE.because("too few routing replicas promised this epoch"));
+            epoch.end(Code.UNAVAILABLE.because("too few routing replicas promised this epoch"));
             return;
           }
-          if (basis.standings().isEmpty()) {
+          if (basis.statuses().isEmpty()) {
             keepAlive();
           }
-          basis = new Survey(new LinkedHashMap<>(answers));
-          term.after(reader.drained(), _ -> readHead(basis.best()));
+          basis = new QuorumPoll(new LinkedHashMap<>(answers));
+          epoch.after(reader.drained(), _ -> readHead(basis.best()));
         });
   }
 
-  private void onAnswer(Node replica, Standing standing) {
-    answers.put(replica.name(), standing);
-    reader.offer(replica, standing);
+  private void onAnswer(Node replica, FeedStatus status) {
+    answers.put(replica.name(), status);
+    reader.offer(replica, status);
   }
 
-  private boolean isFenced(Map<String, Standing> standings) {
+  private boolean isFenced(Map<String, FeedStatus> statuses) {
     return quorums()
         .canFence(replica -> {
-          Standing standing = standings.get(replica);
-          return standing != null && standing.getFenced() && standing.getCounts();
+          FeedStatus status = statuses.get(replica);
+          return status != null && status.getFenced() && status.getCounts();
         });
   }
 
@@ -111,12 +111,12 @@ final class Takeover {
   /** Copying a large catalog takes minutes, and a standby must not take that for death. */
   private void keepAlive() {
     if (!ready) {
-      term.trimmer.hold();
-      Append alive = Append.newBuilder().setEpoch(term.epoch).build();
+      epoch.trimmer.hold();
+      Append alive = Append.newBuilder().setEpoch(epoch.number).build();
       for (Node replica : asked) {
-        term.context.network().call(replica.name(), FeedCalls.APPEND, alive, KEEP_ALIVE_PERIOD);
+        epoch.context.network().call(replica.name(), FeedCalls.APPEND, alive, KEEP_ALIVE_PERIOD);
       }
-      term.after(KEEP_ALIVE_PERIOD, this::keepAlive);
+      epoch.after(KEEP_ALIVE_PERIOD, this::keepAlive);
     }
   }
 
@@ -125,9 +125,9 @@ final class Takeover {
     // If the sites have nothing, a copy that was cut short goes on from the store.
     boolean cutShort = !log.isWhole() && !bestAtSites.equals(Positions.START);
     if (cutShort || Positions.isAfter(bestAtSites, log.last())) {
-      term.end(Code.UNAVAILABLE.because("the best log at the sites could not be read"));
-    } else if (isFenced(basis.standings())) {
-      term.after(term.store.call(1, CatalogStore::head), this::reconcile);
+      epoch.end(Code.UNAVAILABLE.because("the best log at the sites could not be read"));
+    } else if (isFenced(basis.statuses())) {
+      epoch.after(epoch.store.call(1, CatalogStore::head), this::reconcile);
     } else {
       fenceSites();
     }
@@ -135,8 +135,8 @@ final class Takeover {
 
   private void reconcile(Head head) {
     Position stored = head.last();
-    if (head.epoch() != term.epoch || log.last().getEpoch() >= term.epoch) {
-      term.end(Code.NOT_LEADER.because("a later sequencer has begun"));
+    if (head.epoch() != epoch.number || log.last().getEpoch() >= epoch.number) {
+      epoch.end(Code.NOT_LEADER.because("a later sequencer has begun"));
     } else if (Positions.isAfter(stored, log.last())
         && Positions.isPast(head.horizon(), stored.getSequence())) {
       log.dropTail();
@@ -147,7 +147,7 @@ final class Takeover {
       }
       readStore(head);
     } else if (!log.isWhole()) {
-      term.end(Code.UNAVAILABLE.because("no whole copy of the catalog is within reach"));
+      epoch.end(Code.UNAVAILABLE.because("no whole copy of the catalog is within reach"));
     } else if (stored.equals(log.last())) {
       finish(head.horizon());
     } else if (log.holds(stored)
@@ -157,8 +157,8 @@ final class Takeover {
     } else {
       LOG.warn("The central store is too old to continue, and is being written anew");
       Horizon horizon = log.horizon();
-      term.after(
-          term.store.call(4, store -> store.clear(term.epoch, horizon)), _ -> refill(0, horizon));
+      epoch.after(
+          epoch.store.call(4, store -> store.clear(epoch.number, horizon)), _ -> refill(0, horizon));
     }
   }
 
@@ -168,15 +168,15 @@ final class Takeover {
       finish(head.horizon());
       return;
     }
-    term.after(
-        term.store.call(1, store -> store.read(previous.getSequence())),
+    epoch.after(
+        epoch.store.call(1, store -> store.read(previous.getSequence())),
         entries -> {
           if (!entries.isEmpty()
               && hasNoGap(previous, entries)
               && log.accept(previous, entries, knownPublished(entries))) {
             readStore(head);
           } else {
-            term.end(Code.UNAVAILABLE.because("the central store lacks entries that it once had"));
+            epoch.end(Code.UNAVAILABLE.because("the central store lacks entries that it once had"));
           }
         });
   }
@@ -202,14 +202,14 @@ final class Takeover {
     if (batch.isEmpty()) {
       finish(horizon);
     } else {
-      term.after(
-          term.store.call(1, store -> store.append(term.epoch, after, batch)),
+      epoch.after(
+          epoch.store.call(1, store -> store.append(epoch.number, after, batch)),
           _ -> refill(batch.getLast().getSequence(), horizon));
     }
   }
 
   private void finish(Horizon storeHorizon) {
-    if (isFenced(basis.standings())) {
+    if (isFenced(basis.statuses())) {
       ready = true;
       onReady.accept(storeHorizon);
     } else {

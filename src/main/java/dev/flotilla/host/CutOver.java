@@ -44,18 +44,18 @@ final class CutOver {
   private final Timer held;
   private final DataShard shard;
   private final Leadership leadership;
-  private final Turnstile turnstile;
+  private final CutOverGate gate;
 
   private CompletableFuture<String> attempt = completedFuture("");
   private long restsUntilNanos;
   private List<IdleStream> streams = List.of();
 
-  CutOver(NodeContext context, DataShard shard, Leadership leadership, Turnstile turnstile) {
+  CutOver(NodeContext context, DataShard shard, Leadership leadership, CutOverGate gate) {
     this.loop = context.loop();
     this.held = context.metrics().timer("flotilla.moves.held");
     this.shard = shard;
     this.leadership = leadership;
-    this.turnstile = turnstile;
+    this.gate = gate;
     this.restsUntilNanos = loop.nanoTime();
   }
 
@@ -76,7 +76,7 @@ final class CutOver {
     if (idleStreamsOf(sequence).isEmpty()) {
       return completedFuture(TIED);
     }
-    turnstile.close(sequence);
+    gate.close(sequence);
     long closedNanos = loop.nanoTime();
     attempt =
         Futures.poll(loop, POLL, DRAIN, () -> isQuiet(sequence))
@@ -87,7 +87,7 @@ final class CutOver {
             .whenComplete((_, _) -> {
               held.record(Duration.ofNanos(loop.nanoTime() - closedNanos));
               restsUntilNanos = loop.nanoTime() + REST.toNanos();
-              turnstile.open(sequence);
+              gate.open(sequence);
             });
     return attempt;
   }

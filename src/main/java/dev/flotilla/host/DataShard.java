@@ -14,7 +14,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.ShardLoad;
-import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.ObjectPage;
 import java.util.List;
@@ -30,7 +30,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   private final Services services;
   private @Nullable Leadership leadership;
-  private Bequest bequest = Bequest.getDefaultInstance();
+  private HandedStreams handed = HandedStreams.getDefaultInstance();
 
   DataShard(Services services, Replica replica) {
     super(services.context(), replica);
@@ -61,13 +61,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   /** Keeps the leader's idle streams for the moment that it takes to hand over. */
-  void expect(Bequest offered) {
-    bequest = offered;
+  void expect(HandedStreams offered) {
+    handed = offered;
     context
         .loop()
         .schedule(
             StreamHandoff.HAND_OVER.multipliedBy(2),
-            () -> bequest = bequest.equals(offered) ? Bequest.getDefaultInstance() : bequest);
+            () -> handed = handed.equals(offered) ? HandedStreams.getDefaultInstance() : handed);
   }
 
   CompletableFuture<Void> propose(DataCommand.Builder command) {
@@ -159,7 +159,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       case MOVE_STARTED -> {
         ObjectRecord expected = state.moves.expect(entry.getMoveStarted(), batch);
         if (leadership != null) {
-          leadership.moves.arrivals.onStarted(expected);
+          leadership.moves.incoming.onStarted(expected);
         }
       }
       case MOVE_ENDED -> {
@@ -175,7 +175,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   private void endArrival(Route route, Batch batch) {
     state.moves.close(route.getSequence(), batch);
     if (leadership != null) {
-      leadership.moves.arrivals.onEnded(route.getSequence());
+      leadership.moves.incoming.onEnded(route.getSequence());
     }
   }
 
@@ -188,8 +188,8 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onLeading() {
     super.onLeading();
     leadership = new Leadership(services, this);
-    leadership.inherit(bequest);
-    bequest = Bequest.getDefaultInstance();
+    leadership.adoptStreams(handed);
+    handed = HandedStreams.getDefaultInstance();
     reportTotals();
   }
 
@@ -229,7 +229,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     }
     if (leadership != null) {
       leadership.restrictions.onWritten(account, commit.command().size());
-      leadership.moves.departures.onCommit(commit);
+      leadership.moves.outgoing.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
     }
   }

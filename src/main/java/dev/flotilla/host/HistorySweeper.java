@@ -28,14 +28,14 @@ final class HistorySweeper {
   private final Retention retention;
   private final HistoryClock clock;
   private final DataShard shard;
-  private final Floors floors;
+  private final HistoryFloors floors;
   private final LoadMeter load;
   private final AbandonedCommits abandoned;
   private long sweptUpTo;
   private long roundNanos;
   private long restMillis;
 
-  HistorySweeper(Services services, DataShard shard, Floors floors, Leadership leadership) {
+  HistorySweeper(Services services, DataShard shard, HistoryFloors floors, Leadership leadership) {
     this.context = services.context();
     this.retention = services.retention();
     this.clock = services.historyClock();

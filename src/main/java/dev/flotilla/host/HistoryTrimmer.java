@@ -32,7 +32,7 @@ final class HistoryTrimmer {
   private final NodeContext context;
   private final DiskWatch disks;
   private final DataShard shard;
-  private final Floors floors;
+  private final HistoryFloors floors;
   private final Restrictions restrictions;
 
   /** By account, as of the last pass. The others are taken to have only the base. */
@@ -40,7 +40,7 @@ final class HistoryTrimmer {
 
   private boolean due;
 
-  HistoryTrimmer(Services services, DataShard shard, Floors floors, Restrictions restrictions) {
+  HistoryTrimmer(Services services, DataShard shard, HistoryFloors floors, Restrictions restrictions) {
     this.context = services.context();
     this.disks = services.disks();
     this.shard = shard;

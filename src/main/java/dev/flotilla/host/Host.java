@@ -147,11 +147,11 @@ public final class Host {
   }
 
   private void serve(Network network) {
-    RollCalls.serve(context, this::summary);
+    HostPolls.serve(context, this::summary);
     network.serve(
-        FleetCalls.BEQUEATH,
-        (_, bequest) -> {
-          shard(bequest.getShard(), DataShard.class).expect(bequest);
+        FleetCalls.HAND_OFF_STREAMS,
+        (_, handed) -> {
+          shard(handed.getShard(), DataShard.class).expect(handed);
           return completedFuture(Empty.getDefaultInstance());
         });
     network.serve(
@@ -195,9 +195,9 @@ public final class Host {
         (_, copy) -> leader(copy.getShard()).templates.copyOf(copy.getSnapshot()));
     network.serve(
         MoveCalls.PULL,
-        (_, pull) -> leader(pull.getSource().getShard()).moves.departures.pull(pull));
+        (_, pull) -> leader(pull.getSource().getShard()).moves.outgoing.pull(pull));
     network.serve(
-        MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.departures.depart(bar));
+        MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.outgoing.depart(bar));
   }
 
   /** Makes a call once its database is not in the middle of a cut-over. */
@@ -205,7 +205,7 @@ public final class Host {
       Route route, Function<Leadership, CompletableFuture<T>> call) {
     return leader(route.getShard())
         .moves
-        .turnstile
+        .gate
         .await(route.getSequence())
         .thenCompose(_ -> call.apply(leader(route.getShard())));
   }

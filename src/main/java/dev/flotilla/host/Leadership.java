@@ -22,7 +22,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
-import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.EntriesQuery;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -183,8 +183,8 @@ final class Leadership implements ShardPort {
   }
 
   /** Takes up the idle streams of the last leader. */
-  void inherit(Bequest bequest) {
-    for (Bequest.Streams each : bequest.getDatabasesList()) {
+  void adoptStreams(HandedStreams handed) {
+    for (HandedStreams.Streams each : handed.getDatabasesList()) {
       try {
         objectAt(each.getRoute()).adoptStreams(each.getStreamsList());
       } catch (Failure gone) {

@@ -17,7 +17,7 @@ import java.util.Map;
  * from its first query from afar, so one that is used where it lies costs nothing.
  */
 final class Origins {
-  /** With the placer's roll call and a small move, this is well within two minutes. */
+  /** With the placer's host poll and a small move, this is well within two minutes. */
   private static final Duration WATCH = Duration.ofSeconds(45);
 
   /** Counts that decide nothing are given up, so that an old pattern does not hide a new one. */

@@ -52,7 +52,7 @@ final class QueryGates implements QueryCall.Handler {
     try {
       leader = leaders.apply(call.route.getShard());
       if (leader.moves.holds(call)) {
-        resume(call, leader.moves.turnstile.await(sequence), hasCaughtUp);
+        resume(call, leader.moves.gate.await(sequence), hasCaughtUp);
         return;
       }
       if (leader.handoff.holds(call)) {

@@ -57,7 +57,7 @@ final class Reclaimer {
     this.shard = shard;
     this.leadership = leadership;
     this.position = Position.start(shard.replica().shard());
-    Floors floors = new Floors(shard, leadership);
+    HistoryFloors floors = new HistoryFloors(shard, leadership);
     HistorySweeper sweeper = new HistorySweeper(services, shard, floors, leadership);
     this.trimmer = new HistoryTrimmer(services, shard, floors, leadership.restrictions);
     this.jobs = List.of(new Job(this::collectIfDue), new Job(sweeper::run), new Job(trimmer::run));

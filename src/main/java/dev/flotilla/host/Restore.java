@@ -132,15 +132,15 @@ final class Restore {
 
   /** True once the object has stopped, and has nothing left in the log. */
   private boolean tryToHold() {
-    Turnstile turnstile = leadership.moves.turnstile;
-    if (leadership.uploads.holds(sequence) || (!queriesWait && turnstile.isClosed(sequence))) {
+    CutOverGate gate = leadership.moves.gate;
+    if (leadership.uploads.holds(sequence) || (!queriesWait && gate.isClosed(sequence))) {
       return false;
     }
     long now = context.loop().nanoTime();
     if (!queriesWait) {
       queriesWait = true;
       closedNanos = now;
-      turnstile.close(sequence);
+      gate.close(sequence);
     }
     boolean drained =
         now - closedNanos >= DRAIN.toNanos()
@@ -152,7 +152,7 @@ final class Restore {
   private void releaseQueries() {
     if (queriesWait) {
       queriesWait = false;
-      leadership.moves.turnstile.open(sequence);
+      leadership.moves.gate.open(sequence);
     }
   }
 

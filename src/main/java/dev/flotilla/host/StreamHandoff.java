@@ -10,7 +10,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.IdleStream;
-import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.placer.HandedStreams;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * held back while open transactions end, and the idle streams then go to the successor. A request
  * that is a whole stream by itself is never held, since the edge can resend it.
  *
- * <p>A baton names one state of its stream, so a bequest can be late or in vain, but never wrong.
+ * <p>A baton names one state of its stream, so a handoff can be late or in vain, but never wrong.
  */
 final class StreamHandoff {
   /** A transaction that stays open for longer is rolled back. */
@@ -35,25 +35,25 @@ final class StreamHandoff {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
   private static final int MAX_BEQUEST_BYTES = 8 << 20;
 
-  /** The turnstile's one gate, for all the shard's databases. */
+  /** The gate's one gate, for all the shard's databases. */
   private static final long SHARD = 0;
 
   private final NodeContext context;
   private final int shard;
   private final Map<Long, DatabaseObject> awake;
-  private final Turnstile turnstile;
+  private final CutOverGate gate;
   private Loop.@Nullable Timer reopening;
 
   StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
     this.context = context;
     this.shard = shard;
     this.awake = awake;
-    this.turnstile = new Turnstile(context.loop());
+    this.gate = new CutOverGate(context.loop());
   }
 
   /** Whether a query must wait for the hand-over. One that the hand-over waits for does not. */
   boolean holds(QueryCall call) {
-    if (!turnstile.isClosed(SHARD)
+    if (!gate.isClosed(SHARD)
         || (call.baton.isEmpty() && new PipelinePeek().closesStream(call.requests))) {
       return false;
     }
@@ -63,7 +63,7 @@ final class StreamHandoff {
 
   /** Completes once the hand-over has happened or been given up. */
   CompletableFuture<Void> await() {
-    return turnstile.await(SHARD);
+    return gate.await(SHARD);
   }
 
   /** Completes when the hand-over may go ahead. It never fails. */
@@ -71,9 +71,9 @@ final class StreamHandoff {
     if (reopening != null) {
       reopening.cancel();
     }
-    turnstile.close(SHARD);
+    gate.close(SHARD);
     return Futures.poll(context.loop(), POLL, PATIENCE, this::isQuiet)
-        .thenCompose(_ -> bequeath(successor))
+        .thenCompose(_ -> sendStreams(successor))
         .handle((_, _) -> {
           reopening = context.loop().schedule(HAND_OVER, this::stop);
           return null;
@@ -81,25 +81,25 @@ final class StreamHandoff {
   }
 
   void stop() {
-    turnstile.openAll();
+    gate.openAll();
   }
 
   private boolean isQuiet() {
     return awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
   }
 
-  private CompletableFuture<?> bequeath(String successor) {
-    Bequest.Builder bequest = Bequest.newBuilder().setShard(shard);
+  private CompletableFuture<?> sendStreams(String successor) {
+    HandedStreams.Builder handed = HandedStreams.newBuilder().setShard(shard);
     long bytes = 0;
     for (DatabaseObject object : awake.values()) {
       List<IdleStream> streams = object.packPortableStreams();
       bytes += streams.stream().mapToLong(IdleStream::getSerializedSize).sum();
       if (!streams.isEmpty() && bytes <= MAX_BEQUEST_BYTES) {
-        bequest.addDatabasesBuilder().setRoute(object.database().getRoute()).addAllStreams(streams);
+        handed.addDatabasesBuilder().setRoute(object.database().getRoute()).addAllStreams(streams);
       }
     }
-    return bequest.getDatabasesCount() == 0
+    return handed.getDatabasesCount() == 0
         ? completedFuture(null)
-        : context.network().call(successor, FleetCalls.BEQUEATH, bequest.build(), TIMEOUT);
+        : context.network().call(successor, FleetCalls.HAND_OFF_STREAMS, handed.build(), TIMEOUT);
   }
 }

@@ -82,7 +82,7 @@ public final class Node {
   private final NodeContext context;
 
   /** What a clean stop starts on the loop, and waits for. */
-  private final List<Supplier<CompletableFuture<Void>>> farewells = new ArrayList<>();
+  private final List<Supplier<CompletableFuture<Void>>> shutdownSteps = new ArrayList<>();
 
   private @Nullable ClientLoops clientLoops;
 
@@ -144,7 +144,7 @@ public final class Node {
       new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();
     }
     listen(self.port(), network::bind);
-    farewells.add(roles::handOver);
+    shutdownSteps.add(roles::handOver);
     if (roles.edge().isPresent()) {
       serveClients(roles.edge().get());
     }
@@ -182,7 +182,7 @@ public final class Node {
         fleet.servesHttps(self) ? tlsContexts.forClients(certificates(), fleet, self.name()) : null;
     Channel listener =
         listen(requireNonNull(self.httpPort()), address -> started.listen(address, tls));
-    farewells.add(() -> started.finish(listener));
+    shutdownSteps.add(() -> started.finish(listener));
     clientLoops = started;
   }
 
@@ -283,7 +283,7 @@ public final class Node {
   }
 
   private void stop() {
-    onLoop(() -> farewells.stream().map(Supplier::get).toList()).forEach(CompletableFuture::join);
+    onLoop(() -> shutdownSteps.stream().map(Supplier::get).toList()).forEach(CompletableFuture::join);
     // Work that ends on other threads now finds the loop gone, which is no fault.
     Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
     if (clientLoops != null) {

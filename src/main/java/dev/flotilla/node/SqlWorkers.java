@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * turn's queries, and another joins only when the queue has stalled or stays long.
  *
  * <p>An account's tasks may hold only as many threads as are still free. Long requests take turns,
- * as their {@link Pacer}s have them. Those that cannot be made to are demoted, to weigh as much as
+ * as their {@link TimeSlicer}s have them. Those that cannot be made to are demoted, to weigh as much as
  * one thread together. So any number of either leaves the loop its part of the core.
  *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
@@ -49,7 +49,7 @@ final class SqlWorkers implements Workers {
   private final LargeMessageLimiter ration;
 
   /** With this patience, long requests are offered a quarter of a core however busy it is. */
-  private final CoreLine line = new CoreLine(CORES, Pacer.SLICE.multipliedBy(4));
+  private final CpuQueue cpuQueue = new CpuQueue(CORES, TimeSlicer.SLICE.multipliedBy(4));
 
   // The loop's.
   private boolean dispatchDue;
@@ -84,7 +84,7 @@ final class SqlWorkers implements Workers {
   private long inLine() {
     lock.lock();
     try {
-      return workers.stream().filter(worker -> worker.pacer.isInLine()).count();
+      return workers.stream().filter(worker -> worker.slicer.isInLine()).count();
     } finally {
       lock.unlock();
     }
@@ -100,7 +100,7 @@ final class SqlWorkers implements Workers {
     Worker worker = requireNonNull(SELF.get());
     Queued task = requireNonNull(worker.current);
     ration.onQuery(task.account(), task.nanos());
-    return worker.pacer.start(task.account());
+    return worker.slicer.start(task.account());
   }
 
   @Override
@@ -198,7 +198,7 @@ final class SqlWorkers implements Workers {
 
   private final class Worker {
     final Thread thread = threads.newThread(this::work);
-    final Pacer pacer = new Pacer(line, ration, this::stepAside);
+    final TimeSlicer slicer = new TimeSlicer(cpuQueue, ration, this::stepAside);
     private final Condition bed = lock.newCondition();
 
     // Guarded by the lock.
@@ -212,7 +212,7 @@ final class SqlWorkers implements Workers {
     }
 
     boolean isSilent() {
-      return current != null && pacer.hasBeenSilent();
+      return current != null && slicer.hasBeenSilent();
     }
 
     /** Stops counting as awake, until its task ends. */

@@ -4,10 +4,10 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
-import dev.flotilla.wire.placer.Bequest;
+import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.placer.ClockReading;
 import dev.flotilla.wire.placer.DiskReport;
-import dev.flotilla.wire.placer.RollCall;
+import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.SiteSummary;
 import dev.flotilla.wire.raft.OverrideSafety;
 
@@ -22,12 +22,12 @@ public final class FleetCalls {
       new Method<>(141, "control.remove_node", Lane.REQUEST, NodeRecord.parser(), Empty.parser());
 
   /** Any host answers for itself and for the others that the call names. */
-  public static final Method<RollCall, SiteSummary> ROLL_CALL =
-      new Method<>(390, "host.roll_call", Lane.REQUEST, RollCall.parser(), SiteSummary.parser());
+  public static final Method<HostPoll, SiteSummary> POLL_HOSTS =
+      new Method<>(390, "host.roll_call", Lane.REQUEST, HostPoll.parser(), SiteSummary.parser());
 
   /** The member that is called takes these streams up, if it becomes the leader in a moment. */
-  public static final Method<Bequest, Empty> BEQUEATH =
-      new Method<>(391, "host.bequeath", Lane.REQUEST, Bequest.parser(), Empty.parser());
+  public static final Method<HandedStreams, Empty> HAND_OFF_STREAMS =
+      new Method<>(391, "host.bequeath", Lane.REQUEST, HandedStreams.parser(), Empty.parser());
 
   /**
    * The sequencer founds a shard anew. {@code CONFLICT} unless every member says that it has no

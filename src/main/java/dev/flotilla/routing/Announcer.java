@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.Survey;
+import dev.flotilla.catalog.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Inquiry;
@@ -44,10 +44,10 @@ final class Announcer {
   private CompletableFuture<Void> run() {
     long sequence = wanted;
     Quorums quorums = log.map().fleet().quorums();
-    Predicate<Survey> isKnown =
-        survey -> quorums.canWrite(replica -> survey.knowsPublished(replica, sequence));
+    Predicate<QuorumPoll> isKnown =
+        poll -> quorums.canWrite(replica -> poll.knowsPublished(replica, sequence));
     Inquiry inquiry = Inquiry.newBuilder().setPublished(sequence).build();
-    return Survey.take(context, quorums.voters(context.topology()), inquiry, isKnown, (_, _) -> {})
-        .thenAccept(survey -> announced = isKnown.test(survey) ? sequence : announced);
+    return QuorumPoll.take(context, quorums.voters(context.topology()), inquiry, isKnown, (_, _) -> {})
+        .thenAccept(poll -> announced = isKnown.test(poll) ? sequence : announced);
   }
 }

@@ -31,7 +31,7 @@ public final class Gateways implements Caller {
   private static final int SMALL_REGION = 8;
 
   /** A node that so many gateways cannot reach is taken to be down, and for this long. */
-  private static final int WITNESSES = 2;
+  private static final int MAX_FAILED_GATEWAYS = 2;
 
   private static final Duration SHUN = Duration.ofSeconds(1);
 
@@ -98,7 +98,7 @@ public final class Gateways implements Caller {
     private final Method<Q, A> method;
     private final Q request;
     private final long deadlineNanos;
-    private int witnesses;
+    private int failedGateways;
 
     Call(String node, Method<Q, A> method, Q request, Duration timeout) {
       this.node = node;
@@ -110,7 +110,7 @@ public final class Gateways implements Caller {
     CompletableFuture<A> tryEach(List<String> gateways) {
       long now = context.loop().nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - now);
-      if (witnesses == WITNESSES || !left.isPositive()) {
+      if (failedGateways == MAX_FAILED_GATEWAYS || !left.isPositive()) {
         return CompletableFuture.supplyAsync(
             () -> {
               throw Code.UNREACHABLE.because("cannot reach node " + node);
@@ -123,7 +123,7 @@ public final class Gateways implements Caller {
       Way way = new Way(gateways.getFirst(), node);
       List<String> others = gateways.subList(1, gateways.size());
       if (shunnedUntilNanos.getOrDefault(way, now) - now > 0) {
-        witnesses++;
+        failedGateways++;
         return tryEach(others);
       }
       return context
@@ -142,7 +142,7 @@ public final class Gateways implements Caller {
               return completedFuture(Records.parse(method.answer(), passed.getAnswer()));
             }
             shunnedUntilNanos.put(way, context.loop().nanoTime() + SHUN.toNanos());
-            witnesses++;
+            failedGateways++;
             return tryEach(others);
           })
           .thenCompose(outcome -> outcome);

@@ -4,7 +4,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.Survey;
+import dev.flotilla.catalog.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Quorum;
@@ -60,28 +60,28 @@ final class Recovery {
 
   void start() {
     if (!voter.remembers()) {
-      // The first survey fences nobody, so a replica that cannot recover disturbs no sequencer.
+      // The first poll fences nobody, so a replica that cannot recover disturbs no sequencer.
       // Catching up with it can take long, so a second finds out whom to warn.
-      survey(0, _ -> survey(0, this::fence));
+      poll(0, _ -> poll(0, this::fence));
     }
   }
 
-  private void fence(Survey first) {
+  private void fence(QuorumPoll first) {
     if (!log.map().fleet().mayVote(context.name())) {
       voter.recover(first.highestPromise(), first.best());
       return;
     }
-    long epoch = Math.max(first.highestPromise(), voter.standing().getPromised()) + 1;
-    Consumer<Survey> recover =
+    long epoch = Math.max(first.highestPromise(), voter.status().getPromised()) + 1;
+    Consumer<QuorumPoll> recover =
         second -> voter.recover(Math.max(epoch, second.highestPromise()), second.best());
-    Futures.on(context.loop(), warnSequencers(first, epoch), _ -> survey(epoch, recover));
+    Futures.on(context.loop(), warnSequencers(first, epoch), _ -> poll(epoch, recover));
   }
 
   /** Safety rests on the fence alone, so it does not matter whether they answer. */
-  private CompletableFuture<Void> warnSequencers(Survey survey, long epoch) {
+  private CompletableFuture<Void> warnSequencers(QuorumPoll poll, long epoch) {
     Inquiry fence = Inquiry.newBuilder().setFence(epoch).build();
     return Futures.all(
-            survey
+            poll
                 .sequencers()
                 .map(
                     node -> context.network().call(node, FeedCalls.RENEW, fence, FeedCalls.RENEWAL))
@@ -89,18 +89,18 @@ final class Recovery {
         .exceptionally(_ -> null);
   }
 
-  private void survey(long fence, Consumer<Survey> next) {
+  private void poll(long fence, Consumer<QuorumPoll> next) {
     Futures.on(
         context.loop(),
-        Survey.take(
-                context, rounds.peers(), fence, survey -> isEnough(survey, false), reader::offer)
-            .thenCompose(survey -> reader.drained().thenApply(_ -> survey)),
-        survey -> {
+        QuorumPoll.take(
+                context, rounds.peers(), fence, poll -> isEnough(poll, false), reader::offer)
+            .thenCompose(poll -> reader.drained().thenApply(_ -> poll)),
+        poll -> {
           boolean overdue = context.loop().nanoTime() - startNanos > WAIT_FOR_ALL.toNanos();
-          if (rounds.hasReached(survey.best())
-              && rounds.knowsPublished(survey)
-              && isEnough(survey, overdue)) {
-            next.accept(survey);
+          if (rounds.hasReached(poll.best())
+              && rounds.knowsPublished(poll)
+              && isEnough(poll, overdue)) {
+            next.accept(poll);
           } else {
             retry();
           }
@@ -108,11 +108,11 @@ final class Recovery {
         _ -> retry());
   }
 
-  private boolean isEnough(Survey survey, boolean overdue) {
-    Predicate<String> heard = it -> it.equals(context.name()) || survey.standings().containsKey(it);
+  private boolean isEnough(QuorumPoll poll, boolean overdue) {
+    Predicate<String> heard = it -> it.equals(context.name()) || poll.statuses().containsKey(it);
     return log.map().fleet().quorums().all().stream()
         .allMatch(quorum ->
-            Quorums.count(quorum, survey::counts) >= Quorums.read(quorum)
+            Quorums.count(quorum, poll::counts) >= Quorums.read(quorum)
                 || Quorums.count(quorum, heard.negate()) <= (overdue ? mayBeAbsent(quorum) : 0));
   }
 

@@ -6,7 +6,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Positions;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.Survey;
+import dev.flotilla.catalog.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
@@ -15,7 +15,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Position;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +31,7 @@ final class Rounds {
 
   private static final Duration FEED_LAG = Duration.ofMillis(50);
 
-  private record Round(Survey survey, boolean complete) {}
+  private record Round(QuorumPoll poll, boolean complete) {}
 
   private final NodeContext context;
   private final CatalogLog log;
@@ -64,8 +64,8 @@ final class Rounds {
   CompletableFuture<Boolean> joinToLearnPublished() {
     return runs.join()
         .thenCompose(round ->
-            readUnless(knowsPublished(round.survey()), round.survey())
-                .thenApply(_ -> round.complete() && knowsPublished(round.survey())));
+            readUnless(knowsPublished(round.poll()), round.poll())
+                .thenApply(_ -> round.complete() && knowsPublished(round.poll())));
   }
 
   /** The refusal for an answer that needed a complete round. */
@@ -90,57 +90,57 @@ final class Rounds {
     Position own = log.last();
     String counted = voter.counts() ? context.name() : "";
     boolean alone = before.canRead(counted::equals) && voter.isFed();
-    return Survey.take(
+    return QuorumPoll.take(
             context,
             alone ? List.of() : peers(),
             /* fence= */ 0,
-            survey -> isEnough(before, survey, counted),
+            poll -> isEnough(before, poll, counted),
             this::offerUnlessFedSoon)
-        .thenCompose(survey -> {
-          Position best = Positions.later(own, survey.best());
-          return readUnless(hasReached(best), survey)
+        .thenCompose(poll -> {
+          Position best = Positions.later(own, poll.best());
+          return readUnless(hasReached(best), poll)
               .thenCompose(_ -> {
                 // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
                 boolean reached = best.getEpoch() > 0 && hasReached(best);
-                boolean enough = isEnough(quorums(), survey, counted);
+                boolean enough = isEnough(quorums(), poll, counted);
                 return reached && !enough && !quorums().equals(before)
                     ? run()
-                    : completedFuture(new Round(survey, reached && enough));
+                    : completedFuture(new Round(poll, reached && enough));
               });
         });
   }
 
   /** While entries flow some peer is always a little ahead, and reading from it would be waste. */
-  private void offerUnlessFedSoon(Node peer, Standing standing) {
+  private void offerUnlessFedSoon(Node peer, FeedStatus status) {
     if (!voter.isFed()) {
-      reader.offer(peer, standing);
-    } else if (!hasReached(standing.getLast())) {
-      context.loop().schedule(FEED_LAG, () -> reader.offer(peer, standing));
+      reader.offer(peer, status);
+    } else if (!hasReached(status.getLast())) {
+      context.loop().schedule(FEED_LAG, () -> reader.offer(peer, status));
     }
   }
 
-  private static boolean isEnough(Quorums quorums, Survey survey, String counted) {
-    return quorums.canRead(replica -> survey.counts(replica) || replica.equals(counted));
+  private static boolean isEnough(Quorums quorums, QuorumPoll poll, String counted) {
+    return quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted));
   }
 
   private Quorums quorums() {
     return log.map().fleet().quorums();
   }
 
-  private CompletableFuture<Void> readUnless(boolean needless, Survey survey) {
+  private CompletableFuture<Void> readUnless(boolean needless, QuorumPoll poll) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
     if (needless) {
       reached.complete(null);
     } else {
-      survey.standings().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
+      poll.statuses().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
       Loop.Timer timer = context.loop().schedule(PATIENCE, () -> reached.complete(null));
       reader.drained().thenRun(() -> reached.complete(null)).thenRun(timer::cancel);
     }
     return reached;
   }
 
-  boolean knowsPublished(Survey survey) {
-    return log.published().getSequence() >= survey.published();
+  boolean knowsPublished(QuorumPoll poll) {
+    return log.published().getSequence() >= poll.published();
   }
 
   boolean hasReached(Position best) {

@@ -8,7 +8,7 @@ import dev.flotilla.catalog.FeedCalls;
 import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.FeedSource;
 import dev.flotilla.catalog.Hints;
-import dev.flotilla.catalog.Mender;
+import dev.flotilla.catalog.CatalogRepairer;
 import dev.flotilla.catalog.Search;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
@@ -108,8 +108,8 @@ public final class RoutingReplica {
     network.serve(FeedCalls.APPEND, voter::append);
     network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
     network.serve(FeedCalls.READ, (_, read) -> source.readWithTail(read));
-    Mender mender = new Mender(context, Space.ROUTING, log);
-    network.listen(FeedCalls.SCRUB, (_, sample) -> mender.compare(sample));
+    CatalogRepairer repairer = new CatalogRepairer(context, Space.ROUTING, log);
+    network.listen(FeedCalls.SCRUB, (_, sample) -> repairer.compare(sample));
   }
 
   private void serveEdgesAndHosts() {

@@ -16,7 +16,7 @@ import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Promise;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Stretch;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +37,8 @@ final class Voter {
   private final FeedReader reader;
   private Promise promise;
 
-  /** The last standing that a sequencer was given. All of it is on disk. */
-  private Standing durable = Standing.getDefaultInstance();
+  /** The last status that a sequencer was given. All of it is on disk. */
+  private FeedStatus durable = FeedStatus.getDefaultInstance();
 
   private String sequencer = "";
   private long heardNanos;
@@ -76,22 +76,22 @@ final class Voter {
             .setIncarnation(context.store().incarnation()));
   }
 
-  CompletableFuture<Standing> inquire(String from, Inquiry inquiry) {
+  CompletableFuture<FeedStatus> inquire(String from, Inquiry inquiry) {
     if (inquiry.getPublished() != 0) {
-      return learn(from, inquiry.getPublished()).thenCompose(_ -> onceDurable(standing().build()));
+      return learn(from, inquiry.getPublished()).thenCompose(_ -> onceDurable(status().build()));
     }
     if (inquiry.getFence() == 0) {
-      return completedFuture(standing().build());
+      return completedFuture(status().build());
     }
     boolean fenced = raisePromise(inquiry.getFence());
-    return onceDurable(standing().setFenced(fenced).build());
+    return onceDurable(status().setFenced(fenced).build());
   }
 
   private CompletableFuture<Void> learn(String peer, long published) {
     if (published <= log.published().getSequence() || !context.topology().isInService(peer)) {
       return completedFuture(null);
     }
-    Standing offer = Standing.newBuilder().setWhole(true).setPublished(published).build();
+    FeedStatus offer = FeedStatus.newBuilder().setWhole(true).setPublished(published).build();
     reader.offer(context.topology().node(peer), offer);
     return reader.drained();
   }
@@ -111,7 +111,7 @@ final class Voter {
         accepted = accept(append);
       }
     }
-    Standing now = standing().build();
+    FeedStatus now = status().build();
     Appended.Builder answer = Appended.newBuilder().setAccepted(accepted);
     // That more is published need not be on disk yet, so a heartbeat costs no fsync.
     boolean onlyPublished =
@@ -119,14 +119,14 @@ final class Voter {
             && !append.getAnnouncing()
             && now.toBuilder().setPublished(durable.getPublished()).build().equals(durable);
     if (onlyPublished || now.equals(durable)) {
-      return completedFuture(answer.setStanding(durable).build());
+      return completedFuture(answer.setStatus(durable).build());
     }
     return context
         .store()
         .sync()
         .thenApply(_ -> {
           durable = now;
-          return answer.setStanding(now).build();
+          return answer.setStatus(now).build();
         });
   }
 
@@ -137,7 +137,7 @@ final class Voter {
     }
     raisePromise(append.getEpoch());
     if (!accept(append) && log.isWhole() && context.topology().isInService(peer)) {
-      Standing.Builder offer = Standing.newBuilder().setWhole(true).setLast(append.getPrevious());
+      FeedStatus.Builder offer = FeedStatus.newBuilder().setWhole(true).setLast(append.getPrevious());
       reader.offer(context.topology().node(peer), offer.build());
     }
   }
@@ -159,8 +159,8 @@ final class Voter {
     return accepted;
   }
 
-  Standing.Builder standing() {
-    return Standing.newBuilder()
+  FeedStatus.Builder status() {
+    return FeedStatus.newBuilder()
         .setLast(log.last())
         .setPublished(log.published().getSequence())
         .setPromised(promised())

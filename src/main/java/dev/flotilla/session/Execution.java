@@ -153,7 +153,7 @@ final class Execution {
   }
 
   /**
-   * Has the witness watch a statement that may fail and yet leave its triggers' rows in an open
+   * Has the rollback detector watch a statement that may fail and yet leave its triggers' rows in an open
    * transaction. False if that has to wait for the write lock, as the statement would.
    */
   private boolean watch(Prepared current) {
@@ -162,11 +162,11 @@ final class Execution {
         || connection.isAutocommit()) {
       return true;
     }
-    if (!tally.isWitnessed() && !connection.witness().join(lastChanges)) {
+    if (!tally.isWatchedForRollback() && !connection.rollbackDetector().join(lastChanges)) {
       return false;
     }
-    tally.setWitnessed();
-    connection.witness().watchNext();
+    tally.setWatchedForRollback();
+    connection.rollbackDetector().watchNext();
     watched = true;
     return true;
   }
@@ -174,7 +174,7 @@ final class Execution {
   /** Whether a statement that failed has kept what it did until then, as under {@code OR FAIL}. */
   boolean keptChanges() {
     if (watched) {
-      return !connection.witness().sawUndo();
+      return !connection.rollbackDetector().sawUndo();
     }
     // With no trigger to write first, whatever was kept includes rows of the statement's own.
     return file.isSealed()

@@ -45,15 +45,15 @@ final class Tally {
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Effect total = Effect.NONE;
-  private boolean witnessed;
+  private boolean watchedForRollback;
 
-  /** Whether the connection's witness has joined this transaction. */
-  boolean isWitnessed() {
-    return witnessed;
+  /** Whether the connection's rollback detector has joined this transaction. */
+  boolean isWatchedForRollback() {
+    return watchedForRollback;
   }
 
-  void setWitnessed() {
-    witnessed = true;
+  void setWatchedForRollback() {
+    watchedForRollback = true;
   }
 
   Effect total() {
@@ -91,6 +91,6 @@ final class Tally {
     if (!savepoints.isEmpty()) {
       savepoints.clear();
     }
-    witnessed = false;
+    watchedForRollback = false;
   }
 }

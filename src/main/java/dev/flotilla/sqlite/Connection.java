@@ -88,7 +88,7 @@ public final class Connection implements AutoCloseable {
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
   private final CostlyFunctions costlyFunctions;
-  private final Witness witness;
+  private final RollbackDetector rollbackDetector;
   private long handle;
   private @Nullable Throwable callbackFailure;
   private @Nullable RuntimeException denial;
@@ -104,7 +104,7 @@ public final class Connection implements AutoCloseable {
     this.api = api;
     this.supervisor = supervisor;
     this.costlyFunctions = new CostlyFunctions(this, api);
-    this.witness = new Witness(this);
+    this.rollbackDetector = new RollbackDetector(this);
   }
 
   static Connection open(Api api, Supervisor supervisor) {
@@ -335,8 +335,8 @@ public final class Connection implements AutoCloseable {
     forgottenChanges += totalChanges() - totalChanges;
   }
 
-  public Witness witness() {
-    return witness;
+  public RollbackDetector rollbackDetector() {
+    return rollbackDetector;
   }
 
   public boolean hasTemporaryDatabase() {
@@ -363,7 +363,7 @@ public final class Connection implements AutoCloseable {
   @Override
   public synchronized void close() {
     CallingThread thread = enter();
-    witness.close();
+    rollbackDetector.close();
     check(api.close.call(handle));
     costlyFunctions.close();
     handle = NULL;

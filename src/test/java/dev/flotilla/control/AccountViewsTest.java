@@ -14,7 +14,7 @@ import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Segment;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.routing.AccountIds;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
@@ -203,7 +203,7 @@ class AccountViewsTest {
     world
         .network()
         .observe(message -> {
-          if (message.body() instanceof Standing standing && standing.getFenced()) {
+          if (message.body() instanceof FeedStatus status && status.getFenced()) {
             fenced.add(message.from());
           }
         });

@@ -75,18 +75,18 @@ class BalanceTest {
     assertThat(settle("founded")).isEqualTo(founded);
 
     SetMultimap<String, String> partners = HashMultimap.create();
-    Multiset<List<String>> heirs = HashMultiset.create();
+    Multiset<List<String>> successors = HashMultiset.create();
     for (Placement placement : founded) {
       for (String follower : placement.getMembersList().subList(1, 3)) {
         partners.put(placement.getMembers(0), follower);
         partners.put(follower, placement.getMembers(0));
-        heirs.add(List.of(follower, placement.getHomeSite()));
+        successors.add(List.of(follower, placement.getHomeSite()));
       }
     }
     int mostPartners =
         partners.keys().entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
     int mostFromASite =
-        heirs.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
+        successors.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
     System.out.printf(
         "no changes: at most %d partners, and %d followers of one site's shards%n",
         mostPartners, mostFromASite);

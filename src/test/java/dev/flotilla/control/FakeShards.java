@@ -10,7 +10,7 @@ import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.host.RollCalls;
+import dev.flotilla.host.HostPolls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
@@ -86,7 +86,7 @@ final class FakeShards {
 
   void serve(NodeContext context) {
     Network network = context.network();
-    RollCalls.serve(
+    HostPolls.serve(
         context, () -> HostSummary.newBuilder().addAllShards(loads(context.name())).build());
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(

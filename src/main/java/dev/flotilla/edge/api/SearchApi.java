@@ -57,7 +57,7 @@ final class SearchApi {
         };
     return found.thenCompose(page ->
         finder
-            .standings(page.getAccountsList())
+            .withUsage(page.getAccountsList())
             .thenApply(
                 all -> page("organizations", all.stream().map(SearchApi::view).toList(), page)));
   }
@@ -114,9 +114,9 @@ final class SearchApi {
     return Views.forOperator(database).put("organization", slug);
   }
 
-  private static ObjectNode view(Finder.Standing standing) {
-    return Views.account(standing.account())
-        .putPOJO("usage", standing.usage().map(Views::usage).orElse(null));
+  private static ObjectNode view(Finder.AccountWithUsage found) {
+    return Views.account(found.account())
+        .putPOJO("usage", found.usage().map(Views::usage).orElse(null));
   }
 
   private static ObjectNode page(String field, List<ObjectNode> views, Found found) {

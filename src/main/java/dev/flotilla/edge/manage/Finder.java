@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** An operator's searches across all accounts. None of them reaches the central region. */
 public final class Finder {
   /** An account, and its usage unless its ledger shard is out of reach. */
-  public record Standing(Account account, Optional<Usage> usage) {}
+  public record AccountWithUsage(Account account, Optional<Usage> usage) {}
 
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(2);
 
@@ -57,8 +57,8 @@ public final class Finder {
         .thenCompose(fullest -> all(fullest.getSharesList().stream().map(this::account)));
   }
 
-  public CompletableFuture<List<Standing>> standings(List<Account> accounts) {
-    return all(accounts.stream().map(this::standing));
+  public CompletableFuture<List<AccountWithUsage>> withUsage(List<Account> accounts) {
+    return all(accounts.stream().map(this::withUsage));
   }
 
   private CompletableFuture<Account> account(Fullest.Share share) {
@@ -68,13 +68,13 @@ public final class Finder {
         .thenApply(AccountView::getAccount);
   }
 
-  private CompletableFuture<Standing> standing(Account account) {
+  private CompletableFuture<AccountWithUsage> withUsage(Account account) {
     int shard = account.getLedgerShard();
     UsageQuery query =
         UsageQuery.newBuilder().setLedgerShard(shard).setAccount(account.getId()).build();
     return reads
         .fromShardOnce(shard, LedgerCalls.USAGE, query, LEDGER_TIMEOUT)
-        .handle((usage, _) -> new Standing(account, Optional.ofNullable(usage)));
+        .handle((usage, _) -> new AccountWithUsage(account, Optional.ofNullable(usage)));
   }
 
   private static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> calls) {

@@ -46,7 +46,7 @@ public final class Fleet {
   private final NodeContext context;
   private final Reads reads;
   private final SequencerClient sequencer;
-  private final RollCall rollCall;
+  private final NodePoll nodePoll;
   private final SharedRun<FleetStatus> surveys;
   private final SharedRun<Placements> probes;
 
@@ -54,7 +54,7 @@ public final class Fleet {
     this.sequencer = sequencer;
     this.context = context;
     this.reads = reads;
-    this.rollCall = new RollCall(context.network());
+    this.nodePoll = new NodePoll(context.network());
     Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
     this.surveys = new SharedRun<>(context.loop(), pause, this::survey);
     PlacementsQuery nothing = PlacementsQuery.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
@@ -95,7 +95,7 @@ public final class Fleet {
         context.topology().with(Role.EDGE).stream().map(Topology.Node::name).toList();
     AuditQuery share =
         query.toBuilder().setLimit(AuditList.shareOf(query.getLimit(), edges.size())).build();
-    return rollCall
+    return nodePoll
         .ask(edges, NodeCalls.AUDIT, share, AUDIT_TIMEOUT)
         .thenApply(pages -> AuditList.merge(edges, pages, query.getLimit()));
   }
@@ -121,7 +121,7 @@ public final class Fleet {
   public CompletableFuture<List<String>> release(String id) {
     List<String> hosts =
         context.topology().with(Role.HOST).stream().map(Topology.Node::name).toList();
-    return rollCall
+    return nodePoll
         .ask(hosts, NodeCalls.RELEASE, Suspect.newBuilder().setId(id).build(), TIMEOUT)
         .thenApply(answers -> hosts.stream().filter(host -> !answers.containsKey(host)).toList());
   }
@@ -130,7 +130,7 @@ public final class Fleet {
     Topology topology = context.topology();
     List<String> nodes = topology.nodes().stream().map(Topology.Node::name).toList();
     CompletableFuture<List<Placement>> placements = placements();
-    return rollCall
+    return nodePoll
         .ask(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
         .thenCompose(reports ->
             placements.thenCompose(
@@ -139,7 +139,7 @@ public final class Fleet {
 
   private CompletableFuture<List<String>> override(Placement shard) {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
-    return rollCall
+    return nodePoll
         .ask(shard.getMembersList(), ReplicaCalls.OVERRIDE, order, TIMEOUT)
         .thenCompose(answers -> {
           List<String> absent =

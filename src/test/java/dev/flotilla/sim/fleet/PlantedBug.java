@@ -94,7 +94,7 @@ enum PlantedBug {
       "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
   NOT_FOUND_FROM_ONE_SITE(
       "routing/Rounds",
-      "quorums.canRead(replica -> survey.counts(replica) || replica.equals(counted))",
+      "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
       "true"),
   FROZEN_MOVE_IS_CALLED_OFF("control/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
   FREEZE_OVERRIDES_BAR("host/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),

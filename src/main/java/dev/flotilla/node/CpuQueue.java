@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * them and the loop, so only one for each core is let run. Accounts alternate, however many
  * requests each has. Thread-safe.
  */
-final class CoreLine {
+final class CpuQueue {
   /** Leave to run, until it is closed. */
   final class Turn implements AutoCloseable {
     private final Share share;
@@ -80,7 +80,7 @@ final class CoreLine {
    * @param patience how long the next request waits for those that have the cores, which may be
    *     waiting for the disk, or be in a function that never looks up
    */
-  CoreLine(int cores, Duration patience) {
+  CpuQueue(int cores, Duration patience) {
     this.cores = new Semaphore(cores, /* fair= */ true);
     this.patience = patience;
     this.accounts =

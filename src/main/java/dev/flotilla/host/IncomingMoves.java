@@ -33,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The source may have frozen at any moment, so a target never stops by itself. When it runs out
  * of patience it asks the sequencer to call the move off, and pulls on meanwhile.
  */
-final class Arrivals {
+final class IncomingMoves {
   private static final int MAX_COPIES = 8;
   private static final Duration PULL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
@@ -46,17 +46,17 @@ final class Arrivals {
   private final ShardClient shards;
   private final DataShard shard;
   private final Leadership leadership;
-  private final Turnstile turnstile;
+  private final CutOverGate gate;
 
   /** By the sequence number of the move's start. */
   private final Map<Long, Move> open = new TreeMap<>();
 
-  Arrivals(Services services, DataShard shard, Leadership leadership, Turnstile turnstile) {
+  IncomingMoves(Services services, DataShard shard, Leadership leadership, CutOverGate gate) {
     this.context = services.context();
     this.shards = services.shards();
     this.shard = shard;
     this.leadership = leadership;
-    this.turnstile = turnstile;
+    this.gate = gate;
     for (long sequence : shard.state.moves.openArrivals()) {
       shard.state.records.get(sequence).ifPresent(this::add);
     }
@@ -74,7 +74,7 @@ final class Arrivals {
   void onEnded(long sequence) {
     Move move = open.remove(sequence);
     if (move != null && !move.arrived) {
-      context.loop().execute(() -> turnstile.open(sequence));
+      context.loop().execute(() -> gate.open(sequence));
     }
   }
 
@@ -91,7 +91,7 @@ final class Arrivals {
     Move move = new Move(record);
     open.put(move.sequence, move);
     if (!move.arrived) {
-      turnstile.close(move.sequence);
+      gate.close(move.sequence);
     }
   }
 
@@ -205,7 +205,7 @@ final class Arrivals {
       if (last.getStreamsCount() > 0) {
         leadership.objectAt(database.getRoute()).adoptStreams(last.getStreamsList());
       }
-      turnstile.open(sequence);
+      gate.open(sequence);
       report();
       startCopies();
     }

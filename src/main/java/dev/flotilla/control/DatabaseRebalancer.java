@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * quarters of it. A hot host gives away at most two thirds of its lead over the coolest, and a
  * database that has moved for its load then rests.
  */
-final class Relief {
-  private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
+final class DatabaseRebalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(DatabaseRebalancer.class);
   private static final int MAX_MOVES = 32;
 
   /** How many times the policy's patience a database rests after it has moved for its load. */
@@ -47,8 +47,8 @@ final class Relief {
 
   private record Name(long account, String name) {}
 
-  private final Term term;
-  private final Census census;
+  private final Epoch epoch;
+  private final HostReports hostReports;
   private final Policy policy;
   private final Mover mover;
   private final IntFunction<String> homeSite;
@@ -56,23 +56,23 @@ final class Relief {
   private final Map<Name, Long> restingUntil = new HashMap<>();
   private Map<String, Long> hotSince = Map.of();
 
-  Relief(Term term, Census census, Policy policy, Mover mover, IntFunction<String> homeSite) {
+  DatabaseRebalancer(Epoch epoch, HostReports hostReports, Policy policy, Mover mover, IntFunction<String> homeSite) {
     this.homeSite = homeSite;
-    this.term = term;
-    this.census = census;
+    this.epoch = epoch;
+    this.hostReports = hostReports;
     this.policy = policy;
     this.mover = mover;
   }
 
-  /** Call it after a roll call. */
+  /** Call it after a host poll. */
   void review() {
-    long now = term.nanoTime();
+    long now = epoch.nanoTime();
     unsettledUntil.values().removeIf(until -> now - until >= 0);
     restingUntil.values().removeIf(until -> now - until >= 0);
     ListMultimap<String, HostSummary> sites = LinkedListMultimap.create();
-    for (Node host : term.context.topology().active(Role.HOST)) {
-      HostSummary summary = census.summary(host.name());
-      if (summary != null && census.isSteady(host.name())) {
+    for (Node host : epoch.context.topology().active(Role.HOST)) {
+      HostSummary summary = hostReports.summary(host.name());
+      if (summary != null && hostReports.isSteady(host.name())) {
         sites.put(host.site(), summary);
       }
     }
@@ -100,13 +100,13 @@ final class Relief {
   }
 
   private void cool(String site, List<HostSummary> hosts, Map<String, Long> stillHot) {
-    long mean = hosts.stream().mapToLong(Relief::requests).sum() / hosts.size();
+    long mean = hosts.stream().mapToLong(DatabaseRebalancer::requests).sum() / hosts.size();
     Iterator<HostSummary> coolestFirst =
-        hosts.stream().sorted(comparingLong(Relief::requests)).iterator();
+        hosts.stream().sorted(comparingLong(DatabaseRebalancer::requests)).iterator();
     for (HostSummary host : hosts) {
       if (requests(host) >= policy.hotRequestsPerSecond() && requests(host) > mean + mean / 3) {
-        long since = hotSince.getOrDefault(host.getHost(), term.nanoTime());
-        boolean due = term.nanoTime() - since >= policy.patience().toNanos();
+        long since = hotSince.getOrDefault(host.getHost(), epoch.nanoTime());
+        boolean due = epoch.nanoTime() - since >= policy.patience().toNanos();
         if (!due || !shed(site, host, coolestFirst.next())) {
           stillHot.put(host.getHost(), since);
         }
@@ -136,7 +136,7 @@ final class Relief {
           && requests <= gap * 2 / 3
           && !restingUntil.containsKey(name)
           && move(database, choice.shard(), shards(site, List.of(cool)))) {
-        restingUntil.put(name, term.nanoTime() + REST * policy.patience().toNanos());
+        restingUntil.put(name, epoch.nanoTime() + REST * policy.patience().toNanos());
         return true;
       }
     }
@@ -157,11 +157,11 @@ final class Relief {
       return false;
     }
     long until =
-        term.nanoTime()
+        epoch.nanoTime()
             + policy.patience().plusMillis(database.getBytes() / BYTES_PER_MILLI).toNanos();
     unsettledUntil.merge(source.getShard(), until, Math::max);
     unsettledUntil.put(target.getShard(), until);
-    term.after(
+    epoch.after(
         mover.move(database.getAccount(), database.getName(), target.getShard()),
         _ -> LOG.info("Relieving shard {} by a move to {}", source.getShard(), target.getShard()),
         refusal -> LOG.info("Shard {} cannot shed: {}", source.getShard(), refusal.getMessage()));

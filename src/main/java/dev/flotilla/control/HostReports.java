@@ -8,7 +8,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostSummary;
-import dev.flotilla.wire.placer.RollCall;
+import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.SiteSummary;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,14 +18,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What the sequencer has heard of the hosts and their shards, from one roll call a site. */
-final class Census {
+/** What the sequencer has heard of the hosts and their shards, from one host poll a site. */
+final class HostReports {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** Since when a host has answered every roll call, or missed every one. */
+  /** Since when a host has answered every host poll, or missed every one. */
   private record Streak(boolean present, long sinceNanos) {}
 
-  private final Term term;
+  private final Epoch epoch;
   private final Policy policy;
   private final SharedRun<Void> rolls;
   private final Map<Integer, ShardLoad> loads = new HashMap<>();
@@ -36,18 +36,18 @@ final class Census {
   private Map<String, HostSummary> summaries = Map.of();
   private Map<String, Streak> streaks = Map.of();
 
-  Census(Term term, Policy policy) {
-    this.term = term;
+  HostReports(Epoch epoch, Policy policy) {
+    this.epoch = epoch;
     this.policy = policy;
-    this.rolls = new SharedRun<>(term.context.loop(), Duration.ZERO, this::callRoll);
+    this.rolls = new SharedRun<>(epoch.context.loop(), Duration.ZERO, this::callRoll);
   }
 
-  /** Completes after a roll call that starts after this call. It never fails. */
+  /** Completes after a host poll that starts after this call. It never fails. */
   CompletableFuture<Void> take() {
     return rolls.join();
   }
 
-  /** What a host said in the last roll call, or null if it was silent. */
+  /** What a host said in the last host poll, or null if it was silent. */
   @Nullable HostSummary summary(String host) {
     return summaries.get(host);
   }
@@ -73,7 +73,7 @@ final class Census {
 
   /** Then the fault is more likely in the central region's own links. */
   boolean tooManyAreSilent() {
-    List<Node> hosts = term.context.topology().active(Role.HOST);
+    List<Node> hosts = epoch.context.topology().active(Role.HOST);
     return 3 * hosts.stream().filter(host -> isPresent(host.name())).count() < 2L * hosts.size();
   }
 
@@ -95,11 +95,11 @@ final class Census {
     Streak streak = streaks.get(host);
     return streak != null
         && streak.present() == present
-        && term.nanoTime() - streak.sinceNanos() >= time.toNanos();
+        && epoch.nanoTime() - streak.sinceNanos() >= time.toNanos();
   }
 
   private CompletableFuture<Void> callRoll() {
-    List<Node> hosts = term.context.topology().with(Role.HOST);
+    List<Node> hosts = epoch.context.topology().with(Role.HOST);
     Map<String, HostSummary> answers = new TreeMap<>();
     List<CompletableFuture<Void>> sites =
         Multimaps.index(hosts, Node::site).asMap().values().stream()
@@ -122,15 +122,15 @@ final class Census {
 
   private CompletableFuture<Void> call(
       String host, List<String> others, Map<String, HostSummary> answers) {
-    RollCall call =
-        RollCall.newBuilder()
+    HostPoll call =
+        HostPoll.newBuilder()
             .addAllHosts(others)
             .setShardBytes(policy.shardBytes())
             .setHotRequestsPerSecond(policy.hotRequestsPerSecond())
             .build();
-    return term.context
+    return epoch.context
         .network()
-        .call(host, FleetCalls.ROLL_CALL, call, TIMEOUT)
+        .call(host, FleetCalls.POLL_HOSTS, call, TIMEOUT)
         .exceptionally(_ -> SiteSummary.getDefaultInstance())
         .thenAccept(site -> site.getHostsList().forEach(it -> answers.put(it.getHost(), it)));
   }
@@ -141,7 +141,7 @@ final class Census {
       boolean present = answers.containsKey(host.name());
       Streak streak = streaks.get(host.name());
       boolean goesOn = streak != null && streak.present() == present;
-      next.put(host.name(), goesOn ? streak : new Streak(present, term.nanoTime()));
+      next.put(host.name(), goesOn ? streak : new Streak(present, epoch.nanoTime()));
     }
     streaks = next;
     summaries = answers;

@@ -13,14 +13,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Logs the expiry of history, but never of what a transaction, an export or a move still reads. */
-final class Floors {
+final class HistoryFloors {
   /** Applying an entry reads and writes each database's record. */
   private static final int PER_ENTRY = 64;
 
   private final DataShard shard;
   private final Leadership leadership;
 
-  Floors(DataShard shard, Leadership leadership) {
+  HistoryFloors(DataShard shard, Leadership leadership) {
     this.shard = shard;
     this.leadership = leadership;
   }

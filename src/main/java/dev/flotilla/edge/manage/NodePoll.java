@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * once would each take so long that healthy nodes counted as down. So those nodes take turns. Only
  * then are all asked, at once, because their answers are compared.
  */
-final class RollCall {
+final class NodePoll {
   private static final int DIALS_AT_ONCE = 64;
 
   /** TCP, TLS and the nodes' handshake. The transport gives up much sooner on a silent node. */
@@ -34,7 +34,7 @@ final class RollCall {
   private final Caller network;
   private final Set<String> answeredLast = new HashSet<>();
 
-  RollCall(Caller network) {
+  NodePoll(Caller network) {
     this.network = network;
   }
 

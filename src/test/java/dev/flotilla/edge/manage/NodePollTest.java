@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RollCallTest {
+class NodePollTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ROUND_TRIP = Duration.ofMillis(300);
   private static final Duration HANDSHAKE_CPU = Duration.ofMillis(7);
@@ -33,7 +33,7 @@ class RollCallTest {
       new World(1, new Topology(List.of(new Topology.Node("e", "s", "r", Set.of(Role.EDGE)))));
   private final Set<String> dead = new HashSet<>();
   private final Map<String, Long> lastAskedNanos = new HashMap<>();
-  private final RollCall rollCall = new RollCall(new DistantNodes());
+  private final NodePoll nodePoll = new NodePoll(new DistantNodes());
 
   @Test
   void firstCallReachesEveryNodeOfALargeFleet() {
@@ -66,7 +66,7 @@ class RollCallTest {
 
   private Set<String> ask() {
     return world
-        .await(rollCall.ask(NODES, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT))
+        .await(nodePoll.ask(NODES, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT))
         .keySet();
   }
 

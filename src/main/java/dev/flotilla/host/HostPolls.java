@@ -5,7 +5,7 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostSummary;
-import dev.flotilla.wire.placer.RollCall;
+import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.SiteSummary;
 import java.time.Duration;
 import java.util.List;
@@ -13,36 +13,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Answers the placer for a whole site, so that the central region makes one call for each. */
-public final class RollCalls {
+public final class HostPolls {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeContext context;
   private final Supplier<HostSummary> summary;
 
-  private RollCalls(NodeContext context, Supplier<HostSummary> summary) {
+  private HostPolls(NodeContext context, Supplier<HostSummary> summary) {
     this.context = context;
     this.summary = summary;
   }
 
   /** {@code summary} gives this host's disk, and the loads of the data shards that it leads. */
   public static void serve(NodeContext context, Supplier<HostSummary> summary) {
-    RollCalls calls = new RollCalls(context, summary);
-    context.network().serve(FleetCalls.ROLL_CALL, (_, call) -> calls.answer(call));
+    HostPolls calls = new HostPolls(context, summary);
+    context.network().serve(FleetCalls.POLL_HOSTS, (_, call) -> calls.answer(call));
   }
 
-  private CompletableFuture<SiteSummary> answer(RollCall call) {
+  private CompletableFuture<SiteSummary> answer(HostPoll call) {
     SiteSummary.Builder site = SiteSummary.newBuilder().addHosts(own(call));
-    RollCall alone = call.toBuilder().clearHosts().build();
+    HostPoll alone = call.toBuilder().clearHosts().build();
     List<CompletableFuture<Void>> others =
         call.getHostsList().stream()
             .filter(host -> !host.equals(context.name()))
-            .map(host -> context.network().call(host, FleetCalls.ROLL_CALL, alone, TIMEOUT))
+            .map(host -> context.network().call(host, FleetCalls.POLL_HOSTS, alone, TIMEOUT))
             .map(answer -> answer.thenAccept(site::mergeFrom))
             .toList();
     return Futures.all(others).handle((_, _) -> site.build());
   }
 
-  private HostSummary.Builder own(RollCall call) {
+  private HostSummary.Builder own(HostPoll call) {
     HostSummary.Builder host =
         HostSummary.newBuilder()
             .setHost(context.name())

@@ -5,7 +5,7 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
-import dev.flotilla.wire.feed.Standing;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,8 +16,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Where some routing replicas stood, all of them after the survey began. */
-public record Survey(Map<String, Standing> standings) {
+/** Where some routing replicas stood, all of them after the poll began. */
+public record QuorumPoll(Map<String, FeedStatus> statuses) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /**
@@ -26,34 +26,34 @@ public record Survey(Map<String, Standing> standings) {
    *
    * @param fence the epoch that the replicas are to promise, or 0
    */
-  public static CompletableFuture<Survey> take(
+  public static CompletableFuture<QuorumPoll> take(
       NodeContext context,
       List<Node> replicas,
       long fence,
-      Predicate<Survey> enough,
-      BiConsumer<Node, Standing> observer) {
+      Predicate<QuorumPoll> enough,
+      BiConsumer<Node, FeedStatus> observer) {
     return take(context, replicas, Inquiry.newBuilder().setFence(fence).build(), enough, observer);
   }
 
-  public static CompletableFuture<Survey> take(
+  public static CompletableFuture<QuorumPoll> take(
       NodeContext context,
       List<Node> replicas,
       Inquiry inquiry,
-      Predicate<Survey> enough,
-      BiConsumer<Node, Standing> observer) {
-    Map<String, Standing> standings = new LinkedHashMap<>();
-    CompletableFuture<Survey> result = new CompletableFuture<>();
-    Runnable finish = () -> result.complete(new Survey(new LinkedHashMap<>(standings)));
+      Predicate<QuorumPoll> enough,
+      BiConsumer<Node, FeedStatus> observer) {
+    Map<String, FeedStatus> statuses = new LinkedHashMap<>();
+    CompletableFuture<QuorumPoll> result = new CompletableFuture<>();
+    Runnable finish = () -> result.complete(new QuorumPoll(new LinkedHashMap<>(statuses)));
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     for (Node replica : replicas) {
       calls.add(
           context
               .network()
               .call(replica.name(), FeedCalls.INQUIRE, inquiry, TIMEOUT)
-              .thenAccept(standing -> {
-                observer.accept(replica, standing);
-                standings.put(replica.name(), standing);
-                if (!result.isDone() && enough.test(new Survey(standings))) {
+              .thenAccept(status -> {
+                observer.accept(replica, status);
+                statuses.put(replica.name(), status);
+                if (!result.isDone() && enough.test(new QuorumPoll(statuses))) {
                   finish.run();
                 }
               }));
@@ -64,41 +64,41 @@ public record Survey(Map<String, Standing> standings) {
 
   /** Whether a replica answered, and holds all that it ever acknowledged. */
   public boolean counts(String replica) {
-    return standings.containsKey(replica) && standings.get(replica).getCounts();
+    return statuses.containsKey(replica) && statuses.get(replica).getCounts();
   }
 
   /** Whether a replica counts, and knows that the log is published up to {@code sequence}. */
   public boolean knowsPublished(String replica, long sequence) {
-    Standing standing = standings.getOrDefault(replica, Standing.getDefaultInstance());
-    return standing.getCounts() && standing.getPublished() >= sequence;
+    FeedStatus status = statuses.getOrDefault(replica, FeedStatus.getDefaultInstance());
+    return status.getCounts() && status.getPublished() >= sequence;
   }
 
   /** The end of the best log that can be read. */
   public Position best() {
-    return standings.values().stream()
-        .filter(Standing::getWhole)
-        .map(Standing::getLast)
+    return statuses.values().stream()
+        .filter(FeedStatus::getWhole)
+        .map(FeedStatus::getLast)
         .reduce(Positions.START, Positions::later);
   }
 
   /** The last entry that any of those logs knows to be published. */
   public long published() {
-    return standings.values().stream()
-        .filter(Standing::getWhole)
-        .mapToLong(Standing::getPublished)
+    return statuses.values().stream()
+        .filter(FeedStatus::getWhole)
+        .mapToLong(FeedStatus::getPublished)
         .max()
         .orElse(0);
   }
 
   /** The sequencers that the replicas have heard from just now. */
   public Stream<String> sequencers() {
-    return standings.values().stream()
-        .map(Standing::getSequencer)
+    return statuses.values().stream()
+        .map(FeedStatus::getSequencer)
         .filter(node -> !node.isEmpty())
         .distinct();
   }
 
   public long highestPromise() {
-    return standings.values().stream().mapToLong(Standing::getPromised).max().orElse(0);
+    return statuses.values().stream().mapToLong(FeedStatus::getPromised).max().orElse(0);
   }
 }

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one worker's long requests give way. After each slice of CPU time a request goes to the
- * back of the {@link CoreLine}, and within a slice it yields to whatever has woken meanwhile. A
+ * back of the {@link CpuQueue}, and within a slice it yields to whatever has woken meanwhile. A
  * short request only has the clock read. It belongs to its worker.
  */
-final class Pacer implements Workers.Pace {
+final class TimeSlicer implements Workers.Pace {
   static final Duration SLICE = Duration.ofMillis(1);
 
   /** The kernel may leave a thread that has just woken waiting for some milliseconds. */
@@ -35,13 +35,13 @@ final class Pacer implements Workers.Pace {
   private static final long NOT_READ = -1;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private final CoreLine line;
+  private final CpuQueue cpuQueue;
   private final LargeMessageLimiter ration;
   private final Runnable onLong;
   private long account;
   private long sliceStartCpuNanos;
   private long yieldsUntilNanos;
-  private CoreLine.@Nullable Turn turn;
+  private CpuQueue.@Nullable Turn turn;
   private boolean hasRation;
 
   /** The loop's. */
@@ -52,13 +52,13 @@ final class Pacer implements Workers.Pace {
   private volatile boolean inLine;
 
   /** {@code onLong} runs each time that a request joins the line. */
-  Pacer(CoreLine line, LargeMessageLimiter ration, Runnable onLong) {
+  TimeSlicer(CpuQueue cpuQueue, LargeMessageLimiter ration, Runnable onLong) {
     this.ration = ration;
-    this.line = line;
+    this.cpuQueue = cpuQueue;
     this.onLong = onLong;
   }
 
-  Pacer start(long account) {
+  TimeSlicer start(long account) {
     this.account = account;
     hasRation = false;
     sliceStartCpuNanos = NOT_READ;
@@ -117,7 +117,7 @@ final class Pacer implements Workers.Pace {
 
   private void awaitTurn() {
     standAside();
-    turn = line.await(account);
+    turn = cpuQueue.await(account);
     yieldsUntilNanos = System.nanoTime() + YIELDING.toNanos();
   }
 

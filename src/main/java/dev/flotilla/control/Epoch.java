@@ -11,24 +11,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One node's time as the sequencer, under one epoch. Its parts do all their waiting through it, so
- * that none of them acts after it has ended. Any doubt ends it: starting a new term is the one way
+ * One node's time as the sequencer. Its parts do all their waiting through it, so
+ * that none of them acts after it has ended. Any doubt ends it: starting a new epoch is the one way
  * to recover, and so the one that is tested.
  */
-final class Term {
+final class Epoch {
   final NodeContext context;
   final CatalogLog log;
   final Trimmer trimmer;
   final StoreQueue store;
-  final long epoch;
+  final long number;
   private final CompletableFuture<Failure> ending = new CompletableFuture<>();
 
-  Term(NodeContext context, CatalogLog log, Trimmer trimmer, StoreQueue store, long epoch) {
+  Epoch(NodeContext context, CatalogLog log, Trimmer trimmer, StoreQueue store, long number) {
     this.context = context;
     this.log = log;
     this.trimmer = trimmer;
     this.store = store;
-    this.epoch = epoch;
+    this.number = number;
   }
 
   long nanoTime() {
@@ -43,12 +43,12 @@ final class Term {
     ending.complete(reason);
   }
 
-  /** {@code action} runs at the very moment that the term ends. */
+  /** {@code action} runs at the very moment that the epoch ends. */
   void onEnd(Consumer<Failure> action) {
     Futures.on(context.loop(), ending.thenAccept(action), _ -> {}, _ -> {});
   }
 
-  /** Goes on after {@code future}. If it fails, the term ends. */
+  /** Goes on after {@code future}. If it fails, the epoch ends. */
   <T> void after(CompletableFuture<T> future, Consumer<T> next) {
     after(future, next, this::end);
   }

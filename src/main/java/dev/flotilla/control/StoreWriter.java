@@ -13,7 +13,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the sequencer's new entries to the central store, in batches. */
-final class Writer {
+final class StoreWriter {
   /**
    * Each batch costs a message and an fsync at every replica that publishing waits for, so small
    * ones keep this far apart for each of those.
@@ -41,7 +41,7 @@ final class Writer {
   /** It bounds the tail of every routing replica. */
   private static final int MAX_UNPUBLISHED_ENTRIES = 4_000;
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogLog log;
   private final LongConsumer onStored;
   private long stored;
@@ -56,18 +56,18 @@ final class Writer {
   private long dueNanos;
   private boolean writing;
 
-  Writer(Term term, LongConsumer onStored) {
-    this.term = term;
-    this.log = term.log;
+  StoreWriter(Epoch epoch, LongConsumer onStored) {
+    this.epoch = epoch;
+    this.log = epoch.log;
     this.onStored = onStored;
     this.stored = log.last().getSequence();
     this.maybeStored = stored;
-    this.crowdedUntilNanos = term.nanoTime();
-    this.startedNanos = term.nanoTime() - pauseNanos();
-    term.every(PROBE_PERIOD, this::probe);
+    this.crowdedUntilNanos = epoch.nanoTime();
+    this.startedNanos = epoch.nanoTime() - pauseNanos();
+    epoch.every(PROBE_PERIOD, this::probe);
   }
 
-  /** No later entry can ever be found in the store, once the term is over. */
+  /** No later entry can ever be found in the store, once the epoch is over. */
   long maybeStored() {
     return maybeStored;
   }
@@ -81,7 +81,7 @@ final class Writer {
       lastUrgent = entry.getSequence();
     }
     if (entry.getSequence() > log.published().getSequence() + 1) {
-      crowdedUntilNanos = term.nanoTime() + CROWD_MEMORY.toNanos();
+      crowdedUntilNanos = epoch.nanoTime() + CROWD_MEMORY.toNanos();
     }
     wake();
   }
@@ -91,27 +91,27 @@ final class Writer {
     if (writing || stored == log.last().getSequence() || mustWaitForSites()) {
       return;
     }
-    long now = term.nanoTime();
+    long now = epoch.nanoTime();
     long waitNanos = hasFullBatch() ? 0 : Math.max(0, startedNanos + pauseNanos() - now);
     if (timer == null || dueNanos - (now + waitNanos) > 0) {
       if (timer != null) {
         timer.cancel();
       }
       dueNanos = now + waitNanos;
-      timer = term.after(Duration.ofNanos(waitNanos), this::write);
+      timer = epoch.after(Duration.ofNanos(waitNanos), this::write);
     }
   }
 
   /** The opening never waits, because nothing is published before it is. */
   private boolean mustWaitForSites() {
-    return log.published().getEpoch() == term.epoch
+    return log.published().getEpoch() == epoch.number
         && stored - log.published().getSequence() >= MAX_UNPUBLISHED_ENTRIES;
   }
 
   private long pauseNanos() {
     long least =
         PAUSE_PER_REPLICA.toNanos() * log.map().fleet().quorums().all().getLast().getWrite();
-    if (term.nanoTime() - crowdedUntilNanos >= 0) {
+    if (epoch.nanoTime() - crowdedUntilNanos >= 0) {
       return least;
     }
     return Math.max(least, (lastUrgent > stored ? CROWDED_PAUSE : DELETES_PAUSE).toNanos());
@@ -129,9 +129,9 @@ final class Writer {
       entries = entries.subList(batches.getLast().size(), entries.size());
     } while (entries.size() >= CatalogStore.MAX_ROWS);
     maybeStored = batches.getLast().getLast().getSequence();
-    startedNanos = term.nanoTime();
-    term.after(
-        term.store.call(batches.size(), store -> append(store, after, batches)),
+    startedNanos = epoch.nanoTime();
+    epoch.after(
+        epoch.store.call(batches.size(), store -> append(store, after, batches)),
         _ -> onWritten(),
         failure -> onFailure(failure, batches.size() == 1));
   }
@@ -140,7 +140,7 @@ final class Writer {
       CatalogStore store, long after, List<List<Entry>> batches) {
     List<Entry> first = batches.getFirst();
     List<List<Entry>> rest = batches.subList(1, batches.size());
-    CompletableFuture<Void> written = store.append(term.epoch, after, first);
+    CompletableFuture<Void> written = store.append(epoch.number, after, first);
     return rest.isEmpty()
         ? written
         : written.thenCompose(_ -> append(store, first.getLast().getSequence(), rest));
@@ -157,19 +157,19 @@ final class Writer {
     if (onlyStatement && !failure.mayHaveApplied()) {
       maybeStored = stored;
     }
-    term.end(failure);
+    epoch.end(failure);
   }
 
   private void probe() {
-    if (writing || timer != null || term.nanoTime() - startedNanos < PROBE_PERIOD.toNanos()) {
+    if (writing || timer != null || epoch.nanoTime() - startedNanos < PROBE_PERIOD.toNanos()) {
       return;
     }
     long expected = stored;
-    term.after(
-        term.store.call(1, CatalogStore::head),
+    epoch.after(
+        epoch.store.call(1, CatalogStore::head),
         head -> {
-          if (head.epoch() != term.epoch || head.last().getSequence() != expected) {
-            term.end(Code.NOT_LEADER.because("the central store is not as this sequencer left it"));
+          if (head.epoch() != epoch.number || head.last().getSequence() != expected) {
+            epoch.end(Code.NOT_LEADER.because("the central store is not as this sequencer left it"));
           }
         });
   }

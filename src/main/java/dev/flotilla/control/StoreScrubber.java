@@ -16,25 +16,25 @@ import java.util.stream.Stream;
  * each stretch on which the two agree to the routing replicas. So the store's cost does not depend
  * on the number of replicas, and no single bad copy can spread.
  */
-final class Scrubber {
+final class StoreScrubber {
   private static final Duration PAUSE_BETWEEN_PASSES = Duration.ofMinutes(1);
 
   /** A pass over 12 million databases then takes 17 hours. */
   private static final Duration PAUSE_BETWEEN_PAGES = Duration.ofMillis(500);
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogLog log;
   private String problem = "";
   private boolean passIsClean;
 
-  Scrubber(Term term) {
-    this.term = term;
-    this.log = term.log;
+  StoreScrubber(Epoch epoch) {
+    this.epoch = epoch;
+    this.log = epoch.log;
   }
 
   void start() {
     passIsClean = true;
-    term.after(PAUSE_BETWEEN_PASSES, () -> read(0));
+    epoch.after(PAUSE_BETWEEN_PASSES, () -> read(0));
   }
 
   void describe(NodeStatus.Builder status) {
@@ -46,8 +46,8 @@ final class Scrubber {
   }
 
   private void read(long after) {
-    term.after(
-        term.store.call(1, store -> store.read(after)),
+    epoch.after(
+        epoch.store.call(1, store -> store.read(after)),
         rows -> check(after, rows),
         failure -> {
           note(failure.getMessage());
@@ -78,12 +78,12 @@ final class Scrubber {
     } else {
       note("the central store has lost or changed an entry between " + after + " and " + through);
     }
-    term.after(PAUSE_BETWEEN_PAGES, () -> read(through));
+    epoch.after(PAUSE_BETWEEN_PAGES, () -> read(through));
   }
 
   private void send(Sample sample) {
-    for (Node replica : term.context.topology().with(Role.ROUTING)) {
-      term.context.network().send(replica.name(), FeedCalls.SCRUB, sample);
+    for (Node replica : epoch.context.topology().with(Role.ROUTING)) {
+      epoch.context.network().send(replica.name(), FeedCalls.SCRUB, sample);
     }
   }
 

@@ -14,18 +14,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class CoreLineTest {
+class CpuQueueTest {
   @Test
   void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas() throws InterruptedException {
-    CoreLine line = new CoreLine(1, Duration.ofDays(1));
-    CoreLine.Turn first = line.await(1);
+    CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
+    CpuQueue.Turn first = cpuQueue.await(1);
     List<Long> served = new CopyOnWriteArrayList<>();
     List<Thread> requests = new ArrayList<>();
     for (long account : new long[] {1, 1, 1, 1, 2}) {
       Thread request =
           Thread.ofPlatform()
               .start(() -> {
-                try (var _ = line.await(account)) {
+                try (var _ = cpuQueue.await(account)) {
                   served.add(account);
                 }
               });
@@ -43,33 +43,33 @@ class CoreLineTest {
 
   @Test
   void aLongRequestWaitsForACoreAndIsNotTakenForSilent() throws InterruptedException {
-    CoreLine line = new CoreLine(1, Duration.ofDays(1));
-    CoreLine.Turn first = line.await(1);
+    CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
+    CpuQueue.Turn first = cpuQueue.await(1);
     AtomicBoolean isLong = new AtomicBoolean();
-    Pacer pacer = new Pacer(line, new LargeMessageLimiter(() -> 0, 1), () -> isLong.set(true));
+    TimeSlicer slicer = new TimeSlicer(cpuQueue, new LargeMessageLimiter(() -> 0, 1), () -> isLong.set(true));
     Thread request =
         Thread.ofPlatform()
             .start(() -> {
-              try (Workers.Pace pace = pacer.start(2)) {
+              try (Workers.Pace pace = slicer.start(2)) {
                 while (!isLong.get()) {
                   pace.onProgress();
                 }
               }
             });
     awaitInLine(request);
-    assertThat(List.of(pacer.hasBeenSilent(), pacer.hasBeenSilent())).containsOnly(false);
+    assertThat(List.of(slicer.hasBeenSilent(), slicer.hasBeenSilent())).containsOnly(false);
 
     first.close();
     request.join();
-    assertThat(line.await(1).hasCore()).isTrue();
+    assertThat(cpuQueue.await(1).hasCore()).isTrue();
   }
 
   @Test
   void aCoreThatIsNeverGivenBackStopsNobody() {
-    CoreLine line = new CoreLine(1, Duration.ofMillis(1));
-    assertThat(line.await(1).hasCore()).isTrue();
-    assertThat(line.await(2).hasCore()).isFalse();
-    assertThat(line.await(1).hasCore()).isFalse();
+    CpuQueue cpuQueue = new CpuQueue(1, Duration.ofMillis(1));
+    assertThat(cpuQueue.await(1).hasCore()).isTrue();
+    assertThat(cpuQueue.await(2).hasCore()).isFalse();
+    assertThat(cpuQueue.await(1).hasCore()).isFalse();
   }
 
   @Test
@@ -77,27 +77,27 @@ class CoreLineTest {
     AtomicLong nowNanos = new AtomicLong();
     LargeMessageLimiter ration = new LargeMessageLimiter(nowNanos::get, 1);
     ration.onQuery(2, 0);
-    Pacer pacer = new Pacer(new CoreLine(1, Duration.ofDays(1)), ration, () -> {});
-    pacer.start(1);
+    TimeSlicer slicer = new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), ration, () -> {});
+    slicer.start(1);
     for (int second = 0; second < 3; second++) {
-      assertThat(pacer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
+      assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
 
-    assertThat(pacer.start(1).takeRation(1)).isFalse();
-    assertThat(pacer.start(2).takeRation(1)).isTrue();
+    assertThat(slicer.start(1).takeRation(1)).isFalse();
+    assertThat(slicer.start(2).takeRation(1)).isTrue();
     nowNanos.set(Duration.ofSeconds(2).toNanos());
-    assertThat(pacer.start(1).takeRation(1)).isTrue();
+    assertThat(slicer.start(1).takeRation(1)).isTrue();
   }
 
   @Test
   void oneRequestCannotRunUpADebtWithoutEnd() {
     LargeMessageLimiter ration = new LargeMessageLimiter(() -> 0, 1);
     ration.onQuery(2, 0);
-    Pacer pacer = new Pacer(new CoreLine(1, Duration.ofDays(1)), ration, () -> {}).start(1);
+    TimeSlicer slicer = new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), ration, () -> {}).start(1);
     for (int second = 0; second < 4; second++) {
-      assertThat(pacer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
+      assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
-    assertThat(pacer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isFalse();
+    assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isFalse();
     assertThat(ration.delay(1)).isEqualTo(Duration.ofSeconds(3));
   }
 

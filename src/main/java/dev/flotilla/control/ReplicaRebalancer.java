@@ -21,29 +21,29 @@ import org.slf4j.LoggerFactory;
  * Moves replicas off the hosts that are lost or draining, and then evens out the others. The {@link
  * Balancer} says where to. This class says when, and how many at a time.
  */
-final class Healer {
-  private static final Logger LOG = LoggerFactory.getLogger(Healer.class);
+final class ReplicaRebalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRebalancer.class);
   private static final int COPIES_INTO_A_HOST = 2;
 
   /** One shard for so many hosts may be moving for the sake of balance alone. */
   private static final int HOSTS_PER_IMPROVEMENT = 10;
 
-  private final Term term;
-  private final Courier courier;
-  private final Census census;
+  private final Epoch epoch;
+  private final ShardFeeder shardFeeder;
+  private final HostReports hostReports;
   private final Policy policy;
   private final Pins pins;
   private final Relocations relocations;
   private long nextBalanceNanos;
 
-  Healer(Term term, Sequencer sequencer, Census census, Policy policy, Pins pins) {
+  ReplicaRebalancer(Epoch epoch, Sequencer sequencer, HostReports hostReports, Policy policy, Pins pins) {
     this.pins = pins;
-    this.term = term;
-    this.courier = sequencer.courier();
-    this.census = census;
+    this.epoch = epoch;
+    this.shardFeeder = sequencer.shardFeeder();
+    this.hostReports = hostReports;
     this.policy = policy;
-    this.relocations = new Relocations(term, sequencer);
-    this.nextBalanceNanos = term.nanoTime() + policy.patience().toNanos();
+    this.relocations = new Relocations(epoch, sequencer);
+    this.nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
   }
 
   void start() {
@@ -51,14 +51,14 @@ final class Healer {
   }
 
   void describe(NodeStatus.Builder status) {
-    List<Placement> placements = term.log.map().placements();
+    List<Placement> placements = epoch.log.map().placements();
     placements.stream()
         .flatMap(placement -> Spread.target(placement).stream())
         .distinct()
-        .filter(host -> term.context.topology().isActive(host) && census.isLost(host))
+        .filter(host -> epoch.context.topology().isActive(host) && hostReports.isLost(host))
         .forEach(host ->
             status.addStuck(
-                census.tooManyAreSilent()
+                hostReports.tooManyAreSilent()
                     ? host + " is lost, but so many hosts are silent that none is being replaced"
                     : host
                         + " is lost; each of its shards needs a leader and a spare host"
@@ -81,20 +81,20 @@ final class Healer {
   }
 
   private String whereFor(String lostHost) {
-    String region = term.context.topology().node(lostHost).region();
+    String region = epoch.context.topology().node(lostHost).region();
     return pins.confine(region) ? " in " + region + ", to which groups are pinned," : "";
   }
 
-  /** Call it after a roll call. It completes once the changes that it began are published. */
+  /** Call it after a host poll. It completes once the changes that it began are published. */
   CompletableFuture<Void> review() {
     Review review = new Review();
     if (!review.leaving.isEmpty()) {
       review.repair();
     }
-    if (review.begun.isEmpty() && term.nanoTime() - nextBalanceNanos >= 0) {
+    if (review.begun.isEmpty() && epoch.nanoTime() - nextBalanceNanos >= 0) {
       review.improve();
       if (review.begun.isEmpty() && review.underWay == 0) {
-        nextBalanceNanos = term.nanoTime() + policy.patience().toNanos();
+        nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
       }
     }
     return Futures.all(review.begun);
@@ -102,22 +102,22 @@ final class Healer {
 
   /** One look at all the shards. */
   private final class Review {
-    final Topology topology = term.context.topology();
-    final List<Placement> placements = term.log.map().placements();
+    final Topology topology = epoch.context.topology();
+    final List<Placement> placements = epoch.log.map().placements();
     final Set<String> leaving = new HashSet<>();
     final Multiset<String> copies = HashMultiset.create();
     final List<CompletableFuture<Void>> begun = new ArrayList<>();
     int underWay;
 
     Review() {
-      boolean trustSilence = !census.tooManyAreSilent();
+      boolean trustSilence = !hostReports.tooManyAreSilent();
       for (Placement placement : placements) {
         for (String member : Spread.target(placement)) {
-          if (!topology.isActive(member) || (trustSilence && census.isLost(member))) {
+          if (!topology.isActive(member) || (trustSilence && hostReports.isLost(member))) {
             leaving.add(member);
           }
         }
-        if (Relocations.isUnderWay(placement) && !courier.isStuck(placement.getShard())) {
+        if (Relocations.isUnderWay(placement) && !shardFeeder.isStuck(placement.getShard())) {
           underWay++;
           copies.addAll(newcomers(placement.getMembersList(), Spread.target(placement)));
         }
@@ -125,7 +125,7 @@ final class Healer {
     }
 
     void repair() {
-      Spread spread = spread(census::isPresent);
+      Spread spread = spread(hostReports::isPresent);
       Balancer balancer = new Balancer(spread, policy.replicaBytes());
       Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
       for (Placement placement : placements) {
@@ -139,7 +139,7 @@ final class Healer {
     }
 
     void improve() {
-      Spread spread = spread(census::isSteady);
+      Spread spread = spread(hostReports::isSteady);
       Balancer balancer = new Balancer(spread, policy.replicaBytes());
       Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
       int most = Math.max(2, topology.with(Role.HOST).size() / HOSTS_PER_IMPROVEMENT);
@@ -161,7 +161,7 @@ final class Healer {
     private boolean isCalm(Placement placement) {
       return !Relocations.isUnderWay(placement)
           && placement.getMembersList().stream()
-              .allMatch(member -> topology.isActive(member) && census.isSteady(member));
+              .allMatch(member -> topology.isActive(member) && hostReports.isSteady(member));
     }
 
     private void begin(Placement placement, List<Node> next, String home, Spread spread) {
@@ -170,7 +170,7 @@ final class Healer {
       List<String> newcomers = newcomers(Spread.target(placement), wanted);
       if (relocations.mayBegin(shard)
           && pins.forbidden(placement, newcomers).isEmpty()
-          && !courier.isStuck(shard)
+          && !shardFeeder.isStuck(shard)
           && newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST)) {
         LOG.info("Moving shard {} from {} to {}", shard, Spread.target(placement), wanted);
         spread.remove(members(placement), weight(placement));
@@ -185,7 +185,7 @@ final class Healer {
       Spread spread = new Spread();
       placements.forEach(placement -> spread.add(members(placement), weight(placement)));
       topology.active(Role.HOST).stream()
-          .filter(host -> candidate.test(host.name()) && census.hasRoom(host.name()))
+          .filter(host -> candidate.test(host.name()) && hostReports.hasRoom(host.name()))
           .forEach(spread::offer);
       return spread;
     }
@@ -195,7 +195,7 @@ final class Healer {
     }
 
     private long weight(Placement placement) {
-      return census.weight(placement.getShard());
+      return hostReports.weight(placement.getShard());
     }
   }
 

@@ -22,7 +22,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers published entries to their shards, and knows which shards answer. */
-final class Courier {
+final class ShardFeeder {
   private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
   private static final int PROBES_PER_PERIOD = 40;
 
@@ -32,18 +32,18 @@ final class Courier {
   /** After this long, which outlasts an election, its changes are refused. */
   private static final Duration STUCK = Duration.ofSeconds(3);
 
-  private final Term term;
+  private final Epoch epoch;
   private final CatalogMap map;
   private final ShardClient client;
-  private final TreeMap<Integer, Delivery> deliveries = new TreeMap<>();
+  private final TreeMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
   private @Nullable Consumer<Database> onUnborn;
   private int lastProbed;
 
-  Courier(Term term) {
-    this.term = term;
-    this.map = term.log.map();
+  ShardFeeder(Epoch epoch) {
+    this.epoch = epoch;
+    this.map = epoch.log.map();
     this.client =
-        new ShardClient(term.context, Gateways.fromCentre(term.context), new MapDirectory(map));
+        new ShardClient(epoch.context, Gateways.fromCentre(epoch.context), new MapDirectory(map));
   }
 
   /**
@@ -54,8 +54,8 @@ final class Courier {
    */
   void start(Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
-    term.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
-    term.every(PROBE_PERIOD, this::probe);
+    epoch.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
+    epoch.every(PROBE_PERIOD, this::probe);
   }
 
   ShardClient client() {
@@ -82,14 +82,14 @@ final class Courier {
     return deliveries.entrySet().stream()
         .filter(each -> each.getValue().isBehind() && shards.test(each.getKey()))
         .mapToLong(each -> each.getValue().committed())
-        .reduce(term.log.published().getSequence(), Math::min);
+        .reduce(epoch.log.published().getSequence(), Math::min);
   }
 
   /** The shards that lack entries and do not answer, each with the last that it has committed. */
   Map<Integer, Long> stuck() {
     return Maps.transformValues(
         Maps.filterValues(new TreeMap<>(deliveries), it -> it.isBehind() && it.isSilentFor(STUCK)),
-        Delivery::committed);
+        ShardDelivery::committed);
   }
 
   boolean isSlow(int shard) {
@@ -108,9 +108,9 @@ final class Courier {
                     .formatted(shard, committed)));
   }
 
-  private Delivery delivery(int shard) {
+  private ShardDelivery delivery(int shard) {
     return deliveries.computeIfAbsent(
-        shard, _ -> new Delivery(term, client, shard, requireNonNull(onUnborn)));
+        shard, _ -> new ShardDelivery(epoch, client, shard, requireNonNull(onUnborn)));
   }
 
   private void probe() {

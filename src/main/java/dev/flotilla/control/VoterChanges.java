@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * nominated once it has caught up, and votes from the next entry on. See {@link Quorums} for why a
  * change is safe.
  */
-final class Electorate {
-  private static final Logger LOG = LoggerFactory.getLogger(Electorate.class);
+final class VoterChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** With voters in fewer sites, the loss of one stops all changes. */
@@ -37,33 +37,33 @@ final class Electorate {
    */
   private static final Duration AWAY = Duration.ofSeconds(15);
 
-  private final Term term;
+  private final Epoch epoch;
   private final Sequencer sequencer;
   private final Publisher publisher;
 
   /** By replica, since when it has not answered or counted. */
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
 
-  Electorate(Term term, Sequencer sequencer) {
-    this.term = term;
+  VoterChanges(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
     this.sequencer = sequencer;
     this.publisher = sequencer.publisher();
   }
 
   void start() {
-    if (term.log.map().fleet().voters() == null) {
-      Quorum founders = Quorums.among(term.context.topology().with(Role.ROUTING));
+    if (epoch.log.map().fleet().voters() == null) {
+      Quorum founders = Quorums.among(epoch.context.topology().with(Role.ROUTING));
       publish(null, Voters.newBuilder().setCurrent(founders));
     } else {
-      long published = term.log.published().getSequence();
-      term.after(PERIOD, () -> review(published));
+      long published = epoch.log.published().getSequence();
+      epoch.after(PERIOD, () -> review(published));
     }
   }
 
   void describe(NodeStatus.Builder status) {
-    Quorum voters = term.log.map().fleet().quorums().all().getLast();
+    Quorum voters = epoch.log.map().fleet().quorums().all().getLast();
     boolean hasSpare = voters.getVotersCount() > Quorums.fence(voters);
-    for (Node replica : term.context.topology().active(Role.ROUTING)) {
+    for (Node replica : epoch.context.topology().active(Role.ROUTING)) {
       String name = replica.name();
       if (voters.getVotersList().contains(name)) {
         continue;
@@ -82,13 +82,13 @@ final class Electorate {
 
   /** A replica has caught up if it holds the entry {@code recent}. */
   private void review(long recent) {
-    Entry latest = requireNonNull(term.log.map().fleet().voters());
+    Entry latest = requireNonNull(epoch.log.map().fleet().voters());
     Voters now = latest.getVoters();
     Predicate<String> ready = it -> publisher.isAnswering(it) && publisher.held(it) >= recent;
     noteSilence();
     Quorum next = next(now, ready);
     List<String> nominees =
-        term.context.topology().active(Role.ROUTING).stream()
+        epoch.context.topology().active(Role.ROUTING).stream()
             .map(Node::name)
             .filter(ready.and(it -> !next.getVotersList().contains(it)))
             .sorted()
@@ -107,7 +107,7 @@ final class Electorate {
   }
 
   private Quorum next(Voters now, Predicate<String> ready) {
-    Topology topology = term.context.topology();
+    Topology topology = epoch.context.topology();
     List<String> voters = now.getCurrent().getVotersList();
     List<Node> active = topology.active(Role.ROUTING);
     List<Node> wanted =
@@ -128,17 +128,17 @@ final class Electorate {
   }
 
   private void noteSilence() {
-    for (Node replica : term.context.topology().with(Role.ROUTING)) {
+    for (Node replica : epoch.context.topology().with(Role.ROUTING)) {
       if (publisher.isAnswering(replica.name())) {
         silentSinceNanos.remove(replica.name());
       } else {
-        silentSinceNanos.putIfAbsent(replica.name(), term.nanoTime());
+        silentSinceNanos.putIfAbsent(replica.name(), epoch.nanoTime());
       }
     }
   }
 
   private boolean isAway(String replica) {
-    return term.nanoTime() - silentSinceNanos.getOrDefault(replica, term.nanoTime())
+    return epoch.nanoTime() - silentSinceNanos.getOrDefault(replica, epoch.nanoTime())
         > AWAY.toNanos();
   }
 
@@ -147,8 +147,8 @@ final class Electorate {
   }
 
   private void publish(@Nullable Entry earlier, Voters.Builder voters) {
-    voters.setPublished(term.log.published().getSequence());
+    voters.setPublished(epoch.log.published().getSequence());
     Entry entry = sequencer.append(Sequencer.replacing(earlier).setVoters(voters));
-    term.after(sequencer.settling(entry), _ -> start());
+    epoch.after(sequencer.settling(entry), _ -> start());
   }
 }

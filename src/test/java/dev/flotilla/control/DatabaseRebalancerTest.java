@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Ordering;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.host.RollCalls;
+import dev.flotilla.host.HostPolls;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.move.DatabaseLoad;
@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The policy for moving databases, against a model of one site with four hosts of two shards. */
-class ReliefTest {
+class DatabaseRebalancerTest {
   private static final long GIB = 1L << 30;
   private static final Policy POLICY = Policy.DEFAULT;
   private static final int SHARDS = 8;
@@ -47,18 +47,18 @@ class ReliefTest {
   private final World world = new World(1, Topologies.fleet(1, SHARDS / 2, 1));
   private final Map<String, Database> databases = new LinkedHashMap<>();
 
-  ReliefTest() {
+  DatabaseRebalancerTest() {
     List<Node> hosts = world.topology().with(Role.HOST);
     for (Node host : hosts) {
       int first = 2 * hosts.indexOf(host);
-      RollCalls.serve(
+      HostPolls.serve(
           world.context(host.name()),
           () -> HostSummary.newBuilder().addShards(load(first)).addShards(load(first + 1)).build());
     }
-    Term term = new Term(world.context("central-a"), null, null, null, 1);
-    Census census = new Census(term, POLICY);
-    Relief relief = new Relief(term, census, POLICY, this::move, _ -> "site-1");
-    term.every(Duration.ofSeconds(2), () -> term.after(census.take(), _ -> relief.review()));
+    Epoch epoch = new Epoch(world.context("central-a"), null, null, null, 1);
+    HostReports hostReports = new HostReports(epoch, POLICY);
+    DatabaseRebalancer databaseRebalancer = new DatabaseRebalancer(epoch, hostReports, POLICY, this::move, _ -> "site-1");
+    epoch.every(Duration.ofSeconds(2), () -> epoch.after(hostReports.take(), _ -> databaseRebalancer.review()));
   }
 
   @Test

@@ -13,13 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Hands one shard its published entries, again and again, until it has committed them. */
-final class Delivery {
+final class ShardDelivery {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final int MAX_ENTRIES = 200;
   private static final int MAX_IN_FLIGHT = 8;
 
-  private final Term term;
+  private final Epoch epoch;
   private final ShardClient shards;
   private final int shard;
   private final Consumer<Database> onUnborn;
@@ -36,12 +36,12 @@ final class Delivery {
 
   private boolean failing;
 
-  Delivery(Term term, ShardClient shards, int shard, Consumer<Database> onUnborn) {
+  ShardDelivery(Epoch epoch, ShardClient shards, int shard, Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
-    this.term = term;
+    this.epoch = epoch;
     this.shards = shards;
     this.shard = shard;
-    this.sent = term.log.map().delivered();
+    this.sent = epoch.log.map().delivered();
     this.committed = new Watermark(sent);
   }
 
@@ -59,7 +59,7 @@ final class Delivery {
 
   /** Whether the shard has owed an answer for longer than {@code patience}. */
   boolean isSilentFor(Duration patience) {
-    return (failing || inFlight > 0) && term.nanoTime() - waitingSinceNanos > patience.toNanos();
+    return (failing || inFlight > 0) && epoch.nanoTime() - waitingSinceNanos > patience.toNanos();
   }
 
   /** Sends the shard's newest entries as they are, if they are next, to spare reading them back. */
@@ -82,7 +82,7 @@ final class Delivery {
 
   void pump() {
     while (canSend() && sent < lastPublished()) {
-      List<Entry> entries = term.log.entriesOf(shard, sent, MAX_ENTRIES);
+      List<Entry> entries = epoch.log.entriesOf(shard, sent, MAX_ENTRIES);
       sent = entries.isEmpty() ? lastPublished() : entries.getLast().getSequence();
       send(entries, entries.isEmpty() ? 0 : sent);
     }
@@ -97,10 +97,10 @@ final class Delivery {
 
   private void send(List<Entry> entries, long through) {
     if (inFlight++ == 0 && !failing) {
-      waitingSinceNanos = term.nanoTime();
+      waitingSinceNanos = epoch.nanoTime();
     }
     Follow follow = Follow.newBuilder().setShard(shard).addAllEntries(entries).build();
-    term.after(
+    epoch.after(
         shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT),
         reply -> onReply(reply, through),
         _ -> retryAfter(committed.level()));
@@ -108,9 +108,9 @@ final class Delivery {
 
   private void onReply(Cursor reply, long through) {
     long cursor = reply.getSequence();
-    if (cursor > term.log.published().getSequence()) {
-      // The cursor counts a successor's entries, which have the numbers of this term's next ones.
-      term.end(Code.NOT_LEADER.because("shard " + shard + " has entries of a later sequencer"));
+    if (cursor > epoch.log.published().getSequence()) {
+      // The cursor counts a successor's entries, which have the numbers of this epoch's next ones.
+      epoch.end(Code.NOT_LEADER.because("shard " + shard + " has entries of a later sequencer"));
       return;
     }
     reply.getUnbornList().forEach(onUnborn);
@@ -119,7 +119,7 @@ final class Delivery {
     } else {
       inFlight--;
       failing = false;
-      waitingSinceNanos = term.nanoTime();
+      waitingSinceNanos = epoch.nanoTime();
     }
     // A cursor can run ahead, when a host has had the entries from its routing replica.
     sent = Math.max(sent, cursor);
@@ -132,7 +132,7 @@ final class Delivery {
     failing = true;
     if (!paused) {
       paused = true;
-      term.after(
+      epoch.after(
           RETRY_PAUSE,
           () -> {
             paused = false;
@@ -143,6 +143,6 @@ final class Delivery {
   }
 
   private long lastPublished() {
-    return term.log.tallies().of(shard).getLast();
+    return epoch.log.tallies().of(shard).getLast();
   }
 }

@@ -24,22 +24,22 @@ import java.util.concurrent.CompletableFuture;
  * The source's side of its moves. It only answers, and each pull says how far the copy has come, so
  * a new leader carries on with nothing but the database's record.
  */
-final class Departures {
+final class OutgoingMoves {
   private record Leaving(Backlog backlog, CutOver cutOver) {}
 
   private final NodeContext context;
   private final DataShard shard;
   private final Leadership leadership;
-  private final Turnstile turnstile;
+  private final CutOverGate gate;
 
   /** By the database's sequence number here. */
   private final Map<Long, Leaving> leaving = new HashMap<>();
 
-  Departures(NodeContext context, DataShard shard, Leadership leadership, Turnstile turnstile) {
+  OutgoingMoves(NodeContext context, DataShard shard, Leadership leadership, CutOverGate gate) {
     this.context = context;
     this.shard = shard;
     this.leadership = leadership;
-    this.turnstile = turnstile;
+    this.gate = gate;
   }
 
   CompletableFuture<Pulled> pull(Pull pull) {
@@ -84,7 +84,7 @@ final class Departures {
             _ ->
                 new Leaving(
                     new Backlog(record.getVolume()),
-                    new CutOver(context, shard, leadership, turnstile)));
+                    new CutOver(context, shard, leadership, gate)));
     Progress progress = pull.getProgress();
     if (progress.getPart() != Part.BETWEEN_ROUNDS) {
       return pack(depart, database, progress, "");

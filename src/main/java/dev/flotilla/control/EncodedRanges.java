@@ -5,13 +5,13 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.wire.feed.Stretch;
 
 /** Encodes stretches of the sequencer's log, once for all the streams that are in step. */
-final class Stretches {
+final class EncodedRanges {
   private final CatalogLog log;
   private long lastAfter;
   private long lastThrough;
   private ByteString last = ByteString.EMPTY;
 
-  Stretches(CatalogLog log) {
+  EncodedRanges(CatalogLog log) {
     this.log = log;
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A term that ends by plan leaves no call in doubt, and the next one begins at once. */
-class SuccessionTest {
+class SequencerHandoverTest {
   private static final Duration SLOW_SYNC = Duration.ofMillis(20);
   private static final Duration CALL_PERIOD = Duration.ofMillis(2);
 

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * A routing replica's side of the scrub. It compares samples of the central store with its own disk
  * and mends the routes that differ. A sample is small, and that limits the rate of repairs.
  */
-public final class Mender {
-  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+public final class CatalogRepairer {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogRepairer.class);
   private static final int NAMES_PER_SAMPLE = 100;
   private static final int MAX_SUSPECTS = 1_000;
 
@@ -34,7 +34,7 @@ public final class Mender {
 
   private byte[] nextName = Keys.NAMES;
 
-  public Mender(NodeContext context, Space space, CatalogLog log) {
+  public CatalogRepairer(NodeContext context, Space space, CatalogLog log) {
     this.store = context.store();
     this.space = space;
     this.log = log;

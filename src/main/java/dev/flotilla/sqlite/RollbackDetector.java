@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * as under {@code FAIL}. SQLite tells that only to the virtual tables that the transaction has
  * written to, so this is one. It holds nothing.
  */
-public final class Witness {
+public final class RollbackDetector {
   private static final long NAME = Memory.constant("sqlite_witness");
   private static final long DEFINITION = Memory.constant("CREATE TABLE x (x)");
 
@@ -35,7 +35,7 @@ public final class Witness {
   private int statementSavepoint = NO_SAVEPOINT;
   private boolean undone;
 
-  Witness(Connection connection) {
+  RollbackDetector(Connection connection) {
     this.connection = connection;
   }
 
@@ -114,7 +114,7 @@ public final class Witness {
   }
 
   static int update() {
-    return CallingThread.caller().witness().joining ? OK : ERROR;
+    return CallingThread.caller().rollbackDetector().joining ? OK : ERROR;
   }
 
   static int begin() {
@@ -123,16 +123,16 @@ public final class Witness {
 
   /** A statement's own savepoint is its first. Later ones are those of SQL that it runs inside. */
   static int savepoint(long table, int level) {
-    Witness witness = CallingThread.caller().witness();
-    if (witness.statementSavepoint == NO_SAVEPOINT) {
-      witness.statementSavepoint = level;
+    RollbackDetector rollbackDetector = CallingThread.caller().rollbackDetector();
+    if (rollbackDetector.statementSavepoint == NO_SAVEPOINT) {
+      rollbackDetector.statementSavepoint = level;
     }
     return OK;
   }
 
   static int rollBackTo(long table, int level) {
-    Witness witness = CallingThread.caller().witness();
-    witness.undone |= level == witness.statementSavepoint;
+    RollbackDetector rollbackDetector = CallingThread.caller().rollbackDetector();
+    rollbackDetector.undone |= level == rollbackDetector.statementSavepoint;
     return OK;
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * Where calls wait out a cut-over: on the source from when it drains the database until the freeze,
  * and on the target until the database starts. None of a call has run when it waits here.
  */
-final class Turnstile {
+final class CutOverGate {
   private static final int MAX_WAITING = 8_192;
 
   /** It outlasts an election on either shard. */
@@ -29,7 +29,7 @@ final class Turnstile {
 
   private int waiting;
 
-  Turnstile(Loop clock) {
+  CutOverGate(Loop clock) {
     this.clock = clock;
   }
 

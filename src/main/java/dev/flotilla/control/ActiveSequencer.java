@@ -1,0 +1,62 @@
+package dev.flotilla.control;
+
+import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.status.NodeStatus;
+
+/** What a node runs while it is the active sequencer. */
+final class ActiveSequencer {
+  final Admission admission;
+  final SequencerHandover handover;
+  final Accounts accounts;
+  final Databases databases;
+  final Moves moves;
+  final Repairs repairs;
+  final Placer placer;
+  final Refounding refounding;
+  private final Epoch epoch;
+  private final Sequencer sequencer;
+
+  private final StoreScrubber scrubber;
+
+  /** The sequencer must have opened its epoch. */
+  ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {
+    HostReports hostReports = new HostReports(epoch, policy);
+    Pins pins = new Pins(epoch);
+    ShardChooser chooser = new ShardChooser(epoch, sequencer.shardFeeder(), hostReports, policy, pins);
+    this.epoch = epoch;
+    this.sequencer = sequencer;
+    this.admission = new Admission(epoch, sequencer, operationsPerSecond);
+    this.handover = new SequencerHandover(epoch, admission);
+    this.accounts = new Accounts(epoch, sequencer, chooser, pins);
+    this.moves = new Moves(epoch, sequencer, pins);
+    this.databases = new Databases(epoch, sequencer, chooser, moves);
+    this.repairs = new Repairs(epoch, sequencer);
+
+    this.placer =
+        new Placer(epoch, sequencer, hostReports, policy, pins, chooser, moves::move, handover);
+    this.refounding = new Refounding(epoch, sequencer);
+    this.scrubber = new StoreScrubber(epoch);
+  }
+
+  void start(Horizon storeHorizon) {
+    sequencer.shardFeeder().start(databases::deleteUnborn);
+    placer.start();
+    scrubber.start();
+    new Expiries(epoch, sequencer.checkpoints(), admission, databases).start();
+    new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
+  }
+
+  long epoch() {
+    return epoch.number;
+  }
+
+  void describe(NodeStatus.Builder status) {
+    status.setSequencerEpoch(epoch.number);
+    if (epoch.store.isSlow()) {
+      status.addStuck("changes are refused, because the central store does not answer");
+    }
+    placer.describe(status);
+    scrubber.describe(status);
+    sequencer.shardFeeder().describe(status);
+  }
+}
