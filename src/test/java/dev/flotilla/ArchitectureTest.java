@@ -21,7 +21,7 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("wire", "runtime"),
-          List.of("storage", "transport"),
+          List.of("limits", "storage", "transport"),
           List.of("fleet", "protocol"),
           List.of("consensus", "sqlite", "session", "pages", "catalog"),
           List.of("shard"),
@@ -76,21 +76,33 @@ class ArchitectureTest {
 
   @Test
   void importsRunDownward() {
-    List<String> below = new ArrayList<>(LAYERS.getFirst());
-    for (List<String> layer : LAYERS.subList(1, LAYERS.size())) {
-      noClasses()
-          .that(resideInAnyPackage(packages(below)))
-          .should()
-          .dependOnClassesThat(resideInAnyPackage(packages(layer)))
-          .check(PROGRAM);
-      below.addAll(layer);
-    }
+    checkLayers(LAYERS);
     slices().matching("dev.flotilla.(*)..").should().beFreeOfCycles().check(PROGRAM);
   }
 
   @Test
   void subpackagesFormNoCycle() {
     slices().matching("dev.flotilla.(**)").should().beFreeOfCycles().check(PROGRAM);
+  }
+
+  @Test
+  void controlIsLayered() {
+    checkLayers(
+        List.of(
+            List.of("control.store"),
+            List.of("control.sequencer"),
+            List.of("control.placement"),
+            List.of("control.commands")));
+  }
+
+  /** Every replica applies the log, and must come to the same state with no help from others. */
+  @Test
+  void replicatedStateUsesNoNetworkAndNoObject() {
+    noClasses()
+        .that(resideInAnyPackage(packages(List.of("host.state"))))
+        .should()
+        .dependOnClassesThat(resideInAnyPackage(packages(List.of("transport", "object"))))
+        .check(PROGRAM);
   }
 
   @Test
@@ -117,6 +129,18 @@ class ArchitectureTest {
                 "the system's clock, threads or randomness",
                 access -> OUTSIDE_WORLD.matcher(access.getTarget().getFullName()).lookingAt()))
         .check(PROGRAM);
+  }
+
+  private static void checkLayers(List<List<String>> layers) {
+    List<String> below = new ArrayList<>(layers.getFirst());
+    for (List<String> layer : layers.subList(1, layers.size())) {
+      noClasses()
+          .that(resideInAnyPackage(packages(below)))
+          .should()
+          .dependOnClassesThat(resideInAnyPackage(packages(layer)))
+          .check(PROGRAM);
+      below.addAll(layer);
+    }
   }
 
   private static String[] packages(List<String> names) {

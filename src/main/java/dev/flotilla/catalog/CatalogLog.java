@@ -258,7 +258,7 @@ public final class CatalogLog {
   }
 
   /** Takes a horizon that is beyond the log's end, in order to go on from a log that has it. */
-  void beginPruning(Horizon horizon) {
+  public void beginPruning(Horizon horizon) {
     checkState(
         Positions.covers(horizon, horizon())
             && !Positions.isPast(horizon, published().getSequence()),
@@ -275,7 +275,7 @@ public final class CatalogLog {
    * Leaves of the next entries, up to {@code through}, what a copy of a log that holds only the
    * {@code kept} would have.
    */
-  void prune(long through, LongPredicate kept) {
+  public void prune(long through, LongPredicate kept) {
     Batch batch = new Batch();
     Pruning.Builder pruning = header.getPruningBuilder();
     for (Entry entry : scan(pruning.getThrough(), through, Integer.MAX_VALUE)) {
@@ -305,7 +305,7 @@ public final class CatalogLog {
   /**
    * What the log holds of a stretch. It reads a snapshot, so the result is for any thread to get.
    */
-  Supplier<Inventory> inventory(long after, long through, int limit) {
+  public Supplier<Inventory> inventory(long after, long through, int limit) {
     Store.Snapshot snapshot = store.snapshot();
     return () -> {
       Inventory.Builder inventory = Inventory.newBuilder();

@@ -1,5 +1,22 @@
 package dev.flotilla.control;
 
+import dev.flotilla.control.commands.Accounts;
+import dev.flotilla.control.commands.Databases;
+import dev.flotilla.control.commands.Expiries;
+import dev.flotilla.control.commands.Moves;
+import dev.flotilla.control.placement.HostReports;
+import dev.flotilla.control.placement.Pins;
+import dev.flotilla.control.placement.Placer;
+import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.placement.Refounding;
+import dev.flotilla.control.placement.ShardChooser;
+import dev.flotilla.control.sequencer.Admission;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Repairs;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.control.sequencer.SequencerHandover;
+import dev.flotilla.control.sequencer.StoreScrubber;
+import dev.flotilla.control.sequencer.StoreTrimmer;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
 
@@ -22,7 +39,8 @@ final class ActiveSequencer {
   ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {
     HostReports hostReports = new HostReports(epoch, policy);
     Pins pins = new Pins(epoch);
-    ShardChooser chooser = new ShardChooser(epoch, sequencer.shardFeeder(), hostReports, policy, pins);
+    ShardChooser chooser =
+        new ShardChooser(epoch, sequencer.shardFeeder(), hostReports, policy, pins);
     this.epoch = epoch;
     this.sequencer = sequencer;
     this.admission = new Admission(epoch, sequencer, operationsPerSecond);

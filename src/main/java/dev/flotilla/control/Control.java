@@ -5,9 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.FeedCalls;
-import dev.flotilla.catalog.FeedSource;
 import dev.flotilla.catalog.Trimmer;
+import dev.flotilla.catalog.feed.FeedCalls;
+import dev.flotilla.catalog.feed.FeedSource;
+import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Request;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.control.sequencer.SequencerHandover;
+import dev.flotilla.control.sequencer.Standby;
+import dev.flotilla.control.sequencer.Takeover;
+import dev.flotilla.control.store.CatalogStore;
+import dev.flotilla.control.store.StoreQueue;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
@@ -56,7 +65,9 @@ public final class Control {
 
   private static final Duration RENEWAL_POLL = Duration.ofMillis(10);
 
-  /** Edges try this node until they find its successor, and a call cut off by the exit is in doubt. */
+  /**
+   * Edges try this node until they find its successor, and a call cut off by the exit is in doubt.
+   */
   private static final Duration LINGER = Duration.ofMillis(1_500);
 
   private final NodeContext context;
@@ -210,7 +221,9 @@ public final class Control {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** Whether this node is the sequencer at {@code fence} or later. If earlier, it ends that epoch. */
+  /**
+   * Whether this node is the sequencer at {@code fence} or later. If earlier, it ends that epoch.
+   */
   private boolean moveOnTo(long fence) {
     if (active != null && active.epoch() < fence) {
       active.handover.handOver(

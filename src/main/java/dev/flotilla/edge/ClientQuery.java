@@ -2,12 +2,12 @@ package dev.flotilla.edge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pool;
-import dev.flotilla.runtime.QueryScheduler;
 import dev.flotilla.wire.catalog.Route;
 import org.jspecify.annotations.Nullable;
 

@@ -5,12 +5,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.QueryScheduler;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;

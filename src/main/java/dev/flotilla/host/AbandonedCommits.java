@@ -1,7 +1,8 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.wire.host.ObjectRecord;

@@ -1,6 +1,7 @@
 package dev.flotilla.host;
 
 import com.google.common.collect.ImmutableSortedSet;
+import dev.flotilla.host.state.Receipts;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.wire.move.Progress;

@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.runtime.Futures;

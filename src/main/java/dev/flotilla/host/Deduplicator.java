@@ -3,6 +3,8 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.host.state.Receipts;
+import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;

@@ -1,7 +1,8 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.History;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;

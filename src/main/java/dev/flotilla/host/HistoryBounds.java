@@ -1,10 +1,12 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.wire.host.ObjectRecord;

@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
 import dev.flotilla.wire.pages.Revision;

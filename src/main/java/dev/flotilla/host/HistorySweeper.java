@@ -1,9 +1,10 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.History;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;

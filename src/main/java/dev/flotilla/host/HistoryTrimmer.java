@@ -1,11 +1,13 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.HistoryBounds.Holder;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -40,7 +42,8 @@ final class HistoryTrimmer {
 
   private boolean due;
 
-  HistoryTrimmer(Services services, DataShard shard, HistoryFloors floors, Restrictions restrictions) {
+  HistoryTrimmer(
+      Services services, DataShard shard, HistoryFloors floors, Restrictions restrictions) {
     this.context = services.context();
     this.disks = services.disks();
     this.shard = shard;

@@ -194,8 +194,7 @@ public final class Host {
         CopyCalls.TEMPLATE,
         (_, copy) -> leader(copy.getShard()).templates.copyOf(copy.getSnapshot()));
     network.serve(
-        MoveCalls.PULL,
-        (_, pull) -> leader(pull.getSource().getShard()).moves.outgoing.pull(pull));
+        MoveCalls.PULL, (_, pull) -> leader(pull.getSource().getShard()).moves.outgoing.pull(pull));
     network.serve(
         MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.outgoing.depart(bar));
   }

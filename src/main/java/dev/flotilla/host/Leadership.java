@@ -1,9 +1,10 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.ShardPort;

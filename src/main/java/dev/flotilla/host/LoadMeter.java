@@ -1,10 +1,12 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.DatabaseLoad;

@@ -2,7 +2,7 @@ package dev.flotilla.host;
 
 import dev.flotilla.protocol.QueryCall;
 
-/** A leader's part in the moves to and from its shard. {@link MoveState} is what they log. */
+/** A leader's part in the moves to and from its shard. {@code MoveState} is what they log. */
 final class Moves {
   final CutOverGate gate;
   final OutgoingMoves outgoing;

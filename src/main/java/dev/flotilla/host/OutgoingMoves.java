@@ -1,10 +1,11 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.isFrozen;
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.isFrozen;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.DataCommand;

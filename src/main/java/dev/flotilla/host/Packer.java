@@ -1,8 +1,10 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.host.ObjectRecord;

@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.pages.GarbageFinder;
 import dev.flotilla.pages.GarbageFinder.Position;
 import dev.flotilla.runtime.Failure;

@@ -1,7 +1,7 @@
 package dev.flotilla.host;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;

@@ -1,6 +1,6 @@
 package dev.flotilla.host;
 
-import static dev.flotilla.host.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.JdbcCatalogStore;
+import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.Limits;
@@ -14,10 +14,10 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.runtime.Descriptors;
-import dev.flotilla.runtime.FairPool;
-import dev.flotilla.runtime.MemoryBudget;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.session.Sessions;
@@ -283,7 +283,8 @@ public final class Node {
   }
 
   private void stop() {
-    onLoop(() -> shutdownSteps.stream().map(Supplier::get).toList()).forEach(CompletableFuture::join);
+    onLoop(() -> shutdownSteps.stream().map(Supplier::get).toList())
+        .forEach(CompletableFuture::join);
     // Work that ends on other threads now finds the loop gone, which is no fault.
     Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
     if (clientLoops != null) {

@@ -1,9 +1,9 @@
 package dev.flotilla.node;
 
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.CatalogStore;
 import dev.flotilla.control.Control;
-import dev.flotilla.control.Policy;
+import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.flotilla.limits.FairShares;
+import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.object.Workers;
-import dev.flotilla.runtime.FairShares;
-import dev.flotilla.runtime.LargeMessageLimiter;
 import dev.flotilla.runtime.NettyLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * turn's queries, and another joins only when the queue has stalled or stays long.
  *
  * <p>An account's tasks may hold only as many threads as are still free. Long requests take turns,
- * as their {@link TimeSlicer}s have them. Those that cannot be made to are demoted, to weigh as much as
- * one thread together. So any number of either leaves the loop its part of the core.
+ * as their {@link TimeSlicer}s have them. Those that cannot be made to are demoted, to weigh as
+ * much as one thread together. So any number of either leaves the loop its part of the core.
  *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */

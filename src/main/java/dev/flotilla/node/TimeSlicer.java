@@ -2,8 +2,8 @@ package dev.flotilla.node;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.object.Workers;
-import dev.flotilla.runtime.LargeMessageLimiter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairShares;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
-import dev.flotilla.runtime.FairShares;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;

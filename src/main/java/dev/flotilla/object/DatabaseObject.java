@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairShares;
 import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.FairShares;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.session.OlderSqliteException;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.QuorumPoll;
+import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Inquiry;
@@ -47,7 +47,8 @@ final class Announcer {
     Predicate<QuorumPoll> isKnown =
         poll -> quorums.canWrite(replica -> poll.knowsPublished(replica, sequence));
     Inquiry inquiry = Inquiry.newBuilder().setPublished(sequence).build();
-    return QuorumPoll.take(context, quorums.voters(context.topology()), inquiry, isKnown, (_, _) -> {})
+    return QuorumPoll.take(
+            context, quorums.voters(context.topology()), inquiry, isKnown, (_, _) -> {})
         .thenAccept(poll -> announced = isKnown.test(poll) ? sequence : announced);
   }
 }

@@ -1,10 +1,10 @@
 package dev.flotilla.routing;
 
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.FeedCalls;
-import dev.flotilla.catalog.FeedReader;
 import dev.flotilla.catalog.Quorums;
-import dev.flotilla.catalog.QuorumPoll;
+import dev.flotilla.catalog.feed.FeedCalls;
+import dev.flotilla.catalog.feed.FeedReader;
+import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Quorum;
@@ -81,8 +81,7 @@ final class Recovery {
   private CompletableFuture<Void> warnSequencers(QuorumPoll poll, long epoch) {
     Inquiry fence = Inquiry.newBuilder().setFence(epoch).build();
     return Futures.all(
-            poll
-                .sequencers()
+            poll.sequencers()
                 .map(
                     node -> context.network().call(node, FeedCalls.RENEW, fence, FeedCalls.RENEWAL))
                 .toList())

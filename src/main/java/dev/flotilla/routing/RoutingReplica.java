@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.FeedCalls;
-import dev.flotilla.catalog.FeedReader;
-import dev.flotilla.catalog.FeedSource;
-import dev.flotilla.catalog.Hints;
 import dev.flotilla.catalog.CatalogRepairer;
+import dev.flotilla.catalog.Hints;
 import dev.flotilla.catalog.Search;
 import dev.flotilla.catalog.Trimmer;
+import dev.flotilla.catalog.feed.FeedCalls;
+import dev.flotilla.catalog.feed.FeedReader;
+import dev.flotilla.catalog.feed.FeedSource;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;

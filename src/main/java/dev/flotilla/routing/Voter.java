@@ -3,8 +3,8 @@ package dev.flotilla.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.FeedCalls;
-import dev.flotilla.catalog.FeedReader;
+import dev.flotilla.catalog.feed.FeedCalls;
+import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -13,10 +13,10 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
+import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Promise;
-import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Stretch;
 import java.time.Duration;
 import java.util.List;
@@ -137,7 +137,8 @@ final class Voter {
     }
     raisePromise(append.getEpoch());
     if (!accept(append) && log.isWhole() && context.topology().isInService(peer)) {
-      FeedStatus.Builder offer = FeedStatus.newBuilder().setWhole(true).setLast(append.getPrevious());
+      FeedStatus.Builder offer =
+          FeedStatus.newBuilder().setWhole(true).setLast(append.getPrevious());
       reader.offer(context.topology().node(peer), offer.build());
     }
   }

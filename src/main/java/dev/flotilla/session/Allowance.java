@@ -1,6 +1,6 @@
 package dev.flotilla.session;
 
-import dev.flotilla.runtime.FairPool;
+import dev.flotilla.limits.FairPool;
 
 /**
  * One session's use of something that the node has little of. A modest amount is always granted,

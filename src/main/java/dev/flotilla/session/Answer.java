@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.CodedOutputStream;
+import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.LargeMessageLimiter;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.Row;

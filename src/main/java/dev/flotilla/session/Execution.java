@@ -153,8 +153,8 @@ final class Execution {
   }
 
   /**
-   * Has the rollback detector watch a statement that may fail and yet leave its triggers' rows in an open
-   * transaction. False if that has to wait for the write lock, as the statement would.
+   * Has the rollback detector watch a statement that may fail and yet leave its triggers' rows in
+   * an open transaction. False if that has to wait for the write lock, as the statement would.
    */
   private boolean watch(Prepared current) {
     if (!current.writes()

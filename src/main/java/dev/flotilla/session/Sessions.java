@@ -4,7 +4,7 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_NOMEM;
 
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.runtime.FairPool;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;

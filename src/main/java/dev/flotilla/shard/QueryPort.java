@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.BytesValue;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Pool;
-import dev.flotilla.runtime.QueryScheduler;
 import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;

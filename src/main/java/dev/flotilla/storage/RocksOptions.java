@@ -1,6 +1,6 @@
 package dev.flotilla.storage;
 
-import dev.flotilla.runtime.MemoryBudget;
+import dev.flotilla.limits.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;

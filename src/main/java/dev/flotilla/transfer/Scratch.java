@@ -1,8 +1,8 @@
 package dev.flotilla.transfer;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.FairPool;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.Closeable;

@@ -1,7 +1,7 @@
 package dev.flotilla.transfer;
 
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.FairPool;
 
 /**
  * SQLite's memory for one transfer. A modest amount is always granted, and the excess comes from

@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;

@@ -1,7 +1,9 @@
 package dev.flotilla.control;
 
 import com.google.protobuf.MessageLite;
-import dev.flotilla.catalog.FeedReader;
+import dev.flotilla.catalog.feed.FeedReader;
+import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;

@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

@@ -2,8 +2,8 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.FeedCalls;
-import dev.flotilla.catalog.FeedReader;
+import dev.flotilla.catalog.feed.FeedCalls;
+import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ControlCalls;

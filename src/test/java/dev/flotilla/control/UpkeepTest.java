@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
-import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;

@@ -4,9 +4,9 @@ import static java.lang.ProcessBuilder.Redirect.appendTo;
 
 import dev.flotilla.cli.Main;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
-import dev.flotilla.runtime.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;

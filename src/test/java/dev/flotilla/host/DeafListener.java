@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.host.state.Totals;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.ObjectRecord;

@@ -3,10 +3,12 @@ package dev.flotilla.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.node.Roles;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

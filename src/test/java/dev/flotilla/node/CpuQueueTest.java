@@ -2,8 +2,8 @@ package dev.flotilla.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.object.Workers;
-import dev.flotilla.runtime.LargeMessageLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,8 @@ class CpuQueueTest {
     CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
     CpuQueue.Turn first = cpuQueue.await(1);
     AtomicBoolean isLong = new AtomicBoolean();
-    TimeSlicer slicer = new TimeSlicer(cpuQueue, new LargeMessageLimiter(() -> 0, 1), () -> isLong.set(true));
+    TimeSlicer slicer =
+        new TimeSlicer(cpuQueue, new LargeMessageLimiter(() -> 0, 1), () -> isLong.set(true));
     Thread request =
         Thread.ofPlatform()
             .start(() -> {
@@ -93,7 +94,8 @@ class CpuQueueTest {
   void oneRequestCannotRunUpADebtWithoutEnd() {
     LargeMessageLimiter ration = new LargeMessageLimiter(() -> 0, 1);
     ration.onQuery(2, 0);
-    TimeSlicer slicer = new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), ration, () -> {}).start(1);
+    TimeSlicer slicer =
+        new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), ration, () -> {}).start(1);
     for (int second = 0; second < 4; second++) {
       assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }

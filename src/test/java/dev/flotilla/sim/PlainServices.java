@@ -1,8 +1,8 @@
 package dev.flotilla.sim;
 
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.CatalogStore;
-import dev.flotilla.control.Policy;
+import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.node.Roles;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.runtime.FairPool;
+import dev.flotilla.limits.FairPool;
 import org.junit.jupiter.api.Test;
 
 class TransferMemoryTest {

@@ -1,7 +1,7 @@
 package dev.flotilla.edge.http;
 
+import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.LargeMessageLimiter;
 import java.time.Duration;
 
 /**

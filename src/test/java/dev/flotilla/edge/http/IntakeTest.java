@@ -3,7 +3,7 @@ package dev.flotilla.edge.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.runtime.LargeMessageLimiter;
+import dev.flotilla.limits.LargeMessageLimiter;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package dev.flotilla.sim.fleet;
 import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
-import dev.flotilla.control.MemoryCatalogStore;
-import dev.flotilla.control.Policy;
+import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;

@@ -6,7 +6,7 @@ import static dev.flotilla.fleet.Role.HOST;
 import static dev.flotilla.fleet.Role.ROUTING;
 
 import dev.flotilla.consensus.Tuning;
-import dev.flotilla.control.Policy;
+import dev.flotilla.control.placement.Policy;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.sim.World;

@@ -3,7 +3,7 @@ package dev.flotilla.sim.fleet;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 
-import dev.flotilla.control.MemoryCatalogStore;
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;

@@ -79,14 +79,15 @@ enum PlantedBug {
   STALE_SNAPSHOT_WRITES("object/Connection", "snapshot != latest", "false"),
   EDGE_RESENDS_BLINDLY("edge/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
-      "control/Sequencer",
+      "control/sequencer/Sequencer",
       "entry.getShard() == 0",
       "entry.getShard() == 0 || entry.hasDatabaseDeleted()"),
   EARLY_CREATE_ACKNOWLEDGEMENT(
-      "control/Sequencer",
+      "control/sequencer/Sequencer",
       "entry.getShard() == 0",
       "entry.getShard() == 0 || entry.hasDatabaseCreated()"),
-  REPEATED_DELETE_HITS_NEW_DATABASE("control/Databases", "if (first != null) {", "if (false) {"),
+  REPEATED_DELETE_HITS_NEW_DATABASE(
+      "control/commands/Databases", "if (first != null) {", "if (false) {"),
   PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
   ROUTING_SKIPS_FSYNC(
       "routing/Voter", "context.store().sync().thenApply(_ -> answer)", "completedFuture(answer)"),
@@ -96,18 +97,20 @@ enum PlantedBug {
       "routing/Rounds",
       "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
       "true"),
-  FROZEN_MOVE_IS_CALLED_OFF("control/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
-  FREEZE_OVERRIDES_BAR("host/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
+  FROZEN_MOVE_IS_CALLED_OFF("control/commands/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
+  FREEZE_OVERRIDES_BAR(
+      "host/state/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
   COPY_MISSES_A_CHANGED_PAGE(
       "host/Backlog", "pages.put(page, version)", "pages.putIfAbsent(page, version)"),
   NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG(
       "host/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
-  RECEIPTS_STAY_BEHIND("host/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
+  RECEIPTS_STAY_BEHIND("host/state/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
   MOVED_SIZE_LEAVES_TWICE(
-      "host/ShardState",
+      "host/state/ShardState",
       "!record.hasArrival() && !ObjectRecords.isFrozen(record)",
       "!record.hasArrival()"),
-  OLD_TOKEN_IS_NOT_FOLLOWED("host/MoveState", "state.records.noteVacated(sequence, batch);", ""),
+  OLD_TOKEN_IS_NOT_FOLLOWED(
+      "host/state/MoveState", "state.records.noteVacated(sequence, batch);", ""),
   RESTORE_TAKES_THE_PRESENT("host/Snapshots", "request.hasAtMillis()", "false"),
   ROUND_USES_FILE(
       "routing/Rounds",
@@ -115,12 +118,12 @@ enum PlantedBug {
       "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
   VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
   DRAINED_TOO_SOON(
-      "control/Drains",
+      "control/placement/Drains",
       "Stream.concat(placement.getMembersList().stream(),"
           + " placement.getWantedMembersList().stream())",
       "Spread.target(placement).stream()"),
   LEADERS_SEESAW(
-      "control/Balancer",
+      "control/placement/Balancer",
       "spread.leaders(it) + 1 < spread.leaders(leader)",
       "spread.leaders(it) < spread.leaders(leader)"),
   DOUBLED_REPORT(

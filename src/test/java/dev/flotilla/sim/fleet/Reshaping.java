@@ -1,6 +1,6 @@
 package dev.flotilla.sim.fleet;
 
-import dev.flotilla.control.Policy;
+import dev.flotilla.control.placement.Policy;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;

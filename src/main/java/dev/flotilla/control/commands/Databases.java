@@ -1,0 +1,297 @@
+package dev.flotilla.control.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.Changes;
+import dev.flotilla.control.placement.ShardChooser;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Ids;
+import dev.flotilla.control.sequencer.Request;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Configuration;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Expiry;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteDatabase;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the creates, changes and deletes of databases. */
+public final class Databases {
+  private static final int REQUEST_KEY_BYTES = 16;
+  private static final int CACHED_ACCOUNTS = 100_000;
+
+  private final Epoch epoch;
+  private final CatalogMap map;
+  private final Sequencer sequencer;
+  private final ShardChooser chooser;
+  private final Moves moves;
+
+  /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
+  private final Cache<Long, @Nullable Integer> ledgerShards =
+      Caches.bounded(CACHED_ACCOUNTS).build();
+
+  public Databases(Epoch epoch, Sequencer sequencer, ShardChooser chooser, Moves moves) {
+    this.epoch = epoch;
+    this.map = epoch.log.map();
+    this.sequencer = sequencer;
+    this.chooser = chooser;
+    this.moves = moves;
+  }
+
+  public void create(Request<Database> request, CreateDatabase create) {
+    String name = create.getName();
+    ByteString key = requestKey("create", create.getAccount(), name, create.getIdempotencyKey());
+    Entry first = key.isEmpty() ? null : map.request(key);
+    Entry latest = map.database(create.getAccount(), name);
+    CompletableFuture<Void> settled =
+        latest == null ? completedFuture(null) : sequencer.settling(latest);
+    if (first != null && !first.getUnborn()) {
+      answerOnceBorn(request, first);
+    } else if (!settled.isDone()) {
+      // Until then a deleted object can still answer to the name, and a new one may yet be unborn.
+      request.decideAfter(settled, () -> create(request, create));
+    } else if (create.getOnlyIfRepeat()) {
+      request.refuse(null, Code.NOT_FOUND.because("the seed's source does not exist"));
+    } else if (latest != null && Changes.isLiveDatabase(latest)) {
+      request.refuse(null, Code.CONFLICT.because("a database named " + name + " already exists"));
+    } else {
+      createUnderFreeName(request, create.hasSeed() ? followingSource(create) : create, key);
+    }
+  }
+
+  private CreateDatabase followingSource(CreateDatabase branch) {
+    return branch.toBuilder()
+        .setSeed(moves.followed(branch.getAccount(), branch.getSeed()))
+        .build();
+  }
+
+  private void createUnderFreeName(
+      Request<Database> request, CreateDatabase create, ByteString key) {
+    Integer ledgerShard = ledgerShards.get(create.getAccount(), this::ledgerShardOf);
+    // Nothing that a database takes from the default group ever changes, so it needs no read.
+    Group group =
+        create.getGroup().equals(AccountMap.DEFAULT_GROUP)
+            ? Group.newBuilder().setName(AccountMap.DEFAULT_GROUP).build()
+            : map.accounts().group(create.getAccount(), create.getGroup());
+    if (ledgerShard == null) {
+      request.refuse(null, Accounts.noSuchAccount());
+    } else if (group == null) {
+      request.refuse(
+          map.accounts().groupEntry(create.getAccount(), create.getGroup()),
+          Code.BAD_REQUEST.because("there is no group " + create.getGroup()));
+    } else if (create.getOverLimit()) {
+      request.refuse(null, Code.BLOCKED.because("the organization is over its storage limit"));
+    } else {
+      Database database = newDatabase(create, ledgerShard, group);
+      int shard = database.getRoute().getShard();
+      answerOnceBorn(
+          request,
+          request.append(
+              Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key)));
+    }
+  }
+
+  private @Nullable Integer ledgerShardOf(long account) {
+    Entry entry = map.accounts().account(account);
+    return entry == null ? null : entry.getAccount().getLedgerShard();
+  }
+
+  private Database newDatabase(CreateDatabase create, int ledgerShard, Group group) {
+    Database.Builder database =
+        Database.newBuilder()
+            .setAccount(create.getAccount())
+            .setName(create.getName())
+            .setGroup(group.getName())
+            .setGroupId(group.getId())
+            .setLedgerShard(ledgerShard)
+            .setCreatedAtMillis(epoch.context.loop().wallMillis());
+    if (create.hasSeed()) {
+      database.setSeed(create.getSeed());
+    }
+    if (create.getLifetimeSeconds() != 0) {
+      database.setExpiry(expiryAfter(create.getLifetimeSeconds()));
+    }
+    if (create.hasConfiguration()) {
+      database.setConfiguration(create.getConfiguration());
+    }
+    return database
+        .setRoute(
+            Route.newBuilder()
+                .setId(Ids.random(epoch.context.random()))
+                .setSequence(sequencer.nextSequence())
+                .setShard(chooser.forDatabase(create, group)))
+        .build();
+  }
+
+  private void answerOnceBorn(Request<Database> request, Entry create) {
+    Database database = create.getDatabaseCreated();
+    request.onceSettled(
+        create,
+        () -> {
+          Entry latest =
+              database.hasSeed() ? map.database(database.getAccount(), database.getName()) : null;
+          if (latest != null && latest.getUnborn() && isAbout(latest, database)) {
+            request.refuse(
+                latest,
+                Code.UNAVAILABLE.because("the branch's source went away before it was made"));
+          } else {
+            request.answer().complete(database);
+          }
+        });
+  }
+
+  /** Nothing else is decided about a branch until its shard has said whether it could make it. */
+  private boolean mayBeUnborn(Entry latest) {
+    return latest.getDatabaseCreated().hasSeed() && !sequencer.settling(latest).isDone();
+  }
+
+  /** Frees the name and the idempotency key of a branch that its shard could not make. */
+  public void deleteUnborn(Database database) {
+    Entry latest = map.database(database.getAccount(), database.getName());
+    if (latest != null && Changes.isLiveDatabase(latest) && isAbout(latest, database)) {
+      sequencer.append(deleting(latest, createOf(latest).getRequestKey()).setUnborn(true));
+    }
+  }
+
+  public void delete(Request<Database> request, DeleteDatabase delete) {
+    String name = delete.getName();
+    ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
+    Entry first = key.isEmpty() ? null : map.request(key);
+    Entry latest = map.database(delete.getAccount(), name);
+    if (first != null) {
+      request.onceSettled(first, () -> request.answer().complete(first.getDatabaseDeleted()));
+    } else if (latest == null || latest.hasDatabaseDeleted()) {
+      request.refuse(latest, noSuchDatabase(name));
+    } else if (mayBeUnborn(latest)) {
+      request.decideAfter(sequencer.settling(latest), () -> delete(request, delete));
+    } else if (delete.getOnlyIfExpired() && !hasExpired(Changes.database(latest))) {
+      request.refuse(latest, Code.CONFLICT.because(name + " has not expired"));
+    } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
+      request.refuse(latest, Code.FORBIDDEN.because(name + " has delete protection on"));
+    } else if (Moves.isOpen(latest)) {
+      request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
+    } else {
+      request.carryOut(deleting(latest, key), Changes.database(latest));
+    }
+  }
+
+  private Entry.Builder deleting(Entry latest, ByteString key) {
+    Entry create = createOf(latest);
+    return succeeding(latest)
+        .addReplaces(create.getSequence())
+        .setDatabaseDeleted(Changes.database(latest))
+        .setShard(latest.getShard())
+        .setRequestKey(key)
+        .setRetained(latest.getRetained() || !key.isEmpty() || !create.getRequestKey().isEmpty());
+  }
+
+  /**
+   * The start of a live database's next entry. It replaces only an earlier change, because a replay
+   * counts the others. It must not be trimmed before the earlier entries that are kept for a day.
+   */
+  static Entry.Builder succeeding(Entry latest) {
+    return Sequencer.replacing(latest.hasDatabaseChanged() ? latest : null)
+        .setRetained(latest.getRetained());
+  }
+
+  public void change(Request<Database> request, ChangeDatabase change) {
+    Entry latest = map.database(change.getAccount(), change.getName());
+    if (latest == null || latest.hasDatabaseDeleted()) {
+      request.refuse(latest, noSuchDatabase(change.getName()));
+    } else if (mayBeUnborn(latest)) {
+      request.decideAfter(sequencer.settling(latest), () -> change(request, change));
+    } else if (Moves.isOpen(latest)) {
+      request.decideAfter(
+          moves.end(latest, "its configuration or tokens were changed"),
+          () -> change(request, change));
+    } else {
+      Database changed = changed(Changes.database(latest), change);
+      request.carryOut(
+          succeeding(latest).setDatabaseChanged(changed).setShard(latest.getShard()), changed);
+    }
+  }
+
+  private Expiry expiryAfter(long seconds) {
+    long millis = Duration.ofSeconds(seconds).toMillis();
+    return seconds == 0
+        ? Expiry.getDefaultInstance()
+        : Expiry.newBuilder()
+            .setAtMillis(epoch.context.loop().wallMillis() + millis)
+            .setClockMillis(sequencer.clockMillis() + millis)
+            .build();
+  }
+
+  /** Delete protection holds an expiry off too. */
+  boolean hasExpired(Database database) {
+    Expiry expiry = database.getExpiry();
+    return expiry.getAtMillis() != 0
+        && expiry.getAtMillis() <= epoch.context.loop().wallMillis()
+        && expiry.getClockMillis() <= sequencer.clockMillis()
+        && !database.getConfiguration().getDeleteProtection();
+  }
+
+  private Database changed(Database before, ChangeDatabase change) {
+    Configuration.Builder configuration = before.getConfiguration().toBuilder();
+    if (change.hasSizeLimitBytes()) {
+      configuration.setSizeLimitBytes(change.getSizeLimitBytes());
+    }
+    if (change.hasBlockReads()) {
+      configuration.setBlockReads(change.getBlockReads());
+    }
+    if (change.hasBlockWrites()) {
+      configuration.setBlockWrites(change.getBlockWrites());
+    }
+    if (change.hasDeleteProtection()) {
+      configuration.setDeleteProtection(change.getDeleteProtection());
+    }
+    Database.Builder after = before.toBuilder();
+    if (change.hasLifetimeSeconds() && (before.hasExpiry() || change.getLifetimeSeconds() != 0)) {
+      after.setExpiry(expiryAfter(change.getLifetimeSeconds()));
+    }
+    return after
+        .setConfiguration(configuration)
+        .setTokenGeneration(before.getTokenGeneration() + (change.getRotateTokens() ? 1 : 0))
+        .build();
+  }
+
+  /** The entry that brought a database to its shard. */
+  private Entry createOf(Entry live) {
+    return live.hasDatabaseCreated()
+        ? live
+        : requireNonNull(epoch.log.entry(Changes.database(live).getRoute().getSequence()));
+  }
+
+  private static boolean isAbout(Entry entry, Database database) {
+    return Changes.database(entry).getRoute().equals(database.getRoute());
+  }
+
+  static Failure noSuchDatabase(String name) {
+    return Code.NOT_FOUND.because("there is no database named " + name);
+  }
+
+  /** A key means something only for one verb and one name. It is empty if the caller gave none. */
+  private static ByteString requestKey(String verb, long account, String name, String key) {
+    if (key.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    String scoped = verb + '/' + account + '/' + name + '/' + key;
+    byte[] hash = Hashing.sha256().hashString(scoped, UTF_8).asBytes();
+    return ByteString.copyFrom(hash, 0, REQUEST_KEY_BYTES);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.flotilla.control.commands;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.control.sequencer.Admission;
+import dev.flotilla.control.sequencer.Checkpoints;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.DeleteDatabase;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the databases whose time is up. It walks round those that have an expiry, a page at a
+ * time, so it keeps nothing that a new sequencer would have to learn. A delete that is refused is
+ * tried again on the next pass.
+ */
+public final class Expiries {
+  private static final Logger LOG = LoggerFactory.getLogger(Expiries.class);
+
+  private static final int PAGE_DATABASES = 500;
+  private static final Duration PAGE_PAUSE = Duration.ofMillis(50);
+  private static final Duration PASS_PAUSE = Duration.ofSeconds(2);
+
+  private final Epoch epoch;
+  private final Checkpoints checkpoints;
+  private final Admission admission;
+  private final Databases databases;
+
+  public Expiries(Epoch epoch, Checkpoints checkpoints, Admission admission, Databases databases) {
+    this.epoch = epoch;
+    this.checkpoints = checkpoints;
+    this.admission = admission;
+    this.databases = databases;
+  }
+
+  public void start() {
+    epoch.after(PASS_PAUSE, () -> walkAfter(Database.getDefaultInstance()));
+  }
+
+  private void walkAfter(Database last) {
+    epoch.after(epoch.log.map().expiring(last, PAGE_DATABASES), this::expire);
+  }
+
+  private void expire(List<Database> page) {
+    if (page.stream().anyMatch(database -> database.getExpiry().getAtMillis() != 0)) {
+      checkpoints.keepClock();
+    }
+    var deletes = page.stream().filter(databases::hasExpired).map(this::delete).toList();
+    epoch.after(
+        Futures.all(deletes),
+        _ -> {
+          if (page.size() < PAGE_DATABASES) {
+            start();
+          } else {
+            epoch.after(PAGE_PAUSE, () -> walkAfter(page.getLast()));
+          }
+        });
+  }
+
+  private CompletableFuture<Void> delete(Database database) {
+    DeleteDatabase delete =
+        DeleteDatabase.newBuilder()
+            .setAccount(database.getAccount())
+            .setName(database.getName())
+            .setOnlyIfExpired(true)
+            .build();
+    return completedFuture(delete.getAccount())
+        .thenCompose(account ->
+            admission.<Database>admit(account, request -> databases.delete(request, delete)))
+        .handle((deleted, _) -> {
+          if (deleted != null) {
+            LOG.atInfo()
+                .addKeyValue("account", deleted.getAccount())
+                .addKeyValue("database", deleted.getName())
+                .addKeyValue("id", deleted.getRoute().getId())
+                .log("A database has expired");
+          }
+          return null;
+        });
+  }
+}

@@ -1,0 +1,160 @@
+package dev.flotilla.control.placement;
+
+import com.google.common.collect.Multimaps;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.placer.HostPoll;
+import dev.flotilla.wire.placer.HostSummary;
+import dev.flotilla.wire.placer.SiteSummary;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the sequencer has heard of the hosts and their shards, from one host poll a site. */
+public final class HostReports {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Since when a host has answered every host poll, or missed every one. */
+  private record Streak(boolean present, long sinceNanos) {}
+
+  private final Epoch epoch;
+  private final Policy policy;
+  private final SharedRun<Void> rolls;
+  private final Map<Integer, ShardLoad> loads = new HashMap<>();
+
+  /** Each shard's bytes, as of the last time that they changed by an eighth. */
+  private final Map<Integer, Long> steadyBytes = new HashMap<>();
+
+  private Map<String, HostSummary> summaries = Map.of();
+  private Map<String, Streak> streaks = Map.of();
+
+  public HostReports(Epoch epoch, Policy policy) {
+    this.epoch = epoch;
+    this.policy = policy;
+    this.rolls = new SharedRun<>(epoch.context.loop(), Duration.ZERO, this::callRoll);
+  }
+
+  /** Completes after a host poll that starts after this call. It never fails. */
+  CompletableFuture<Void> take() {
+    return rolls.join();
+  }
+
+  /** What a host said in the last host poll, or null if it was silent. */
+  @Nullable HostSummary summary(String host) {
+    return summaries.get(host);
+  }
+
+  boolean isPresent(String host) {
+    return summaries.containsKey(host);
+  }
+
+  /** Whether it has been up for long enough to be given work that could wait. */
+  boolean isSteady(String host) {
+    return hasBeen(host, /* present= */ true, policy.patience());
+  }
+
+  /** Whether it answers, and has the room to take another replica. */
+  boolean hasRoom(String host) {
+    HostSummary summary = summaries.get(host);
+    return summary != null && !summary.getShortOfDisk();
+  }
+
+  boolean isLost(String host) {
+    return hasBeen(host, /* present= */ false, policy.lostAfter());
+  }
+
+  /** Then the fault is more likely in the central region's own links. */
+  boolean tooManyAreSilent() {
+    List<Node> hosts = epoch.context.topology().active(Role.HOST);
+    return 3 * hosts.stream().filter(host -> isPresent(host.name())).count() < 2L * hosts.size();
+  }
+
+  /** What a leader of the shard last said. It is all zeros if none has. */
+  ShardLoad load(int shard) {
+    return loads.getOrDefault(shard, ShardLoad.getDefaultInstance());
+  }
+
+  long bytes(int shard) {
+    return load(shard).getBytes();
+  }
+
+  /** What one replica of the shard counts for in the balance between hosts. */
+  long weight(int shard) {
+    return policy.replicaBytes() + steadyBytes.getOrDefault(shard, 0L);
+  }
+
+  private boolean hasBeen(String host, boolean present, Duration time) {
+    Streak streak = streaks.get(host);
+    return streak != null
+        && streak.present() == present
+        && epoch.nanoTime() - streak.sinceNanos() >= time.toNanos();
+  }
+
+  private CompletableFuture<Void> callRoll() {
+    List<Node> hosts = epoch.context.topology().with(Role.HOST);
+    Map<String, HostSummary> answers = new TreeMap<>();
+    List<CompletableFuture<Void>> sites =
+        Multimaps.index(hosts, Node::site).asMap().values().stream()
+            .map(site -> callSite(site.stream().map(Node::name).toList(), answers))
+            .toList();
+    return Futures.all(sites).thenRun(() -> note(hosts, answers));
+  }
+
+  /** A host that its site's speaker could not reach is asked directly, as all are if that fails. */
+  private CompletableFuture<Void> callSite(List<String> hosts, Map<String, HostSummary> answers) {
+    String speaker = hosts.stream().filter(this::isPresent).findFirst().orElse(hosts.getFirst());
+    return call(speaker, hosts, answers)
+        .thenCompose(_ ->
+            Futures.all(
+                hosts.stream()
+                    .filter(host -> !host.equals(speaker) && !answers.containsKey(host))
+                    .map(host -> call(host, List.of(), answers))
+                    .toList()));
+  }
+
+  private CompletableFuture<Void> call(
+      String host, List<String> others, Map<String, HostSummary> answers) {
+    HostPoll call =
+        HostPoll.newBuilder()
+            .addAllHosts(others)
+            .setShardBytes(policy.shardBytes())
+            .setHotRequestsPerSecond(policy.hotRequestsPerSecond())
+            .build();
+    return epoch
+        .context
+        .network()
+        .call(host, FleetCalls.POLL_HOSTS, call, TIMEOUT)
+        .exceptionally(_ -> SiteSummary.getDefaultInstance())
+        .thenAccept(site -> site.getHostsList().forEach(it -> answers.put(it.getHost(), it)));
+  }
+
+  private void note(List<Node> hosts, Map<String, HostSummary> answers) {
+    Map<String, Streak> next = new HashMap<>();
+    for (Node host : hosts) {
+      boolean present = answers.containsKey(host.name());
+      Streak streak = streaks.get(host.name());
+      boolean goesOn = streak != null && streak.present() == present;
+      next.put(host.name(), goesOn ? streak : new Streak(present, epoch.nanoTime()));
+    }
+    streaks = next;
+    summaries = answers;
+    for (HostSummary host : answers.values()) {
+      for (ShardLoad load : host.getShardsList()) {
+        loads.put(load.getShard(), load);
+        steadyBytes.merge(
+            load.getShard(),
+            load.getBytes(),
+            (old, now) -> Math.abs(now - old) > old / 8 ? now : old);
+      }
+    }
+  }
+}

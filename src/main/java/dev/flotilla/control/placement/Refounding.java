@@ -1,0 +1,123 @@
+package dev.flotilla.control.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.raft.Overridden;
+import dev.flotilla.wire.raft.OverrideSafety;
+import dev.flotilla.wire.shard.Command;
+import dev.flotilla.wire.shard.Found;
+import dev.flotilla.wire.usage.Report;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Founds a shard anew, on an operator's order, once every member has lost its copy. The shard then
+ * follows its feed from the start. A data shard takes each database that it had for lost, so none
+ * is served empty and each can be deleted. A ledger shard is sent every total again.
+ */
+public final class Refounding {
+  private static final Logger LOG = LoggerFactory.getLogger(Refounding.class);
+  private static final Duration TIMEOUT = Duration.ofMillis(800);
+
+  private final Epoch epoch;
+  private final Sequencer sequencer;
+  private final Network network;
+
+  public Refounding(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
+    this.sequencer = sequencer;
+    this.network = epoch.context.network();
+  }
+
+  /** The members come from here, since those of an old placement may be empty for having left. */
+  public CompletableFuture<Empty> refound(OverrideSafety order) {
+    Entry placed = epoch.log.map().placementEntries().get(order.getShard());
+    if (placed == null) {
+      throw Code.NOT_FOUND.because("there is no shard " + order.getShard());
+    }
+    Placement placement = placed.getPlacement();
+    Map<String, CompletableFuture<Overridden>> answers = new LinkedHashMap<>();
+    for (String member :
+        Iterables.concat(placement.getMembersList(), placement.getWantedMembersList())) {
+      answers.computeIfAbsent(
+          member, _ -> network.call(member, ReplicaCalls.OVERRIDE, order, TIMEOUT));
+    }
+    return Futures.all(List.copyOf(answers.values()))
+        .thenCompose(_ -> sequencer.confirmLeadership())
+        .thenCompose(_ -> found(placement, Maps.transformValues(answers, CompletableFuture::join)))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Void> found(Placement placement, Map<String, Overridden> answers) {
+    int shard = placement.getShard();
+    if (!answers.values().stream().allMatch(Overridden::getEmpty)) {
+      throw Code.CONFLICT.because("a member of shard " + shard + " has a copy of it");
+    }
+    LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
+    List<String> members = placement.getMembersList();
+    Found.Builder found =
+        Found.newBuilder()
+            .setShard(shard)
+            .setPreferredLeader(members.getFirst())
+            // No disk knows the shard's last era. The clock only has to put this one above it.
+            .setEra(
+                Math.toIntExact(TimeUnit.MILLISECONDS.toMinutes(epoch.context.loop().wallMillis())))
+            .setFirstCommand(
+                Command.newBuilder()
+                    .setOwn(firstCommand(shard).toByteString())
+                    .build()
+                    .toByteString());
+    for (String member : members) {
+      found
+          .addFoundersBuilder()
+          .setNode(member)
+          .setIncarnation(requireNonNull(answers.get(member)).getIncarnation());
+    }
+    return Futures.all(
+            members.stream()
+                .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
+                .toList())
+        .thenRun(() -> {
+          if (Shards.isLedger(shard)) {
+            recount();
+          }
+        });
+  }
+
+  private MessageLite firstCommand(int shard) {
+    return Shards.isLedger(shard)
+        ? Report.newBuilder().setAnew(true).build()
+        : DataCommand.newBuilder().setLostThrough(epoch.log.tallies().of(shard).getLast()).build();
+  }
+
+  /** A host that is down misses this, but each new leader reports everything. */
+  private void recount() {
+    for (Node host : epoch.context.topology().with(Role.HOST)) {
+      network.send(host.name(), FleetCalls.RECOUNT, Empty.getDefaultInstance());
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.flotilla.control.placement;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Members;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives shards new members, or a new leader.
+ *
+ * <p>The wanted members are published before the shard hears of them, so whichever sequencer comes
+ * next finishes the same change. The shard itself adds a newcomer as a learner first.
+ */
+final class Relocations {
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Epoch epoch;
+  private final Sequencer sequencer;
+  private final Set<Integer> driven = new HashSet<>();
+  private final Set<Integer> unpublished = new HashSet<>();
+
+  Relocations(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
+    this.sequencer = sequencer;
+  }
+
+  static boolean isUnderWay(Placement placement) {
+    return placement.getWantedMembersCount() > 0;
+  }
+
+  /** Takes up the changes that earlier sequencers began. */
+  void start() {
+    epoch.log.map().placements().forEach(placement -> resume(placement.getShard()));
+  }
+
+  /** False while the map does not show the shard's latest placement. */
+  boolean mayBegin(int shard) {
+    return !unpublished.contains(shard);
+  }
+
+  /** Begins a change, in place of any that is under way. It completes once that is published. */
+  CompletableFuture<Void> begin(Placement placement, List<String> wanted, String home) {
+    // The newcomers of a change that is cut short may already vote.
+    Set<String> members = new LinkedHashSet<>(placement.getMembersList());
+    members.addAll(placement.getWantedMembersList());
+    return publish(
+        placement.toBuilder()
+            .clearMembers()
+            .addAllMembers(members)
+            .clearWantedMembers()
+            .addAllWantedMembers(wanted)
+            .setHomeSite(home));
+  }
+
+  private void resume(int shard) {
+    if (isUnderWay(entry(shard).getPlacement()) && driven.add(shard)) {
+      drive(entry(shard));
+    }
+  }
+
+  /** Repeats the wish to the shard, and publishes the new members once it has come true. */
+  private void drive(Entry entry) {
+    int shard = entry.getPlacement().getShard();
+    List<String> wanted = entry.getPlacement().getWantedMembersList();
+    ChangeMembers change =
+        ChangeMembers.newBuilder()
+            .setShard(shard)
+            .addAllMembers(wanted)
+            .setPreferredLeader(wanted.getFirst())
+            .setVersion(entry.getSequence())
+            .build();
+    epoch.after(
+        sequencer
+            .shardFeeder()
+            .client()
+            .call(shard, ReplicaCalls.CHANGE_MEMBERS, change, TIMEOUT)
+            .exceptionally(_ -> Members.getDefaultInstance()),
+        members -> {
+          if (members.getSettled() && mayBegin(shard) && entry.equals(entry(shard))) {
+            driven.remove(shard);
+            Placement.Builder done = entry.getPlacement().toBuilder();
+            publish(done.clearMembers().addAllMembers(wanted).clearWantedMembers());
+          } else {
+            epoch.after(PAUSE, () -> drive(entry(shard)));
+          }
+        });
+  }
+
+  private CompletableFuture<Void> publish(Placement.Builder placement) {
+    int shard = placement.getShard();
+    checkState(unpublished.add(shard), "shard %s is being placed twice", shard);
+    Entry entry = sequencer.append(Sequencer.replacing(entry(shard)).setPlacement(placement));
+    CompletableFuture<Void> published = sequencer.settling(entry);
+    epoch.after(
+        published,
+        _ -> {
+          unpublished.remove(shard);
+          resume(shard);
+        });
+    return published;
+  }
+
+  private Entry entry(int shard) {
+    return requireNonNull(epoch.log.map().placementEntries().get(shard));
+  }
+}

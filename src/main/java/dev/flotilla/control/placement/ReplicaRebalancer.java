@@ -1,0 +1,209 @@
+package dev.flotilla.control.placement;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.control.sequencer.ShardFeeder;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.status.NodeStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves replicas off the hosts that are lost or draining, and then evens out the others. The {@link
+ * Balancer} says where to. This class says when, and how many at a time.
+ */
+final class ReplicaRebalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRebalancer.class);
+  private static final int COPIES_INTO_A_HOST = 2;
+
+  /** One shard for so many hosts may be moving for the sake of balance alone. */
+  private static final int HOSTS_PER_IMPROVEMENT = 10;
+
+  private final Epoch epoch;
+  private final ShardFeeder shardFeeder;
+  private final HostReports hostReports;
+  private final Policy policy;
+  private final Pins pins;
+  private final Relocations relocations;
+  private long nextBalanceNanos;
+
+  ReplicaRebalancer(
+      Epoch epoch, Sequencer sequencer, HostReports hostReports, Policy policy, Pins pins) {
+    this.pins = pins;
+    this.epoch = epoch;
+    this.shardFeeder = sequencer.shardFeeder();
+    this.hostReports = hostReports;
+    this.policy = policy;
+    this.relocations = new Relocations(epoch, sequencer);
+    this.nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
+  }
+
+  void start() {
+    relocations.start();
+  }
+
+  void describe(NodeStatus.Builder status) {
+    List<Placement> placements = epoch.log.map().placements();
+    placements.stream()
+        .flatMap(placement -> Spread.target(placement).stream())
+        .distinct()
+        .filter(host -> epoch.context.topology().isActive(host) && hostReports.isLost(host))
+        .forEach(host ->
+            status.addStuck(
+                hostReports.tooManyAreSilent()
+                    ? host + " is lost, but so many hosts are silent that none is being replaced"
+                    : host
+                        + " is lost; each of its shards needs a leader and a spare host"
+                        + whereFor(host)
+                        + " to replace it"));
+    for (Placement placement : placements) {
+      List<String> astray = pins.forbidden(placement, Spread.target(placement));
+      if (!astray.isEmpty()) {
+        status.addStuck(
+            "shard %d has replicas on %s, though groups are pinned to the region of %s"
+                .formatted(
+                    placement.getShard(), String.join(" and ", astray), placement.getHomeSite()));
+      }
+      if (Relocations.isUnderWay(placement)) {
+        status.addChanges(
+            "shard %d is moving to %s"
+                .formatted(placement.getShard(), String.join(", ", Spread.target(placement))));
+      }
+    }
+  }
+
+  private String whereFor(String lostHost) {
+    String region = epoch.context.topology().node(lostHost).region();
+    return pins.confine(region) ? " in " + region + ", to which groups are pinned," : "";
+  }
+
+  /** Call it after a host poll. It completes once the changes that it began are published. */
+  CompletableFuture<Void> review() {
+    Review review = new Review();
+    if (!review.leaving.isEmpty()) {
+      review.repair();
+    }
+    if (review.begun.isEmpty() && epoch.nanoTime() - nextBalanceNanos >= 0) {
+      review.improve();
+      if (review.begun.isEmpty() && review.underWay == 0) {
+        nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
+      }
+    }
+    return Futures.all(review.begun);
+  }
+
+  /** One look at all the shards. */
+  private final class Review {
+    final Topology topology = epoch.context.topology();
+    final List<Placement> placements = epoch.log.map().placements();
+    final Set<String> leaving = new HashSet<>();
+    final Multiset<String> copies = HashMultiset.create();
+    final List<CompletableFuture<Void>> begun = new ArrayList<>();
+    int underWay;
+
+    Review() {
+      boolean trustSilence = !hostReports.tooManyAreSilent();
+      for (Placement placement : placements) {
+        for (String member : Spread.target(placement)) {
+          if (!topology.isActive(member) || (trustSilence && hostReports.isLost(member))) {
+            leaving.add(member);
+          }
+        }
+        if (Relocations.isUnderWay(placement) && !shardFeeder.isStuck(placement.getShard())) {
+          underWay++;
+          copies.addAll(newcomers(placement.getMembersList(), Spread.target(placement)));
+        }
+      }
+    }
+
+    void repair() {
+      Spread spread = spread(hostReports::isPresent);
+      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
+      for (Placement placement : placements) {
+        String home = placement.getHomeSite();
+        balancer
+            .repair(members(placement), home, node -> leaving.contains(node.name()))
+            .ifPresent(next ->
+                begin(
+                    placement, next, homes.contains(home) ? home : next.getFirst().site(), spread));
+      }
+    }
+
+    void improve() {
+      Spread spread = spread(hostReports::isSteady);
+      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
+      int most = Math.max(2, topology.with(Role.HOST).size() / HOSTS_PER_IMPROVEMENT);
+      for (Placement placement : placements) {
+        if (underWay < most && isCalm(placement)) {
+          List<Node> members = members(placement);
+          String home = placement.getHomeSite();
+          if (homes.contains(home)) {
+            balancer
+                .improve(members, home, weight(placement))
+                .ifPresent(next -> begin(placement, next, home, spread));
+          } else {
+            begin(placement, members, members.getFirst().site(), spread);
+          }
+        }
+      }
+    }
+
+    private boolean isCalm(Placement placement) {
+      return !Relocations.isUnderWay(placement)
+          && placement.getMembersList().stream()
+              .allMatch(member -> topology.isActive(member) && hostReports.isSteady(member));
+    }
+
+    private void begin(Placement placement, List<Node> next, String home, Spread spread) {
+      int shard = placement.getShard();
+      List<String> wanted = next.stream().map(Node::name).toList();
+      List<String> newcomers = newcomers(Spread.target(placement), wanted);
+      if (relocations.mayBegin(shard)
+          && pins.forbidden(placement, newcomers).isEmpty()
+          && !shardFeeder.isStuck(shard)
+          && newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST)) {
+        LOG.info("Moving shard {} from {} to {}", shard, Spread.target(placement), wanted);
+        spread.remove(members(placement), weight(placement));
+        spread.add(next, weight(placement));
+        copies.addAll(newcomers);
+        underWay++;
+        begun.add(relocations.begin(placement, wanted, home));
+      }
+    }
+
+    private Spread spread(Predicate<String> candidate) {
+      Spread spread = new Spread();
+      placements.forEach(placement -> spread.add(members(placement), weight(placement)));
+      topology.active(Role.HOST).stream()
+          .filter(host -> candidate.test(host.name()) && hostReports.hasRoom(host.name()))
+          .forEach(spread::offer);
+      return spread;
+    }
+
+    private List<Node> members(Placement placement) {
+      return Spread.target(placement).stream().map(topology::node).toList();
+    }
+
+    private long weight(Placement placement) {
+      return hostReports.weight(placement.getShard());
+    }
+  }
+
+  private static List<String> newcomers(List<String> before, List<String> after) {
+    return after.stream().filter(host -> !before.contains(host)).toList();
+  }
+}

@@ -1,0 +1,157 @@
+package dev.flotilla.control.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.catalog.Quorums;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Publisher;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Quorum;
+import dev.flotilla.wire.catalog.Voters;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the voters equal to the active routing replicas that are not long away. A newcomer is
+ * nominated once it has caught up, and votes from the next entry on. See {@link Quorums} for why a
+ * change is safe.
+ */
+final class VoterChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** With voters in fewer sites, the loss of one stops all changes. */
+  private static final int ENOUGH = 3;
+
+  /**
+   * After a power cut the replicas wait for nearly all voters, so one that may be destroyed must
+   * not stay a voter.
+   */
+  private static final Duration AWAY = Duration.ofSeconds(15);
+
+  private final Epoch epoch;
+  private final Sequencer sequencer;
+  private final Publisher publisher;
+
+  /** By replica, since when it has not answered or counted. */
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+
+  VoterChanges(Epoch epoch, Sequencer sequencer) {
+    this.epoch = epoch;
+    this.sequencer = sequencer;
+    this.publisher = sequencer.publisher();
+  }
+
+  void start() {
+    if (epoch.log.map().fleet().voters() == null) {
+      Quorum founders = Quorums.among(epoch.context.topology().with(Role.ROUTING));
+      publish(null, Voters.newBuilder().setCurrent(founders));
+    } else {
+      long published = epoch.log.published().getSequence();
+      epoch.after(PERIOD, () -> review(published));
+    }
+  }
+
+  void describe(NodeStatus.Builder status) {
+    Quorum voters = epoch.log.map().fleet().quorums().all().getLast();
+    boolean hasSpare = voters.getVotersCount() > Quorums.fence(voters);
+    for (Node replica : epoch.context.topology().active(Role.ROUTING)) {
+      String name = replica.name();
+      if (voters.getVotersList().contains(name)) {
+        continue;
+      }
+      if (!hasSpare) {
+        status.addStuck(
+            name
+                + " has no vote until it has the catalog, and no other routing replica can be"
+                + " spared");
+      }
+      if (!isAway(name) || publisher.held(name) == 0) {
+        status.addChanges(name + " is joining: it votes once it has copied the catalog");
+      }
+    }
+  }
+
+  /** A replica has caught up if it holds the entry {@code recent}. */
+  private void review(long recent) {
+    Entry latest = requireNonNull(epoch.log.map().fleet().voters());
+    Voters now = latest.getVoters();
+    Predicate<String> ready = it -> publisher.isAnswering(it) && publisher.held(it) >= recent;
+    noteSilence();
+    Quorum next = next(now, ready);
+    List<String> nominees =
+        epoch.context.topology().active(Role.ROUTING).stream()
+            .map(Node::name)
+            .filter(ready.and(it -> !next.getVotersList().contains(it)))
+            .sorted()
+            .toList();
+    if (next.equals(now.getCurrent()) && nominees.equals(now.getNomineesList())) {
+      start();
+    } else {
+      LOG.info("The catalog's voters are to be {}, with {} next", next.getVotersList(), nominees);
+      publish(
+          latest,
+          Voters.newBuilder()
+              .setPrevious(now.getCurrent())
+              .setCurrent(next)
+              .addAllNominees(nominees));
+    }
+  }
+
+  private Quorum next(Voters now, Predicate<String> ready) {
+    Topology topology = epoch.context.topology();
+    List<String> voters = now.getCurrent().getVotersList();
+    List<Node> active = topology.active(Role.ROUTING);
+    List<Node> wanted =
+        active.stream()
+            .filter(node ->
+                voters.contains(node.name())
+                    || (now.getNomineesList().contains(node.name()) && ready.test(node.name())))
+            .toList();
+    if (sites(wanted) < Math.min(ENOUGH, sites(active))) {
+      return now.getCurrent();
+    }
+    // With more away, the fault is likelier in the centre's own links.
+    List<Node> present = wanted.stream().filter(node -> !isAway(node.name())).toList();
+    boolean fewAway = present.size() >= Quorums.fence(Quorums.among(active)) && sites(present) > 1;
+    // An unpublished change binds every later sequencer, so the new voters must be able to act.
+    Quorum next = Quorums.among(fewAway ? present : wanted);
+    return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
+  }
+
+  private void noteSilence() {
+    for (Node replica : epoch.context.topology().with(Role.ROUTING)) {
+      if (publisher.isAnswering(replica.name())) {
+        silentSinceNanos.remove(replica.name());
+      } else {
+        silentSinceNanos.putIfAbsent(replica.name(), epoch.nanoTime());
+      }
+    }
+  }
+
+  private boolean isAway(String replica) {
+    return epoch.nanoTime() - silentSinceNanos.getOrDefault(replica, epoch.nanoTime())
+        > AWAY.toNanos();
+  }
+
+  private static long sites(List<Node> nodes) {
+    return nodes.stream().map(Node::site).distinct().count();
+  }
+
+  private void publish(@Nullable Entry earlier, Voters.Builder voters) {
+    voters.setPublished(epoch.log.published().getSequence());
+    Entry entry = sequencer.append(Sequencer.replacing(earlier).setVoters(voters));
+    epoch.after(sequencer.settling(entry), _ -> start());
+  }
+}

@@ -1,0 +1,110 @@
+package dev.flotilla.control.sequencer;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.control.store.CatalogStore;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Lets in as many management calls as the store's budget can finish in time, and answers each by
+ * its deadline.
+ *
+ * <p>An account may have as many calls open as there are free places. So one greedy account gets
+ * half of the places, n of them get an equal share each, and room always remains for a quiet one.
+ */
+public final class Admission {
+  /** With one sweep, this keeps every answer within 2.1 s. */
+  private static final Duration DEADLINE = Duration.ofMillis(1_900);
+
+  private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
+
+  /** A fifth of the rows that the budget can write in a second, which leaves some for trimming. */
+  private static final int PLACES_PER_OPERATION = CatalogStore.MAX_ROWS / 5;
+
+  private static final int MAX_PLACES = 16_000;
+
+  /** With a takeover after it, this is about as long as an edge looks for the sequencer. */
+  private static final Duration CLOSING = Duration.ofMillis(700);
+
+  private static final Duration CLOSING_POLL = Duration.ofMillis(5);
+
+  private record Open(Request<?> request, long deadlineNanos) {}
+
+  private final Epoch epoch;
+  private final Sequencer sequencer;
+  private final long places;
+  private final Multiset<Long> openByAccount = HashMultiset.create();
+  private final ArrayDeque<Open> byDeadline = new ArrayDeque<>();
+  private final Counter shed;
+  private boolean closed;
+
+  public Admission(Epoch epoch, Sequencer sequencer, int operationsPerSecond) {
+    this.epoch = epoch;
+    this.sequencer = sequencer;
+    this.places = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
+    this.shed = epoch.context.metrics().counter("flotilla.catalog.shed");
+
+    epoch.onEnd(_ -> abandonAll());
+  }
+
+  public <A> CompletableFuture<A> admit(long account, Consumer<Request<A>> decision) {
+    if (closed) {
+      throw Code.NOT_LEADER.because("this sequencer is ending its term");
+    }
+    sequencer.checkAvailable();
+    if (openByAccount.count(account) >= places - openByAccount.size()) {
+      shed.increment();
+      throw Code.OVERLOADED.because("the organization has too many changes under way");
+    }
+    Request<A> request = new Request<>(epoch, sequencer);
+    openByAccount.add(account);
+    request.answer().whenComplete((_, _) -> openByAccount.remove(account));
+    if (byDeadline.isEmpty()) {
+      epoch.after(SWEEP_PERIOD, this::sweep);
+    }
+    byDeadline.add(new Open(request, epoch.nanoTime() + DEADLINE.toNanos()));
+    request.decide(() -> decision.accept(request));
+    return request.answer();
+  }
+
+  /** Refuses new calls, and completes once the open ones are answered or have had their time. */
+  public CompletableFuture<?> close() {
+    closed = true;
+    return Futures.poll(epoch.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty);
+  }
+
+  private void sweep() {
+    long now = epoch.nanoTime();
+    while (!byDeadline.isEmpty()
+        && (byDeadline.getFirst().request().answer().isDone()
+            || now - byDeadline.getFirst().deadlineNanos() >= 0)) {
+      Request<?> request = byDeadline.removeFirst().request();
+      fail(request, request.sequence() != 0, "the change was not confirmed in time");
+    }
+    if (!byDeadline.isEmpty()) {
+      epoch.after(SWEEP_PERIOD, this::sweep);
+    }
+  }
+
+  private void abandonAll() {
+    long maybeStored = sequencer.writer().maybeStored();
+    for (Open open : byDeadline) {
+      long sequence = open.request().sequence();
+      fail(open.request(), sequence != 0 && sequence <= maybeStored, "the sequencer stopped");
+    }
+    byDeadline.clear();
+  }
+
+  private static void fail(Request<?> request, boolean mayApply, String reason) {
+    if (!request.answer().isDone()) {
+      Code code = mayApply ? Code.OUTCOME_UNKNOWN : Code.UNAVAILABLE;
+      request.answer().completeExceptionally(code.because(reason));
+    }
+  }
+}

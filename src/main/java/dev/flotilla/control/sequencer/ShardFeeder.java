@@ -1,0 +1,122 @@
+package dev.flotilla.control.sequencer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Maps;
+import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.routing.Gateways;
+import dev.flotilla.routing.MapDirectory;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers published entries to their shards, and knows which shards answer. */
+public final class ShardFeeder {
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
+  private static final int PROBES_PER_PERIOD = 40;
+
+  /** After this long a shard gets no new databases, unless no better one is left. */
+  private static final Duration SLOW = Duration.ofMillis(400);
+
+  /** After this long, which outlasts an election, its changes are refused. */
+  private static final Duration STUCK = Duration.ofSeconds(3);
+
+  private final Epoch epoch;
+  private final CatalogMap map;
+  private final ShardClient client;
+  private final TreeMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
+  private @Nullable Consumer<Database> onUnborn;
+  private int lastProbed;
+
+  ShardFeeder(Epoch epoch) {
+    this.epoch = epoch;
+    this.map = epoch.log.map();
+    this.client =
+        new ShardClient(epoch.context, Gateways.fromCentre(epoch.context), new MapDirectory(map));
+  }
+
+  /**
+   * Takes up what earlier sequencers had not finished at the last checkpoint.
+   *
+   * @param onUnborn hears of each branch that could not be made, before its create counts as
+   *     committed
+   */
+  public void start(Consumer<Database> onUnborn) {
+    this.onUnborn = onUnborn;
+    epoch.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
+    epoch.every(PROBE_PERIOD, this::probe);
+  }
+
+  public ShardClient client() {
+    return client;
+  }
+
+  /** Before the start, it leaves the entries for {@link #start} to find. */
+  void onPublished(List<Entry> entries) {
+    if (onUnborn == null) {
+      return;
+    }
+    entries.stream()
+        .filter(entry -> entry.getShard() != 0)
+        .collect(groupingBy(Entry::getShard, TreeMap::new, toList()))
+        .forEach((shard, own) -> delivery(shard).onPublished(own));
+  }
+
+  CompletableFuture<Void> committing(Entry entry) {
+    return delivery(entry.getShard()).committing(entry.getSequence());
+  }
+
+  /** Every entry of these shards up to this one is published, and committed by its shard. */
+  long delivered(IntPredicate shards) {
+    return deliveries.entrySet().stream()
+        .filter(each -> each.getValue().isBehind() && shards.test(each.getKey()))
+        .mapToLong(each -> each.getValue().committed())
+        .reduce(epoch.log.published().getSequence(), Math::min);
+  }
+
+  /** The shards that lack entries and do not answer, each with the last that it has committed. */
+  Map<Integer, Long> stuck() {
+    return Maps.transformValues(
+        Maps.filterValues(new TreeMap<>(deliveries), it -> it.isBehind() && it.isSilentFor(STUCK)),
+        ShardDelivery::committed);
+  }
+
+  public boolean isSlow(int shard) {
+    return delivery(shard).isSilentFor(SLOW);
+  }
+
+  public boolean isStuck(int shard) {
+    return delivery(shard).isSilentFor(STUCK);
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    stuck()
+        .forEach((shard, committed) ->
+            status.addStuck(
+                "shard %d has not committed its catalog entries after %d, so they stay unacknowledged"
+                    .formatted(shard, committed)));
+  }
+
+  private ShardDelivery delivery(int shard) {
+    return deliveries.computeIfAbsent(
+        shard, _ -> new ShardDelivery(epoch, client, shard, requireNonNull(onUnborn)));
+  }
+
+  private void probe() {
+    Map<Integer, Entry> next = map.placementEntries().tailMap(lastProbed + 1);
+    List<Integer> shards = next.keySet().stream().limit(PROBES_PER_PERIOD).toList();
+    shards.forEach(shard -> delivery(shard).probe());
+    lastProbed = shards.size() < PROBES_PER_PERIOD ? 0 : shards.getLast();
+  }
+}

@@ -1,0 +1,183 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.Departure.Stage;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data shard's databases, as of the last entry applied. For its loop only. A commit changes a
+ * record in memory, and any other entry stores it at once. After the shard's number, the keys are:
+ *
+ * <pre>
+ * d sequence       ObjectRecord
+ * n account name   the sequence number of the database that has the name
+ * v residue        nothing: a database whose number has this residue has moved away
+ * </pre>
+ */
+public final class ObjectRecords {
+  /** It bounds what moves leave behind. A shared residue costs a caller a look at the catalog. */
+  private static final int VACANCY_RESIDUES = 65_521;
+
+  public final StoredRecords stored;
+  private final View view;
+  private final int shard;
+  private final WriteBackCache<ObjectState> cache;
+
+  ObjectRecords(View view, int shard, IntSupplier capacity) {
+    this.view = view;
+    this.shard = shard;
+    this.stored = new StoredRecords(view, shard);
+    this.cache = new WriteBackCache<>(this::load, capacity);
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  /** It keeps nothing in memory, so that upkeep does not crowd out the databases in use. */
+  public Optional<ObjectRecord> get(long sequence) {
+    ObjectState object = cache.peek(sequence);
+    return object == null ? stored.get(sequence) : Optional.of(object.toRecord());
+  }
+
+  /** For the caller to change in place, and then {@link #markChanged}. */
+  @Nullable ObjectState state(long sequence) {
+    return cache.get(sequence);
+  }
+
+  void markChanged(ObjectState object) {
+    cache.markChanged(object);
+  }
+
+  /** The records with much history that the store does not have as they are. */
+  public Stream<ObjectRecord> changedWithHistory(long leastBytes) {
+    return cache
+        .changed()
+        .filter(it -> it.volume != null && it.volume.historyBytes() >= leastBytes)
+        .map(ObjectState::toRecord);
+  }
+
+  /** See {@link WriteBackCache#store}. */
+  boolean store(int limit, Batch batch) {
+    return cache.store(limit, batch);
+  }
+
+  /** The database that a route means, if it is here and has been born. */
+  public Optional<ObjectRecord> find(Route route) {
+    return Optional.ofNullable(state(route.getSequence()))
+        .map(ObjectState::toRecord)
+        .filter(ObjectRecord::hasVolume)
+        .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
+  }
+
+  /** The database that a route means. If it does not answer here, the failure says why. */
+  public ObjectRecord require(Route route) {
+    ObjectRecord record = find(route).orElseThrow(() -> absence(route.getSequence()));
+    if (isFrozen(record)) {
+      throw Forwarding.to(record.getDeparture().getDestination());
+    }
+    return record;
+  }
+
+  private Failure absence(long sequence) {
+    ObjectRecord record = get(sequence).orElse(ObjectRecord.getDefaultInstance());
+    if (record.getLost()) {
+      return lost();
+    }
+    if (record.hasArrival()) {
+      return Failure.Code.UNAVAILABLE.because("the database has not arrived at this shard yet");
+    }
+    return view.get(STATE, vacancyKey(sequence)) == null ? notFound() : Forwarding.deletedOrMoved();
+  }
+
+  public void noteVacated(long sequence, Batch batch) {
+    batch.put(STATE, vacancyKey(sequence), new byte[0]);
+  }
+
+  /** The database that has a name. If it does not answer here, the failure says why. */
+  public ObjectRecord named(long account, String name) {
+    ObjectRecord record =
+        Optional.ofNullable(view.get(STATE, nameKey(account, name)))
+            .flatMap(sequence -> get(Longs.fromByteArray(sequence)))
+            .orElseThrow(ObjectRecords::notFound);
+    if (!record.hasVolume() || isFrozen(record)) {
+      throw record.getLost() ? lost() : notFound();
+    }
+    return record;
+  }
+
+  void add(ObjectRecord record, Batch batch) {
+    Database database = record.getDatabase();
+    byte[] name = nameKey(database.getAccount(), database.getName());
+    batch.put(STATE, name, Longs.toByteArray(sequenceOf(record)));
+    update(record, batch);
+  }
+
+  void update(ObjectRecord record, Batch batch) {
+    ObjectState object = new ObjectState(shard, record);
+    cache.put(object.sequence, object);
+    object.store(batch);
+  }
+
+  void remove(ObjectRecord record, Batch batch) {
+    Database database = record.getDatabase();
+    batch.delete(STATE, nameKey(database.getAccount(), database.getName()));
+    batch.delete(STATE, StoredRecords.key(shard, sequenceOf(record)));
+    cache.remove(sequenceOf(record));
+  }
+
+  public static Failure notFound() {
+    return Failure.Code.NOT_FOUND.because("the database does not exist");
+  }
+
+  public static boolean isTemplate(ObjectRecord record) {
+    return isTemplate(sequenceOf(record));
+  }
+
+  static boolean isTemplate(long sequence) {
+    return sequence < 0;
+  }
+
+  /** Whether a move to another shard is copying it, or has frozen it. */
+  public static boolean isLeaving(ObjectRecord record) {
+    return record.hasDeparture() && record.getDeparture().getStage() != Stage.BARRED;
+  }
+
+  public static boolean isFrozen(ObjectRecord record) {
+    return record.getDeparture().getStage() == Stage.FROZEN;
+  }
+
+  public static long sequenceOf(ObjectRecord record) {
+    return record.getDatabase().getRoute().getSequence();
+  }
+
+  private static Failure lost() {
+    return Failure.Code.UNAVAILABLE.because(
+        "the database's shard has lost its data; delete it to use its name again");
+  }
+
+  private @Nullable ObjectState load(long sequence) {
+    return stored.get(sequence).map(record -> new ObjectState(shard, record)).orElse(null);
+  }
+
+  private byte[] vacancyKey(long sequence) {
+    return Shard.key(shard, 'v').int32(Math.floorMod(sequence, VACANCY_RESIDUES)).bytes();
+  }
+
+  private byte[] nameKey(long account, String name) {
+    return Shard.key(shard, 'n').int64(account).text(name).bytes();
+  }
+}

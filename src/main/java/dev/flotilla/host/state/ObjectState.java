@@ -1,0 +1,79 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.common.primitives.Bytes;
+import dev.flotilla.pages.VolumeState;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.host.ObjectRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link ObjectRecord} in memory. What commits change is in plain fields. The catalog's part is
+ * kept as bytes, which take a quarter of the heap and are stored as they are.
+ */
+final class ObjectState extends WriteBackCache.Value {
+  final long sequence;
+  final long account;
+  final int ledgerShard;
+
+  /** Null unless the database has been born, and is here. */
+  final @Nullable VolumeState volume;
+
+  long writes;
+  long rowsWritten;
+  long rowsRead;
+
+  private final int shard;
+
+  /** A record that has only its first field. */
+  private final byte[] database;
+
+  /** A record that has only the fields that no other member holds, which are mostly absent. */
+  private final ObjectRecord rest;
+
+  ObjectState(int shard, ObjectRecord record) {
+    this.shard = shard;
+    this.sequence = ObjectRecords.sequenceOf(record);
+    this.account = record.getDatabase().getAccount();
+    this.ledgerShard = record.getDatabase().getLedgerShard();
+    this.volume = record.hasVolume() ? new VolumeState(record.getVolume()) : null;
+    this.writes = record.getWrites();
+    this.rowsWritten = record.getRowsWritten();
+    this.rowsRead = record.getRowsRead();
+    this.database =
+        ObjectRecord.newBuilder().setDatabase(record.getDatabase()).build().toByteArray();
+    ObjectRecord others =
+        record.toBuilder()
+            .clearDatabase()
+            .clearVolume()
+            .clearWrites()
+            .clearRowsWritten()
+            .clearRowsRead()
+            .build();
+    this.rest = others.getSerializedSize() == 0 ? ObjectRecord.getDefaultInstance() : others;
+  }
+
+  boolean isFrozen() {
+    return ObjectRecords.isFrozen(rest);
+  }
+
+  ObjectRecord toRecord() {
+    return withoutDatabase()
+        .setDatabase(Records.parse(ObjectRecord.parser(), database).getDatabase())
+        .build();
+  }
+
+  @Override
+  void store(Batch batch) {
+    byte[] record = Bytes.concat(database, withoutDatabase().build().toByteArray());
+    batch.put(STATE, StoredRecords.key(shard, sequence), record);
+  }
+
+  private ObjectRecord.Builder withoutDatabase() {
+    ObjectRecord.Builder record =
+        rest.toBuilder().setWrites(writes).setRowsWritten(rowsWritten).setRowsRead(rowsRead);
+    return volume == null ? record : record.setVolume(volume.toVolume());
+  }
+}

@@ -1,0 +1,160 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Receipt;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What a data shard remembers for at least a day, so that a request is not applied twice.
+ *
+ * <pre>
+ * e                      the shard's age, in periods
+ * r day a account        the bytes of the account's large receipts
+ * r day f edge           the edge's attempts up to this number may no longer start
+ * r day k sequence key   Receipt of the write that had this idempotency key
+ * </pre>
+ *
+ * <p>Days come from the shard's age, which its leaders count on their monotonic clocks, so a wall
+ * clock that jumps forgets nothing early. Today and yesterday are kept.
+ */
+public final class Receipts {
+  public static final Duration PERIOD = Duration.ofMinutes(10);
+  private static final long PERIODS_A_DAY = Duration.ofDays(1).dividedBy(PERIOD);
+
+  /** Answers count as no account's storage, so larger ones than this are bounded by the day. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  private static final long LARGE_BYTES_A_DAY = 128 << 20;
+
+  private final View store;
+  private final int shard;
+
+  /** The stored fences, by edge. Every query is checked against them. */
+  private final Map<Long, Long> fences = new HashMap<>();
+
+  private long age;
+
+  Receipts(View store, int shard) {
+    this.store = store;
+    this.shard = shard;
+    byte[] stored = store.get(STATE, Shard.key(shard, 'e').bytes());
+    this.age = stored == null ? PERIODS_A_DAY : Longs.fromByteArray(stored);
+    loadFences();
+  }
+
+  /** The command for the last part of a commit, with its request's receipt. */
+  public static ByteString attach(Receipt receipt, CommitEntry commit) {
+    return commit.commandWith(receipt.toByteArray(), !receipt.getKey().isEmpty());
+  }
+
+  public static Receipt of(CommitEntry commit) {
+    return Records.parse(Receipt.parser(), commit.receipt());
+  }
+
+  public boolean isFenced(long edge, long attempt) {
+    return !fences.isEmpty() && attempt <= fences.getOrDefault(edge, -1L);
+  }
+
+  public Optional<Receipt> find(long sequence, String key) {
+    return find(today(), sequence, key).or(() -> find(today() - 1, sequence, key));
+  }
+
+  /** Gives a database's first receipt at or after a key. The function is for any thread. */
+  public Function<String, Optional<Receipt>> inOrderOfKey(long sequence) {
+    long today = today();
+    return key ->
+        Stream.of(today, today - 1)
+            .flatMap(day -> firstFrom(day, sequence, key).stream())
+            .min(Comparator.comparing(Receipt::getKey));
+  }
+
+  private Optional<Receipt> firstFrom(long day, long sequence, String key) {
+    try (View.Scan scan = store.scan(STATE, key(day, sequence, key), key(day, sequence + 1, ""))) {
+      return scan.next()
+          ? Optional.of(Records.parse(Receipt.parser(), scan.value()))
+          : Optional.empty();
+    }
+  }
+
+  void fence(Attempt attempt, Batch batch) {
+    long number = fences.merge(attempt.getEdge(), attempt.getNumber(), Math::max);
+    batch.put(
+        STATE, day(today()).tag('f').int64(attempt.getEdge()).bytes(), Longs.toByteArray(number));
+  }
+
+  void keep(long sequence, Receipt receipt, Batch batch) {
+    batch.put(STATE, key(today(), sequence, receipt.getKey()), receipt.toByteArray());
+  }
+
+  /** Past its account's bound it is kept without the answer, and still stops a repeat. */
+  void keep(long account, CommitEntry commit, Batch batch) {
+    Receipt receipt = of(commit);
+    if (receipt.getAnswer().size() > SMALL_BYTES && !commit.isOfFormat1()) {
+      byte[] key = day(today()).tag('a').int64(account).bytes();
+      byte[] stored = store.get(STATE, key);
+      long bytes = receipt.getAnswer().size() + (stored == null ? 0 : Longs.fromByteArray(stored));
+      if (bytes <= LARGE_BYTES_A_DAY) {
+        batch.put(STATE, key, Longs.toByteArray(bytes));
+      } else {
+        receipt = receipt.toBuilder().clearAnswer().build();
+      }
+    }
+    keep(commit.layer(), receipt, batch);
+  }
+
+  void growOlder(Batch batch) {
+    age++;
+    batch.put(STATE, Shard.key(shard, 'e').bytes(), Longs.toByteArray(age));
+    if (age % PERIODS_A_DAY == 0) {
+      batch.deleteRange(STATE, day(today() - 2).bytes(), day(today() - 1).bytes());
+      loadFences();
+    }
+  }
+
+  private void loadFences() {
+    fences.clear();
+    for (long day = today() - 1; day <= today(); day++) {
+      byte[] prefix = day(day).tag('f').bytes();
+      try (View.Scan scan = store.scanPrefix(STATE, prefix)) {
+        while (scan.next()) {
+          long edge = ByteBuffer.wrap(scan.key()).getLong(prefix.length);
+          fences.merge(edge, Longs.fromByteArray(scan.value()), Math::max);
+        }
+      }
+    }
+  }
+
+  private Optional<Receipt> find(long day, long sequence, String key) {
+    return Optional.ofNullable(
+        Records.get(store, STATE, key(day, sequence, key), Receipt.parser()));
+  }
+
+  private byte[] key(long day, long sequence, String key) {
+    return day(day).tag('k').int64(sequence).text(key).bytes();
+  }
+
+  private Key day(long day) {
+    return Shard.key(shard, 'r').int64(day);
+  }
+
+  private long today() {
+    return age / PERIODS_A_DAY;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.flotilla.host.state;
+
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.History;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.VolumeState;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.Expiry;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.RowsRead;
+import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+
+/**
+ * What a data shard replicates, and how each log entry changes it. Nothing here depends on which
+ * replica runs it, so replicas hold the same bytes after a {@link #checkpoint} at the same entry.
+ *
+ * <p>A commit puts only its pages. Heads, counts and sums change in memory until the checkpoint.
+ */
+public final class ShardState {
+  /** Hears of changes as they are applied, before they reach the store. */
+  public interface Listener {
+    void onTotal(Totals.Running total);
+
+    void onCommit(long account, CommitEntry commit);
+
+    void onChanged(Database database);
+
+    void onDeleted(ObjectRecord last);
+
+    /** A commit did not follow on from its database's head, and was left out. */
+    void onRejected(CommitEntry commit);
+
+    void onGarbage();
+  }
+
+  /** About a fifth of a millisecond. */
+  private static final int STORED_AT_A_TIME = 64;
+
+  public final ObjectRecords records;
+  public final Volumes volumes;
+  public final Totals totals;
+  final ShardSums sums;
+  public final Receipts receipts;
+  public final MoveState moves;
+  private final Listener listener;
+
+  /** {@code capacity} is how many unchanged records, and totals, to keep in memory. */
+  public ShardState(View store, int shard, IntSupplier capacity, Listener listener) {
+    this.records = new ObjectRecords(store, shard, capacity);
+    this.volumes = new Volumes(store, shard);
+    this.totals = new Totals(store, shard, capacity);
+    this.sums = new ShardSums(store, shard);
+    this.receipts = new Receipts(store, shard);
+    this.moves = new MoveState(store, shard, this);
+    this.listener = listener;
+  }
+
+  public SummaryOrBuilder summary() {
+    return sums.get();
+  }
+
+  public static long storageBytes(Volume volume) {
+    return (long) volume.getHead().getPagesInUse() * Page.BYTES;
+  }
+
+  /** Stores what has changed in memory. */
+  public void checkpoint(Batch batch) {
+    records.store(Integer.MAX_VALUE, batch);
+    totals.store(Integer.MAX_VALUE, batch);
+    sums.checkpoint(batch);
+  }
+
+  /** Stores a little of that, and says whether much is left. */
+  public boolean checkpointSome(Batch batch) {
+    return records.store(STORED_AT_A_TIME, batch) || totals.store(STORED_AT_A_TIME, batch);
+  }
+
+  public void create(long index, Database database, Batch batch) {
+    ObjectRecord.Builder record = ObjectRecord.newBuilder().setDatabase(database);
+    if (database.hasSeed()) {
+      branch(database, batch).ifPresent(record::setVolume);
+    } else {
+      record.setVolume(Volumes.empty(database.getCreatedAtMillis()));
+    }
+    if (!record.hasVolume()) {
+      sums.addUnborn(database);
+    }
+    add(index, record.build(), batch);
+  }
+
+  /**
+   * Notes a live database that has no record here. What it held is not known, so it answers only
+   * that it is lost, until it is deleted. Any pages of it stay until then.
+   */
+  public void markLost(long index, Database database, Batch batch) {
+    if (records.state(database.getRoute().getSequence()) == null) {
+      sums.addLost(1);
+      add(index, ObjectRecord.newBuilder().setDatabase(database).setLost(true).build(), batch);
+    }
+  }
+
+  public void change(Database database, Batch batch) {
+    records
+        .get(database.getRoute().getSequence())
+        .ifPresent(
+            record -> records.update(record.toBuilder().setDatabase(database).build(), batch));
+    listener.onChanged(database);
+  }
+
+  public void delete(long index, Database database, Batch batch) {
+    ObjectRecord record = records.get(database.getRoute().getSequence()).orElse(null);
+    if (record == null) {
+      return;
+    }
+    if (record.getLost()) {
+      sums.addLost(-1);
+    } else if (!record.hasVolume()) {
+      sums.removeUnborn(database.getRoute());
+    }
+    drop(index, record, batch);
+    sums.list(database, -1);
+    if (!record.hasArrival() && !ObjectRecords.isFrozen(record)) {
+      Volume volume = record.getVolume();
+      charge(index, database, -1, -storageBytes(volume), -History.bytes(volume));
+    }
+    listener.onDeleted(record);
+  }
+
+  public void commit(long index, CommitEntry commit, Batch batch) {
+    ObjectState object = records.state(commit.layer());
+    VolumeState volume = object == null || object.isFrozen() ? null : object.volume;
+    if (object == null || volume == null || !volume.isContinuedBy(commit)) {
+      listener.onRejected(commit);
+      return;
+    }
+    long storageBefore = volume.storageBytes();
+    long historyBefore = volume.historyBytes();
+    volumes.commit(volume, commit, batch);
+    records.markChanged(object);
+    if (!commit.hasMore() && !ObjectRecords.isTemplate(object.sequence)) {
+      int writes = commit.isTenants() ? 1 : 0;
+      object.writes += writes;
+      object.rowsWritten += commit.rowsWritten();
+      Totals.Running total = totals.change(index, object.account, object.ledgerShard);
+      total.writes += writes;
+      total.rowsWritten += commit.rowsWritten();
+      grow(total, volume.storageBytes() - storageBefore, volume.historyBytes() - historyBefore);
+    }
+    if (commit.isKeyed()) {
+      receipts.keep(object.account, commit, batch);
+    }
+    listener.onCommit(object.account, commit);
+  }
+
+  public void apply(long index, DataCommand command, Batch batch) {
+    switch (command.getKindCase()) {
+      case COMMIT -> commit(index, convert(command), batch);
+      case FENCE -> receipts.fence(command.getFence(), batch);
+      case OLDER -> receipts.growOlder(batch);
+      case ROWS_READ -> addRowsRead(index, command.getRowsRead());
+      case EXPIRY -> expire(index, command.getExpiry(), batch);
+      case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
+      case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
+      case DROP_TEMPLATE ->
+          records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
+      case DEPART -> moves.depart(index, command.getDepart(), batch);
+      case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
+      case LOST_THROUGH -> sums.setLostThrough(command.getLostThrough());
+      case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
+    }
+  }
+
+  private static CommitEntry convert(DataCommand format1) {
+    CommitEntry commit = CommitWriter.convert(format1.getCommit());
+    return format1.hasReceipt()
+        ? new CommitEntry(Receipts.attach(format1.getReceipt(), commit))
+        : commit;
+  }
+
+  private void add(long index, ObjectRecord record, Batch batch) {
+    records.add(record, batch);
+    sums.list(record.getDatabase(), 1);
+    charge(index, record.getDatabase(), 1, storageBytes(record.getVolume()), 0);
+  }
+
+  /** Empty if the source has been deleted, or has given up that revision. */
+  private Optional<Volume> branch(Database database, Batch batch) {
+    Seed seed = database.getSeed();
+    Revision start = seed.getRevision();
+    long layer = database.getRoute().getSequence();
+    long now = database.getCreatedAtMillis();
+    return records
+        .get(seed.getLayer())
+        .filter(ObjectRecord::hasVolume)
+        .map(ObjectRecord::getVolume)
+        .filter(source -> Volumes.keeps(source, start))
+        .map(source -> volumes.branch(layer, seed.getLayer(), source, start, now, batch));
+  }
+
+  private void addTemplate(long layer, Batch batch) {
+    ObjectRecord.Builder copy = ObjectRecord.newBuilder().setVolume(Volumes.empty(0));
+    copy.getDatabaseBuilder().getRouteBuilder().setSequence(layer);
+    records.update(copy.build(), batch);
+  }
+
+  private void drop(long index, ObjectRecord record, Batch batch) {
+    records.remove(record, batch);
+    volumes.drop(index, ObjectRecords.sequenceOf(record), record.getVolume(), batch);
+    listener.onGarbage();
+  }
+
+  private void addRowsRead(long index, RowsRead read) {
+    for (RowsRead.OfAccount account : read.getAccountsList()) {
+      Totals.Running total = totals.change(index, account.getAccount(), account.getLedgerShard());
+      total.rowsRead += account.getRows();
+      listener.onTotal(total);
+    }
+    for (Map.Entry<Long, Long> rows : read.getDatabasesMap().entrySet()) {
+      ObjectState object = records.state(rows.getKey());
+      if (object != null) {
+        object.rowsRead += rows.getValue();
+        records.markChanged(object);
+      }
+    }
+  }
+
+  private void expire(long index, Expiry expiry, Batch batch) {
+    for (Map.Entry<Long, Revision> floor : expiry.getFloorsMap().entrySet()) {
+      ObjectRecord record = records.get(floor.getKey()).orElse(null);
+      if (record != null && !ObjectRecords.isLeaving(record)) {
+        Volume before = record.getVolume();
+        Volume after = volumes.expire(index, floor.getKey(), before, floor.getValue(), batch);
+        records.update(record.toBuilder().setVolume(after).build(), batch);
+        addHistory(index, record.getDatabase(), History.bytes(after) - History.bytes(before));
+      }
+    }
+    listener.onGarbage();
+  }
+
+  void addHistory(long index, Database database, long bytes) {
+    if (bytes != 0) {
+      charge(index, database, 0, 0, bytes);
+    }
+  }
+
+  /** Counts a database, or some of its bytes, in or out of its account's usage. */
+  private void charge(
+      long index, Database database, int databases, long storageBytes, long historyBytes) {
+    Totals.Running total = totals.change(index, database.getAccount(), database.getLedgerShard());
+    total.databases += databases;
+    grow(total, storageBytes, historyBytes);
+  }
+
+  private void grow(Totals.Running total, long storageBytes, long historyBytes) {
+    total.storageBytes += storageBytes;
+    total.historyBytes += historyBytes;
+    sums.addBytes(storageBytes, historyBytes);
+    listener.onTotal(total);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import dev.flotilla.catalog.Digests;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.Summary;
+import dev.flotilla.wire.host.SummaryOrBuilder;
+import java.util.List;
+
+/** A data shard's {@link Summary}, under the key {@code shard s}. Entries change it in place. */
+final class ShardSums {
+  private final byte[] key;
+  private final Summary.Builder sums;
+  private boolean changed;
+
+  ShardSums(View store, int shard) {
+    this.key = Shard.key(shard, 's').bytes();
+    Summary stored = Records.get(store, STATE, key, Summary.parser());
+    this.sums = stored == null ? Summary.newBuilder() : stored.toBuilder();
+  }
+
+  /** A view, which changes with the shard. */
+  SummaryOrBuilder get() {
+    return sums;
+  }
+
+  /** Counts a database in or out of what the catalog expects here. */
+  void list(Database database, int databases) {
+    sums.setDigest(sums.getDigest() ^ Digests.of(database.getRoute()));
+    sums.setDatabases(sums.getDatabases() + databases);
+    changed = true;
+  }
+
+  void addBytes(long storageBytes, long historyBytes) {
+    sums.setBytes(sums.getBytes() + storageBytes);
+    sums.setHistoryBytes(sums.getHistoryBytes() + historyBytes);
+    changed |= storageBytes != 0 || historyBytes != 0;
+  }
+
+  void addLost(int databases) {
+    sums.setLost(sums.getLost() + databases);
+    changed = true;
+  }
+
+  void setLostThrough(long sequence) {
+    sums.setLostThrough(sequence);
+    changed = true;
+  }
+
+  void addUnborn(Database database) {
+    sums.addUnborn(database);
+    changed = true;
+  }
+
+  void removeUnborn(Route route) {
+    List<Database> others =
+        sums.getUnbornList().stream().filter(it -> !it.getRoute().equals(route)).toList();
+    sums.clearUnborn().addAllUnborn(others);
+    changed = true;
+  }
+
+  void checkpoint(Batch batch) {
+    if (changed) {
+      changed = false;
+      batch.put(STATE, key, sums.build().toByteArray());
+    }
+  }
+}

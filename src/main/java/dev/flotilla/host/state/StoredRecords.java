@@ -1,0 +1,54 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.host.ObjectRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A data shard's records as a store or a snapshot has them, for any thread. Which databases there
+ * are, their floors and their moves are exact. Heads and counts may be as old as the last
+ * checkpoint.
+ */
+public record StoredRecords(View view, int shard) {
+  static byte[] key(int shard, long sequence) {
+    return Shard.key(shard, 'd').int64(sequence).bytes();
+  }
+
+  public Optional<ObjectRecord> get(long sequence) {
+    return Optional.ofNullable(
+        Records.get(view, STATE, key(shard, sequence), ObjectRecord.parser()));
+  }
+
+  /** Up to {@code limit} records, in order of sequence number. */
+  public List<ObjectRecord> after(long sequence, int limit) {
+    List<ObjectRecord> records = new ArrayList<>();
+    byte[] end = Key.after(Shard.key(shard, 'd').bytes());
+    try (View.Scan scan = view.scan(STATE, key(shard, sequence + 1), end)) {
+      while (records.size() < limit && scan.next()) {
+        records.add(Records.parse(ObjectRecord.parser(), scan.value()));
+      }
+    }
+    return records;
+  }
+
+  public void forEach(Consumer<ObjectRecord> action) {
+    try (View.Scan scan = view.scanPrefix(STATE, Shard.key(shard, 'd').bytes())) {
+      while (scan.next()) {
+        action.accept(Records.parse(ObjectRecord.parser(), scan.value()));
+      }
+    }
+  }
+
+  /** The copies of templates, whose negative numbers sort after every database's. */
+  public List<ObjectRecord> templates() {
+    return after(Long.MAX_VALUE, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,232 @@
+package dev.flotilla.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A loop whose every turn reads all the requests that have reached its sockets, and then runs its
+ * timers and tasks. It can serve 10,000 queries a second.
+ */
+class QuerySchedulerTest implements Loop {
+  private static final long MILLI = 1_000_000;
+  private static final long READ_NANOS = 20_000;
+
+  /** A client whose requests wait in its own queue once its connections are all busy. */
+  private final class Account {
+    final long id;
+    long serveNanos = 80_000;
+    int connections = 2_500;
+    boolean hasStream;
+    int unsent;
+    int open;
+    int answered;
+    int refused;
+    long longestWait;
+
+    Account(long id) {
+      this.id = id;
+    }
+
+    void send() {
+      for (; unsent > 0 && open < connections; unsent--, open++) {
+        now += readNanos;
+        scheduler.submit(new Query(this, turnStart), now);
+      }
+    }
+  }
+
+  private final class Query implements QueryScheduler.Entry {
+    private final Account account;
+    private final long sentNanos;
+
+    Query(Account account, long sentNanos) {
+      this.account = account;
+      this.sentNanos = sentNanos;
+    }
+
+    @Override
+    public long account() {
+      return account.id;
+    }
+
+    @Override
+    public boolean continuesStream() {
+      return account.hasStream;
+    }
+
+    @Override
+    public void run() {
+      now += account.serveNanos;
+      account.answered++;
+      account.open--;
+      account.longestWait = Math.max(account.longestWait, now - sentNanos);
+    }
+
+    @Override
+    public void refuse(Failure overloaded) {
+      now += refuseNanos;
+      account.refused++;
+      account.open--;
+    }
+  }
+
+  private final QueryScheduler scheduler = new QueryScheduler(this);
+  private final Account greedy = new Account(1);
+  private final Account modest = new Account(2);
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> timers = new ArrayList<>();
+  private long readNanos = READ_NANOS;
+  private long refuseNanos = 30_000;
+  private long otherWorkNanos;
+  private long now;
+  private long turnStart;
+  private long arrivedUpTo;
+  private long longestTurn;
+
+  @Test
+  void twiceTheLoadLeavesNineTenthsAnsweredAndTheModestAccountUnharmed() {
+    offer(19, Duration.ofSeconds(5));
+    offer(19, Duration.ofSeconds(10));
+
+    assertThat(greedy.answered + modest.answered).isGreaterThan(90_000);
+    assertThat(greedy.refused).isGreaterThan(5_000);
+    assertThat(modest.refused).isZero();
+    assertThat(modest.longestWait).isLessThan(5 * MILLI);
+    assertThat(longestTurn).isLessThan(5 * MILLI);
+
+    greedy.unsent = 0;
+    offer(5, Duration.ofSeconds(2));
+    offer(5, Duration.ofSeconds(1));
+    assertThat(greedy.refused).isZero();
+  }
+
+  @Test
+  void withTheSocketsOnOtherLoopsAllTheExcessIsRefused() {
+    readNanos = 0;
+    refuseNanos = 1_000;
+    greedy.serveNanos = modest.serveNanos = 100_000;
+    offer(19, Duration.ofSeconds(10));
+    offer(19, Duration.ofSeconds(10));
+
+    assertThat(greedy.answered + modest.answered).isGreaterThan(95_000);
+    assertThat(greedy.unsent).isZero();
+    assertThat(greedy.longestWait).isLessThan(100 * MILLI);
+    assertThat(modest.refused).isZero();
+  }
+
+  @Test
+  void accountsGetEqualTimeWhateverTheirQueriesCost() {
+    greedy.serveNanos = 10 * modest.serveNanos;
+    readNanos = 0;
+    greedy.connections = modest.connections = 200;
+    modest.unsent = Integer.MAX_VALUE / 2;
+    offer(20, Duration.ofSeconds(10));
+
+    assertThat(modest.answered).isBetween(9 * greedy.answered, 11 * greedy.answered);
+  }
+
+  @Test
+  void pausesAreWorkedOffWithoutRefusing() {
+    for (int i = 0; i < 10; i++) {
+      now += 200 * MILLI;
+      offer(6, Duration.ofSeconds(2));
+      assertThat(greedy.refused + modest.refused).isZero();
+    }
+  }
+
+  @Test
+  void aNewJvmIsWaitedFor() {
+    greedy.serveNanos *= 10;
+    modest.serveNanos *= 10;
+    offer(1, Duration.ofSeconds(1));
+    assertThat(greedy.refused + modest.refused).isZero();
+  }
+
+  @Test
+  void longTurnsOfOtherWorkDoNotStarveQueries() {
+    otherWorkNanos = 10 * MILLI;
+    modest.serveNanos = 200_000;
+    offer(0, Duration.ofSeconds(10));
+    assertThat(modest.refused).isZero();
+    assertThat(modest.longestWait).isLessThan(50 * MILLI);
+  }
+
+  @Test
+  void aClosedLoopIsNeverRefusedHoweverSlowTheNode() {
+    greedy.serveNanos *= 100;
+    greedy.connections = 256;
+    modest.connections = 1;
+    offer(100, Duration.ofSeconds(60));
+    assertThat(greedy.answered).isPositive();
+    assertThat(greedy.refused).isZero();
+  }
+
+  @Test
+  void anOpenStreamIsNeverRefused() {
+    greedy.hasStream = true;
+    offer(19, Duration.ofSeconds(10));
+    assertThat(greedy.open).isGreaterThan(2_000);
+    assertThat(greedy.refused).isZero();
+  }
+
+  @Test
+  void aLightLoadNeverWaitsInLine() {
+    offer(2, Duration.ofSeconds(1));
+    assertThat(greedy.longestWait).isEqualTo(2 * (READ_NANOS + greedy.serveNanos));
+    assertThat(timers).isEmpty();
+  }
+
+  private void offer(int greedyPerMilli, Duration time) {
+    longestTurn = 0;
+    for (Account account : List.of(greedy, modest)) {
+      account.answered = account.refused = 0;
+      account.longestWait = 0;
+    }
+    for (long end = now + time.toNanos(); now < end; ) {
+      turnStart = now = timers.isEmpty() ? Math.max(now, arrivedUpTo + MILLI) : now;
+      for (; arrivedUpTo + MILLI <= now; arrivedUpTo += MILLI) {
+        greedy.unsent += greedyPerMilli;
+        modest.unsent++;
+      }
+      greedy.send();
+      modest.send();
+      now += otherWorkNanos;
+      tasks.addAll(timers);
+      timers.clear();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      longestTurn = Math.max(longestTurn, now - turnStart);
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    assertThat(delay).isZero();
+    timers.add(task);
+    return () -> timers.remove(task);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public long nanoTime() {
+    return now;
+  }
+
+  @Override
+  public long wallMillis() {
+    return now / MILLI;
+  }
+}
