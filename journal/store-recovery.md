@@ -15,7 +15,7 @@ The options below were reasoned about, and each counter-example is a case in `Re
 
 What it cannot see: a snapshot that includes memory, and a node that ran on another machine meanwhile.
 
-**Torn or corrupt.** None of RocksDB's recovery modes tells them apart.
+**Torn or corrupt** (in format 1, and now only in its migration; see [the log's own files](log-files.md)). None of RocksDB's recovery modes tells them apart.
 
 | Mode | Alone, it would |
 |---|---|

@@ -1,12 +1,13 @@
 package dev.flotilla.consensus;
 
+import com.google.common.primitives.Ints;
 import java.time.Duration;
 
 /**
  * Decides when a node's waiting proposals enter their logs, all in one round. A round costs three
  * syncs and four messages whatever it carries, which is far more than a small write's own work. So
- * a node whose writers overlap spaces its rounds out, and a lone writer never waits. The figures
- * are in journal/log-files.md.
+ * a node whose writers overlap spaces its rounds out, unless nobody is left to wait for. The
+ * figures are in journal/log-files.md.
  */
 final class Rounds {
   private static final long GAP_NANOS = Duration.ofMillis(2).toNanos();
@@ -23,12 +24,17 @@ final class Rounds {
   /** Proposals that have not ended. */
   private int open;
 
-  private boolean isOverlapping;
-  private boolean wasOverlapping;
+  /** The most that were open at once: since the last round, and before each of the last few. */
+  private int peak;
+
+  private final int[] recentPeaks = new int[8];
+  private int nextSlot;
+
+  /** Once this many wait, every writer that has lately been seen is among them. */
+  private int writers;
 
   void onProposed(int bytes) {
-    isOverlapping |= open > 0;
-    open++;
+    peak = Math.max(peak, ++open);
     waiting++;
     waitingBytes += bytes;
   }
@@ -43,7 +49,7 @@ final class Rounds {
    * @param syncsAnyway the node is about to sync for another leader, which the round can share
    */
   long delayNanos(long now, boolean syncsAnyway) {
-    if (!wasOverlapping || waiting >= FULL_PROPOSALS || waitingBytes >= FULL_BYTES) {
+    if (waiting >= Math.min(writers, FULL_PROPOSALS) || waitingBytes >= FULL_BYTES) {
       return 0;
     }
     return Math.max(0, lastRound + (syncsAnyway ? GAP_NANOS / 2 : GAP_NANOS) - now);
@@ -53,7 +59,10 @@ final class Rounds {
     lastRound = now;
     waiting = 0;
     waitingBytes = 0;
-    wasOverlapping = isOverlapping;
-    isOverlapping = false;
+    recentPeaks[nextSlot] = peak;
+    nextSlot = (nextSlot + 1) % recentPeaks.length;
+    // A stray proposal should cost a lone writer one wait, and not one in each of the next rounds.
+    writers = peak <= 1 ? 1 : Ints.max(recentPeaks);
+    peak = 0;
   }
 }

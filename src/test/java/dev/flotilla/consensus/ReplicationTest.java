@@ -89,6 +89,23 @@ final class ReplicationTest {
   }
 
   @Test
+  void aFewWritersThatEachWaitForTheirAnswerAreNotHeldToTheGapBetweenRounds() {
+    Rig rig = new Rig(1, Tuning.DEFAULT, "a");
+    rig.found(SHARD, "a");
+    rig.write(1);
+    long start = rig.world.nanos();
+    for (int round = 0; round < 100; round++) {
+      List<CompletableFuture<Void>> writes = new ArrayList<>();
+      for (int writer = 0; writer < 4; writer++) {
+        writes.add(rig.tally("a").write(rig.command()));
+        rig.world.runFor(Duration.ofNanos(20_000));
+      }
+      writes.forEach(rig.world::await);
+    }
+    assertThat(Duration.ofNanos(rig.world.nanos() - start)).isLessThan(Duration.ofMillis(60));
+  }
+
+  @Test
   void aFollowerCatchesUpFromEntriesThatHaveLeftMemoryAndTheLogsFiles() {
     Rig rig = Rig.ofThree(1, new Tuning(600, 2_000, 5_000, 800, 3_000, 999, 999, 1_000, HOUR));
     rig.machine("c").crash();
