@@ -37,7 +37,7 @@ final class Candidate implements Role {
   /** Starts an election. The candidate's own vote counts once it is on disk. */
   static void stand(Raft raft, boolean handedOver) {
     raft.enterTerm(raft.term() + 1);
-    raft.promises.tryVote(raft.node.name());
+    raft.hardState.tryVote(raft.node.name());
     Candidate candidate = new Candidate(raft, VoteRequest.newBuilder().setHandedOver(handedOver));
     raft.become(candidate);
     candidate.ask();

@@ -70,7 +70,7 @@ final class Follower implements Role {
       return Optional.empty();
     }
     if (raft.isBelowFloor()) {
-      Position floor = raft.promises.floor();
+      Position floor = raft.hardState.floor();
       return Optional.of(
           "waits for a leader that has entry %d of term %d, which this node may have acknowledged"
               .formatted(floor.getIndex(), floor.getTerm()));
@@ -163,7 +163,7 @@ final class Follower implements Role {
       return false;
     }
     checkState(
-        Promises.era(raft.term()) > Promises.era(log.positionAt(log.commit()).getTerm()),
+        HardState.era(raft.term()) > HardState.era(log.positionAt(log.commit()).getTerm()),
         "the leader of shard %s contradicts the committed entry %s",
         raft.shard,
         index);

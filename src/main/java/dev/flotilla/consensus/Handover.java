@@ -30,7 +30,7 @@ final class Handover {
   private @Nullable Progress successor;
 
   /** The follower that the state machine is preparing to hand over to. */
-  private @Nullable Progress heir;
+  private @Nullable Progress transferee;
 
   private BiConsumer<String, Runnable> preparation = (_, proceed) -> proceed.run();
 
@@ -59,17 +59,17 @@ final class Handover {
       ticksLeft = RETRY_TICKS;
     } else if (isUrgent()) {
       choose().ifPresent(this::begin);
-    } else if (heir == null) {
-      heir = choose().orElse(null);
-      if (heir != null) {
-        preparation.accept(heir.follower(), this::onPrepared);
+    } else if (transferee == null) {
+      transferee = choose().orElse(null);
+      if (transferee != null) {
+        preparation.accept(transferee.follower(), this::onPrepared);
       }
     }
   }
 
   private void onPrepared() {
-    Progress prepared = heir;
-    heir = null;
+    Progress prepared = transferee;
+    transferee = null;
     if (prepared != null && successor == null && isFit(prepared, 1) && choose().isPresent()) {
       begin(prepared);
     } else if (successor == null && !isUrgent()) {

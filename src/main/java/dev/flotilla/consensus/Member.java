@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -49,7 +48,7 @@ final class Member implements Replica {
   private boolean hasUnstagedState;
 
   /** Present while the state machine has been told that it leads. */
-  private volatile @Nullable Tenure tenure;
+  private volatile @Nullable LeaderWaiters waiters;
 
   Member(
       Raft raft,
@@ -71,7 +70,7 @@ final class Member implements Replica {
 
   @Override
   public boolean isLeading() {
-    return tenure != null;
+    return waiters != null;
   }
 
   @Override
@@ -90,7 +89,7 @@ final class Member implements Replica {
 
   @Override
   public void propose(ByteString command, Outcome outcome) {
-    Tenure current = currentTenure();
+    LeaderWaiters current = currentWaiters();
     if (current == null) {
       outcome.onFailed(notLeader());
       return;
@@ -101,7 +100,7 @@ final class Member implements Replica {
 
   /** The driver calls it when the round has come. */
   void appendProposals() {
-    Tenure current = currentTenure();
+    LeaderWaiters current = currentWaiters();
     if (current != null) {
       current.appendHeld();
     }
@@ -109,19 +108,19 @@ final class Member implements Replica {
 
   @Override
   public CompletableFuture<Void> confirmLeadership() {
-    Tenure current = currentTenure();
+    LeaderWaiters current = currentWaiters();
     return current == null ? failedFuture(notLeader()) : current.confirm(driver.now());
   }
 
   @Override
   public boolean hasLease() {
-    Tenure current = currentTenure();
+    LeaderWaiters current = currentWaiters();
     return current != null && current.hasLease(driver.now());
   }
 
   /** The core's role, while the state machine leads under it. */
   @Nullable Leader leader() {
-    Tenure current = currentTenure();
+    LeaderWaiters current = currentWaiters();
     return current == null ? null : current.leader();
   }
 
@@ -153,13 +152,13 @@ final class Member implements Replica {
     if (log.shouldSpill()) {
       log.spill(maxBytes);
     }
-    if (tenure == null
+    if (waiters == null
         && machine != null
         && raft.role() instanceof Leader leader
         && leader.isEstablished()) {
       LOG.info("Leading shard {} in term {}", shard(), raft.term());
       context.metrics().counter("flotilla.raft.elections.won").increment();
-      tenure = new Tenure(leader, raft.term(), driver.rounds);
+      waiters = new LeaderWaiters(leader, raft.term(), driver.rounds);
       leader.handover().prepareWith((successor, proceed) -> prepare(leader, successor, proceed));
       machine.onLeading();
     }
@@ -214,7 +213,7 @@ final class Member implements Replica {
   }
 
   boolean isAdrift() {
-    return raft.isLongLeaderless() && !(raft.role() instanceof Outsider);
+    return raft.isLongLeaderless() && !(raft.role() instanceof NonMember);
   }
 
   boolean isOnlyVoter() {
@@ -238,7 +237,7 @@ final class Member implements Replica {
   }
 
   void describe(NodeStatus.Builder status) {
-    if (raft.role() instanceof Outsider) {
+    if (raft.role() instanceof NonMember) {
       return;
     }
     status.addReplicas(
@@ -284,28 +283,28 @@ final class Member implements Replica {
     return switch (raft.role()) {
       case Leader _ -> "leader";
       case Candidate _ -> "candidate";
-      case Recovering _, Outsider _ -> "recovering";
+      case Recovering _, NonMember _ -> "recovering";
       case Follower _ when !members().contains(context.name()) -> "learner";
       case Follower _ when raft.isBelowFloor() || !isStateUsable() -> "recovering";
       case Follower _ -> "follower";
     };
   }
 
-  private @Nullable Tenure currentTenure() {
-    Tenure latest = tenure;
+  private @Nullable LeaderWaiters currentWaiters() {
+    LeaderWaiters latest = waiters;
     return latest != null && latest.leader() == raft.role() ? latest : null;
   }
 
   /** A damaged leader goes on until it has a successor, since most of its state is still good. */
   private boolean isStateUsable() {
-    return raft.condition() == Condition.SOUND || currentTenure() != null;
+    return raft.condition() == Condition.SOUND || currentWaiters() != null;
   }
 
   private void align() {
-    if (machine != null && tenure != null && currentTenure() == null) {
+    if (machine != null && waiters != null && currentWaiters() == null) {
       LOG.info("No longer leading shard {}", shard());
-      Tenure ended = tenure;
-      tenure = null;
+      LeaderWaiters ended = waiters;
+      waiters = null;
       machine.onDeposed();
       ended.end(notLeader());
     }
@@ -317,11 +316,11 @@ final class Member implements Replica {
     } else if (machine == null && isStateUsable()) {
       machine = factory.open(this);
     }
-    if (tenure != null) {
-      if (tenure.canAppend()) {
+    if (waiters != null) {
+      if (waiters.canAppend()) {
         driver.joinRound(this);
       }
-      tenure.confirmReads();
+      waiters.confirmReads();
     }
   }
 
@@ -339,8 +338,8 @@ final class Member implements Replica {
     if (entry.isScrub()) {
       hashes.start(this, index);
     }
-    if (tenure != null) {
-      tenure.onApplied(index);
+    if (waiters != null) {
+      waiters.onApplied(index);
     }
   }
 }

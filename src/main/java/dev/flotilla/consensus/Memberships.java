@@ -34,12 +34,14 @@ final class Memberships {
    * membership or the next. The other voters suffice where there are two of them. But one of two
    * voters can promote the nominee, and then form quorums with it, unknown to the other.
    */
-  static List<String> witnesses(Membership membership, String node) {
-    List<String> witnesses = new ArrayList<>(membership.getVotersList());
-    if (witnesses.remove(node) && witnesses.size() < 2 && !membership.getNominee().isEmpty()) {
-      witnesses.add(membership.getNominee());
+  static List<String> recoveryPeers(Membership membership, String node) {
+    List<String> recoveryPeers = new ArrayList<>(membership.getVotersList());
+    if (recoveryPeers.remove(node)
+        && recoveryPeers.size() < 2
+        && !membership.getNominee().isEmpty()) {
+      recoveryPeers.add(membership.getNominee());
     }
-    return witnesses;
+    return recoveryPeers;
   }
 
   static Membership retargeted(Membership now, ChangeMembers wish) {
@@ -70,7 +72,7 @@ final class Memberships {
    * The next membership on the way to the target, if the group is ready for one. It differs by at
    * most one voter, so any two quorums of the old and the new one meet. A leader never removes
    * itself. A learner is nominated before it is promoted, so that the old voters know whom to add
-   * to their {@link #witnesses}.
+   * to their {@link #recoveryPeers}.
    *
    * <p>A voter leaves only when its replacement has caught up. A live one leaves after the
    * promotion. A silent one leaves before it, because a group of four with one member dead would

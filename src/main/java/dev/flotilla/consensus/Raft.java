@@ -9,12 +9,12 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
-import dev.flotilla.wire.raft.Standing;
 import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class Raft {
   final int shard;
   final Node node;
   final Log log;
-  final Promises promises;
+  final HardState hardState;
 
   private final List<Outgoing> outgoing = new ArrayList<>();
 
@@ -69,13 +69,13 @@ final class Raft {
     this.shard = shard;
     this.node = node;
     this.log = log;
-    this.promises = new Promises(record);
+    this.hardState = new HardState(record);
     this.condition = record.getCondition();
     this.now = now;
     // Before it started, this node may have helped a leader to a lease.
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
-    if (promises.isBlank()) {
-      role = new Outsider(this);
+    if (hardState.isBlank()) {
+      role = new NonMember(this);
     } else if (record.getIncarnation() == node.incarnation()) {
       role = new Follower(this, "");
     } else {
@@ -98,8 +98,8 @@ final class Raft {
       role.receive(from, message);
     } else if (message.hasProbe()) {
       answerProbe(from, message.getProbe().getNonce());
-    } else if (message.hasStanding()) {
-      leaveIfRemoved(message.getStanding());
+    } else if (message.hasStatus()) {
+      leaveIfRemoved(message.getStatus());
     } else if (message.hasVoteRequest()) {
       onVoteRequest(from, message.getTerm(), message.getVoteRequest());
     } else if (message.getTerm() >= term()) {
@@ -134,7 +134,7 @@ final class Raft {
   void foundAnew(Membership founders, int era, ByteString firstCommand, long now) {
     this.now = now;
     if (isEmpty()) {
-      long start = Promises.firstTermOf(era);
+      long start = HardState.firstTermOf(era);
       begin(
           founders,
           Positions.of(start, start),
@@ -150,7 +150,7 @@ final class Raft {
   private void begin(Membership founders, Position origin, List<LogEntry> entries) {
     log.reset(origin, founders.toBuilder().setPosition(origin).build());
     entries.forEach(entry -> log.append(new Entry(entry.toByteString())));
-    promises.restore(node.incarnation(), origin.getTerm(), node.name(), origin);
+    hardState.restore(node.incarnation(), origin.getTerm(), node.name(), origin);
     setCondition(Condition.SOUND);
     votesHeldUntil = now;
     role = new Follower(this, "");
@@ -195,11 +195,11 @@ final class Raft {
       stateDiscarded = false;
     }
     boolean wrote = log.writeTo(batch);
-    if (!conditionChanged && !promises.isUnsaved()) {
+    if (!conditionChanged && !hardState.isUnsaved()) {
       return wrote;
     }
     conditionChanged = false;
-    ReplicaRecord record = promises.save().setFormat(FORMAT).setCondition(condition).build();
+    ReplicaRecord record = hardState.save().setFormat(FORMAT).setCondition(condition).build();
     batch.put(Space.LOG, Keys.record(shard), record.toByteArray());
     return true;
   }
@@ -219,7 +219,7 @@ final class Raft {
   }
 
   long term() {
-    return promises.term();
+    return hardState.term();
   }
 
   boolean wantsToLead() {
@@ -249,7 +249,7 @@ final class Raft {
 
   /** Whether the log may lack entries that this replica once acknowledged. */
   boolean isBelowFloor() {
-    return Positions.isBefore(log.last(), promises.floor());
+    return Positions.isBefore(log.last(), hardState.floor());
   }
 
   /**
@@ -285,7 +285,7 @@ final class Raft {
   }
 
   void enterTerm(long term) {
-    promises.enterTerm(term);
+    hardState.enterTerm(term);
     leaderlessTerms++;
   }
 
@@ -313,18 +313,18 @@ final class Raft {
 
   /** The answer waits for the disk, so that nobody sets a floor at an entry that a crash loses. */
   void answerProbe(String from, long nonce) {
-    Standing.Builder standing =
-        committedStanding()
+    MemberStatus.Builder status =
+        committedStatus()
             .setNonce(nonce)
             .setLast(log.last())
-            .setFloor(promises.floor())
+            .setFloor(hardState.floor())
             .setLatest(log.membership())
             .setCondition(condition);
     if (role instanceof Leader leader) {
-      standing.setLeased(leader.isEstablished() && now < leader.leaseEnd());
+      status.setLeased(leader.isEstablished() && now < leader.leaseEnd());
       leader.forget(from);
     }
-    sendAfterSync(from, message().setStanding(standing));
+    sendAfterSync(from, message().setStatus(status));
   }
 
   /**
@@ -335,23 +335,23 @@ final class Raft {
     if (probe.getNonce() == 0 || !probe.getCommitted().getVotersList().equals(List.of(from))) {
       return false;
     }
-    send(from, message().setStanding(committedStanding().setNonce(probe.getNonce())));
+    send(from, message().setStatus(committedStatus().setNonce(probe.getNonce())));
     return true;
   }
 
   /** Tells a node that may have been removed who the members are. */
   void pointToMembers(String to) {
-    send(to, message().setStanding(committedStanding()));
+    send(to, message().setStatus(committedStatus()));
   }
 
-  private Standing.Builder committedStanding() {
-    return Standing.newBuilder()
+  private MemberStatus.Builder committedStatus() {
+    return MemberStatus.newBuilder()
         .setCommit(log.positionAt(log.commit()))
         .setCommitted(log.committedMembership());
   }
 
   private boolean takesPart() {
-    return !(role instanceof Outsider || role instanceof Recovering);
+    return !(role instanceof NonMember || role instanceof Recovering);
   }
 
   private void observe(long term) {
@@ -363,16 +363,15 @@ final class Raft {
 
   /** The last entry that this replica has, or may have had. */
   private Position reach() {
-    return Positions.later(log.last(), promises.floor());
+    return Positions.later(log.last(), hardState.floor());
   }
 
   /** A replica that reaches further than the sender's commit may have been added again since. */
-  private void leaveIfRemoved(Standing standing) {
-    if (!Memberships.includes(standing.getCommitted(), node.name())
+  private void leaveIfRemoved(MemberStatus status) {
+    if (!Memberships.includes(status.getCommitted(), node.name())
         && Positions.isBefore(
-            reach(),
-            Positions.later(standing.getCommit(), standing.getCommitted().getPosition()))) {
-      Outsider.retire(this, standing.getCommitted());
+            reach(), Positions.later(status.getCommit(), status.getCommitted().getPosition()))) {
+      NonMember.retire(this, status.getCommitted());
     }
   }
 
@@ -392,7 +391,7 @@ final class Raft {
       return;
     }
     observe(term);
-    if (deserves && promises.tryVote(from)) {
+    if (deserves && hardState.tryVote(from)) {
       reply.setGranted(true);
       role = new Follower(this, "");
     }

@@ -1,11 +1,11 @@
 package dev.flotilla.consensus;
 
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
-import dev.flotilla.wire.raft.Standing;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +38,7 @@ final class Recovering implements Role {
   /** Nodes to ask besides the voters that this one knows of. */
   private final Set<String> informants = new LinkedHashSet<>();
 
-  private final Map<String, Standing> answers = new LinkedHashMap<>();
+  private final Map<String, MemberStatus> answers = new LinkedHashMap<>();
 
   /** Hosts that have answered a lone voter that they have no log. That vouches for no promise. */
   private final Set<String> strangers = new LinkedHashSet<>();
@@ -57,7 +57,7 @@ final class Recovering implements Role {
 
   /** The operator accepts the loss of whatever only the unreachable members hold. */
   static boolean tryOverride(Raft raft) {
-    if (raft.role() instanceof Outsider || !raft.role().leader().isEmpty()) {
+    if (raft.role() instanceof NonMember || !raft.role().leader().isEmpty()) {
       return false;
     }
     Recovering fresh = new Recovering(raft);
@@ -69,7 +69,7 @@ final class Recovering implements Role {
   @Override
   public void tick() {
     if (ticks++ % PROBE_TICKS == 0) {
-      Set<String> asked = witnesses();
+      Set<String> asked = recoveryPeers();
       asked.addAll(informants);
       asked.forEach(this::probe);
     }
@@ -82,13 +82,13 @@ final class Recovering implements Role {
 
   @Override
   public void receive(String from, RaftMessage message) {
-    if (message.hasStanding()) {
-      onStanding(from, message.getTerm(), message.getStanding());
+    if (message.hasStatus()) {
+      onStatus(from, message.getTerm(), message.getStatus());
       return;
     }
     noteSender(from, message);
     // "I have nothing" is no answer: this node may have held the only other copy of an entry.
-    if (message.hasProbe() && !raft.promises.isBlank()) {
+    if (message.hasProbe() && !raft.hardState.isBlank()) {
       raft.answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasProbe() && committed.getVotersCount() <= 1) {
       raft.tryAnswerLoneVoter(from, message.getProbe());
@@ -104,7 +104,7 @@ final class Recovering implements Role {
         "waits to hear from %s, because this node's disk %s"
             .formatted(
                 String.join(" and ", committed.hasPosition() ? awaited() : informants),
-                raft.promises.isBlank() ? "holds nothing of it" : "may have lost writes"));
+                raft.hardState.isBlank() ? "holds nothing of it" : "may have lost writes"));
   }
 
   /**
@@ -130,19 +130,19 @@ final class Recovering implements Role {
     raft.send(node, raft.message().setProbe(probe));
   }
 
-  private void onStanding(String from, long term, Standing standing) {
-    learn(standing.getCommitted());
-    if (standing.getNonce() != nonce) {
+  private void onStatus(String from, long term, MemberStatus status) {
+    learn(status.getCommitted());
+    if (status.getNonce() != nonce) {
       return;
     }
-    if (!standing.hasLast()) {
+    if (!status.hasLast()) {
       strangers.add(from);
       finishIfAllAnswered();
       return;
     }
-    answers.put(from, standing);
+    answers.put(from, status);
     highestTerm = Math.max(highestTerm, term);
-    if (standing.getLeased() && !mayVote(raft.node.name())) {
+    if (status.getLeased() && !mayVote(raft.node.name())) {
       // The true leader says that no quorum counts on this node, so a learner can join a group
       // that has lost a member.
       finish(highestTerm, bestReach());
@@ -162,14 +162,14 @@ final class Recovering implements Role {
     Optional<Position> best =
         votersAnswers()
             .filter(answer -> answer.getCondition() != Condition.ABSENT)
-            .map(Standing::getLast)
+            .map(MemberStatus::getLast)
             .reduce(Positions::later);
     if (best.isPresent() && raft.condition() == Condition.ABSENT) {
       // Its log would only make it refuse the candidates that can serve.
       raft.discardAll(committed);
     }
     if (committed.hasPosition()) {
-      finish(Promises.firstTermOfNextEra(highestTerm), best.orElse(Positions.NONE));
+      finish(HardState.firstTermOfNextEra(highestTerm), best.orElse(Positions.NONE));
     } else {
       overriding = false;
     }
@@ -178,27 +178,28 @@ final class Recovering implements Role {
   private void finish(long term, Position floor) {
     String self = raft.node.name();
     if (memberships().noneMatch(membership -> Memberships.includes(membership, self))) {
-      Outsider.retire(raft, committed);
+      NonMember.retire(raft, committed);
       return;
     }
-    if (raft.promises.isBlank()) {
+    if (raft.hardState.isBlank()) {
       raft.log.reset(Positions.NONE, committed);
     }
-    raft.promises.restore(raft.node.incarnation(), term, self, floor);
+    raft.hardState.restore(raft.node.incarnation(), term, self, floor);
     raft.become(new Follower(raft, ""));
   }
 
   private Position bestReach() {
     return votersAnswers()
         .flatMap(answer -> Stream.of(answer.getLast(), answer.getFloor()))
-        .reduce(raft.promises.floor(), Positions::later);
+        .reduce(raft.hardState.floor(), Positions::later);
   }
 
   /** The newest membership that is known to be committed, and all that may have followed it. */
   private Stream<Membership> memberships() {
     Stream<Membership> latest =
         Stream.concat(
-            Stream.of(raft.log.membership()), answers.values().stream().map(Standing::getLatest));
+            Stream.of(raft.log.membership()),
+            answers.values().stream().map(MemberStatus::getLatest));
     return Stream.concat(
         Stream.of(committed), latest.filter(each -> Memberships.isNewer(each, committed)));
   }
@@ -208,25 +209,26 @@ final class Recovering implements Role {
   }
 
   /** A learner's log commits nothing, and may end at an entry that no candidate has. */
-  private Stream<Standing> votersAnswers() {
+  private Stream<MemberStatus> votersAnswers() {
     return answers.entrySet().stream()
         .filter(answer -> mayVote(answer.getKey()))
         .map(Map.Entry::getValue);
   }
 
-  private Set<String> witnesses() {
-    Set<String> witnesses = new LinkedHashSet<>();
-    memberships().forEach(each -> witnesses.addAll(Memberships.witnesses(each, raft.node.name())));
+  private Set<String> recoveryPeers() {
+    Set<String> recoveryPeers = new LinkedHashSet<>();
+    memberships()
+        .forEach(each -> recoveryPeers.addAll(Memberships.recoveryPeers(each, raft.node.name())));
     if (committed.getVotersList().equals(List.of(raft.node.name()))) {
       raft.node.hosts().get().stream()
           .filter(host -> !host.equals(raft.node.name()) && !strangers.contains(host))
-          .forEach(witnesses::add);
+          .forEach(recoveryPeers::add);
     }
-    return witnesses;
+    return recoveryPeers;
   }
 
   private Set<String> awaited() {
-    Set<String> awaited = witnesses();
+    Set<String> awaited = recoveryPeers();
     awaited.removeAll(answers.keySet());
     return awaited;
   }

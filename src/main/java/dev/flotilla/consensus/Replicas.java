@@ -151,7 +151,7 @@ public final class Replicas {
     if (isUnused(shard)) {
       LOG.info("Shard {} was never placed, and is dropped", shard);
       Member member = member(shard);
-      Outsider.abandon(member.raft);
+      NonMember.abandon(member.raft);
       member.settle();
     }
   }
@@ -218,7 +218,7 @@ public final class Replicas {
     Member member = member(shard);
     Log log = member.raft.log;
     // After a restart, the state may still have to be made again from the log.
-    if (member.raft.role() instanceof Outsider
+    if (member.raft.role() instanceof NonMember
         || log.read(log.applied() + 1, log.lastIndex(), Integer.MAX_VALUE).stream()
             .anyMatch(Entry::isCommand)) {
       return false;

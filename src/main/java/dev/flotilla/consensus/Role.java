@@ -7,19 +7,19 @@ import java.util.Optional;
  * What a replica is doing in its group.
  *
  * <pre>
- * Outsider   -> Follower    it founds the shard
- * Outsider   -> Recovering  a member speaks to it
+ * NonMember   -> Follower    it founds the shard
+ * NonMember   -> Recovering  a member speaks to it
  * Recovering -> Follower    it has heard from all the other voters
  * Follower   -> Candidate   the leader is silent, or hands over
  * Candidate  -> Leader      it wins a pre-vote, and then a vote
  * Candidate  -> Follower    it hears of a leader, or of a later term
  * Leader     -> Follower    it hears of a later term, loses its quorum, or hands over
- * any        -> Outsider    it learns that it has been removed
+ * any        -> NonMember    it learns that it has been removed
  * </pre>
  *
  * A replica starts as a follower if its disk is provably whole, and otherwise as recovering.
  */
-sealed interface Role permits Outsider, Recovering, Follower, Candidate, Leader {
+sealed interface Role permits NonMember, Recovering, Follower, Candidate, Leader {
   void tick();
 
   /** A follower, candidate or leader gets only the messages of its own term. */

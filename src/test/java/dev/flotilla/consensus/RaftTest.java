@@ -12,12 +12,12 @@ import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
-import dev.flotilla.wire.raft.Standing;
 import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
@@ -150,7 +150,7 @@ final class RaftTest {
   void answersAProbeOnlyAfterTheSync() {
     step("b", message(0).setProbe(Probe.newBuilder().setNonce(5)));
     assertThat(early).isEmpty();
-    assertThat(late.getFirst().getStanding().getNonce()).isEqualTo(5);
+    assertThat(late.getFirst().getStatus().getNonce()).isEqualTo(5);
   }
 
   private void start(long incarnation) {
@@ -202,7 +202,7 @@ final class RaftTest {
   }
 
   private void answer(String from, long nonce, long term, Position last) {
-    step(from, message(term).setStanding(Standing.newBuilder().setNonce(nonce).setLast(last)));
+    step(from, message(term).setStatus(MemberStatus.newBuilder().setNonce(nonce).setLast(last)));
   }
 
   /** Returns the stream of the appends to b. */

@@ -31,7 +31,8 @@ enum PlantedBug {
   VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
   RECOVERY_FORGETS_FLOOR(
       "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
-  LEASE_IS_NOT_CHECKED("consensus/Tenure", "return now < leader.leaseEnd();", "return true;"),
+  LEASE_IS_NOT_CHECKED(
+      "consensus/LeaderWaiters", "return now < leader.leaseEnd();", "return true;"),
   LEASE_OUTLASTS_ELECTION(
       "consensus/Progress",
       "getSentNanos() + Timing.LEASE_NANOS",

@@ -11,7 +11,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /** The callers that wait on one term of leadership. */
-final class Tenure {
+final class LeaderWaiters {
   private static final class Proposal {
     final Entry entry;
     final Outcome outcome;
@@ -37,7 +37,7 @@ final class Tenure {
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final Deque<Waiter> reads = new ArrayDeque<>();
 
-  Tenure(Leader leader, long term, Rounds rounds) {
+  LeaderWaiters(Leader leader, long term, Rounds rounds) {
     this.term = term;
     this.rounds = rounds;
     this.leader = leader;

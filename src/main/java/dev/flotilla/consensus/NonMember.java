@@ -7,17 +7,17 @@ import dev.flotilla.wire.raft.RaftMessage;
  * A node that knows of no place of its own in the group: it never had one, its disk was emptied, or
  * it was removed. A removed member keeps only the membership that succeeded it.
  */
-final class Outsider implements Role {
+final class NonMember implements Role {
   private final Raft raft;
 
-  Outsider(Raft raft) {
+  NonMember(Raft raft) {
     this.raft = raft;
   }
 
   static void retire(Raft raft, Membership successors) {
     raft.discardAll(successors);
-    raft.promises.makeBlank();
-    raft.become(new Outsider(raft));
+    raft.hardState.makeBlank();
+    raft.become(new NonMember(raft));
   }
 
   /** The shard has no members from now on, so this node never joins it again. */

@@ -6,7 +6,7 @@ import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.ReplicaRecord;
 
 /** What binds a replica's future votes. See {@link ReplicaRecord} for the fields. */
-final class Promises {
+final class HardState {
   /** An operator's override moves the term into a new era, far above any that was reached. */
   private static final int ERA_SHIFT = 32;
 
@@ -16,7 +16,7 @@ final class Promises {
   private Position floor;
   private boolean unsaved;
 
-  Promises(ReplicaRecord record) {
+  HardState(ReplicaRecord record) {
     this.incarnation = record.getIncarnation();
     this.term = record.getTerm();
     this.vote = record.getVote();
