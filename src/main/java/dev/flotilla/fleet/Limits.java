@@ -38,7 +38,7 @@ public record Limits(
           /* requestMillis= */ 30_000,
           /* idleTransactionMillis= */ 10_000,
           /* idleStreamMillis= */ 300_000,
-          /* transactionBytes= */ 256L * MIB,
+          /* transactionBytes= */ 10_240L * MIB,
           /* databaseBytes= */ 10_240L * MIB,
           /* queryMemoryBytes= */ 512L * MIB,
           /* historyBytes= */ 256L * MIB);

@@ -241,6 +241,17 @@ final class Leadership implements ShardPort {
   }
 
   @Override
+  public long spareDiskBytes() {
+    Store.Room room = services.context().store().room();
+    return room.freeBytes() - room.reserveBytes();
+  }
+
+  @Override
+  public boolean isOutOfDisk() {
+    return restrictions.isOutOfDisk();
+  }
+
+  @Override
   public boolean hasLease() {
     return shard.replica().hasLease();
   }

@@ -20,7 +20,9 @@ import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.session.Scratch;
 import dev.flotilla.session.Sessions;
+import io.micrometer.core.instrument.Gauge;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
@@ -200,6 +202,8 @@ public final class Node {
 
   private Roles.Services services() {
     String embedded = "jdbc:sqlite:" + fleetPath.toAbsolutePath().resolveSibling("catalog.db");
+    Scratch scratch = Scratch.in(tempDir);
+    Gauge.builder("flotilla.objects.scratch.bytes", scratch::heldBytes).register(metrics);
     return new Roles.Services(
         () ->
             new Sessions(
@@ -207,6 +211,7 @@ public final class Node {
                 context.limits(),
                 loop::nanoTime,
                 tempDir,
+                scratch,
                 ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
                 sqlMemory),
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),

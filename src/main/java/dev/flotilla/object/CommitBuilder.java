@@ -1,18 +1,22 @@
 package dev.flotilla.object;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Freelist;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.session.SchemaMemo;
+import dev.flotilla.session.StagedPages;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the pages that SQLite has written into a version and its log entries. */
@@ -35,39 +39,59 @@ final class CommitBuilder {
   private final WorkingCopy pages;
   private final Version previous;
   private final Before before;
+  private final Runnable onProgress;
   private final List<CommitEntry> parts = new ArrayList<>(1);
 
+  /** By chain cost. A spill's pages share them, or millions would fill the heap. */
+  private final Map<Integer, Page> placeholders = new HashMap<>(0);
+
+  private @Nullable Spill spill;
   private int[] numbers = new int[2];
   private Page[] changed = new Page[2];
   private int count;
 
-  CommitBuilder(WorkingCopy pages, Version previous, Before before) {
+  /** {@code onProgress} is called for each page of a commit that has spilled. */
+  CommitBuilder(WorkingCopy pages, Version previous, Before before, Runnable onProgress) {
+    this.onProgress = onProgress;
     this.pages = pages;
     this.previous = previous;
     this.before = before;
   }
 
-  /** It keeps the arrays of {@code written}, and changes page 1's. */
+  /** It keeps the arrays or the file of {@code written}, and changes page 1's array. */
   Commit build(
-      SortedMap<Integer, byte[]> written,
-      int pageCount,
-      long rowsWritten,
-      SchemaMemo schema,
-      long nowMillis) {
+      StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, long nowMillis) {
+    if (!written.isSpilled()) {
+      return encode(written, pageCount, rowsWritten, schema, nowMillis);
+    }
+    Spill files = new Spill(written.newFile(), previous.number + 1);
+    spill = files;
+    try {
+      Commit commit = encode(written, pageCount, rowsWritten, schema, nowMillis);
+      files.keepPages(written);
+      return commit;
+    } catch (RuntimeException | Error e) {
+      files.close();
+      throw e;
+    }
+  }
+
+  private Commit encode(
+      StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, long nowMillis) {
     byte[] header = headerAfter(written.get(1), pageCount);
     Revision revision =
         CommitWriter.next(
             previous.revision, pageCount, pageCount - Header.freePages(header), nowMillis);
     writer.begin(pages.reader, revision, nowMillis);
-    int[] free = Freelist.leaves(header, trunk -> written.get(trunk));
+    int[] free = Freelist.leaves(header, written::get);
     addChanged(written, free);
     // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
     // damage, and so that nothing shows through from before the file was last shortened.
     for (int number = previous.pageCount + 1; number <= pageCount; number++) {
-      add(number, null, contains(free, number) ? ZEROS : written.getOrDefault(number, ZEROS));
+      add(number, null, contains(free, number) ? ZEROS : requireNonNullElse(written.get(number), ZEROS));
     }
     parts.add(writer.end(rowsWritten));
-    Version.Changes changes = new Version.Changes(previous, numbers, changed, count);
+    Version.Changes changes = new Version.Changes(previous, numbers, changed, count, spill);
     Version version = new Version(revision, pages.newContentId(), schema, changes);
     version.header = header;
     return new Commit(version, parts);
@@ -76,16 +100,15 @@ final class CommitBuilder {
   /**
    * A page that becomes free is stored as zeros. It is no part of storage, so it must cost none.
    */
-  private void addChanged(SortedMap<Integer, byte[]> written, int[] free) {
+  private void addChanged(StagedPages written, int[] free) {
     int[] freed = free.length == 0 ? free : newlyFree(written, free);
     int next = 0;
-    for (Map.Entry<Integer, byte[]> page : written.entrySet()) {
-      int number = page.getKey();
+    for (int number = written.after(0); number != StagedPages.NONE; number = written.after(number)) {
       while (next < freed.length && freed[next] < number) {
         add(freed[next++], null, ZEROS);
       }
       if (number <= previous.pageCount && !contains(free, number)) {
-        add(number, before.page(number, scratch), page.getValue());
+        add(number, before.page(number, scratch), requireNonNull(written.get(number)));
       }
     }
     while (next < freed.length) {
@@ -93,13 +116,13 @@ final class CommitBuilder {
     }
   }
 
-  private int[] newlyFree(SortedMap<Integer, byte[]> written, int[] free) {
+  private int[] newlyFree(StagedPages written, int[] free) {
     int[] wereFree =
         previous.pageCount == 0
             ? new int[0]
             : Freelist.leaves(
                 before.page(1, scratch).bytes(),
-                trunk -> written.containsKey(trunk) ? before.page(trunk, scratch).bytes() : null);
+                trunk -> written.contains(trunk) ? before.page(trunk, scratch).bytes() : null);
     return Arrays.stream(free)
         .filter(number -> number <= previous.pageCount && !contains(wereFree, number))
         .toArray();
@@ -119,6 +142,9 @@ final class CommitBuilder {
   }
 
   private void add(int number, @Nullable Page old, byte[] bytes) {
+    if (spill != null) {
+      onProgress.run();
+    }
     if (number == 1) {
       // SQLite raises page 1's counters with every commit. They are stored as their distance from
       // the version, which stays the same, so most commits store no page 1.
@@ -128,13 +154,28 @@ final class CommitBuilder {
       return;
     }
     if (writer.isFull()) {
-      parts.add(writer.endPart());
+      endPart();
     }
     if (count == numbers.length) {
       numbers = Arrays.copyOf(numbers, 2 * count);
       changed = Arrays.copyOf(changed, 2 * count);
     }
     numbers[count] = number;
-    changed[count++] = writer.add(number, old, bytes);
+    Page page = writer.add(number, old, bytes);
+    boolean isInFile = spill != null && number != 1 && bytes != ZEROS;
+    changed[count++] = isInFile ? placeholderFor(page) : page;
+  }
+
+  private Page placeholderFor(Page page) {
+    return placeholders.computeIfAbsent(
+        page.chainCost(), cost -> new Page(page.version(), Version.SPILLED, cost, false));
+  }
+
+  private void endPart() {
+    if (spill == null) {
+      parts.add(writer.endPart());
+    } else {
+      spill.addPart(writer.endPart().command());
+    }
   }
 }

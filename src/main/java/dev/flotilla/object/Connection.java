@@ -11,11 +11,12 @@ import dev.flotilla.session.NeedsWorker;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.session.Session;
+import dev.flotilla.session.StagedPages;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class Connection implements Backing {
   final List<Commit> commits = new ArrayList<>(1);
 
   private final Loop clock;
+  private final Executor background;
   private final PageLoader loader = new PageLoader();
   private OpenDatabase database;
 
@@ -52,9 +54,11 @@ final class Connection implements Backing {
   private boolean mayWrite;
   private long seenVersion;
   private long committedBytes;
+  private boolean published;
   private @Nullable DamagedPageException damage;
 
-  Connection(Session.Factory sessions, Loop clock, OpenDatabase database) {
+  Connection(Session.Factory sessions, Loop clock, Executor background, OpenDatabase database) {
+    this.background = background;
     this.clock = clock;
     this.database = database;
     this.base = database.pages.stored();
@@ -82,8 +86,20 @@ final class Connection implements Backing {
     this.mayWait = mayWait;
   }
 
+  /** The turn's commits, and so their files, now belong to the output gate. */
+  void onPublished() {
+    published = true;
+  }
+
   /** Lets go of the turn's commits, whether or not they have been published. */
   void endTurn() {
+    for (int i = 0; i < commits.size() && !published; i++) {
+      Spill spill = commits.get(i).version().spill;
+      if (spill != null) {
+        background.execute(spill::close);
+      }
+    }
+    published = false;
     commits.clear();
     loader.clear();
     latest = base;
@@ -170,13 +186,13 @@ final class Connection implements Backing {
 
   @Override
   public void commit(
-      SortedMap<Integer, byte[]> written, int pageCount, long rowsWritten, boolean schemaChanged) {
+      StagedPages written, int pageCount, long rowsWritten, boolean schemaChanged) {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
     Commit commit =
-        new CommitBuilder(database.pages, latest, this::stored)
+        new CommitBuilder(database.pages, latest, this::stored, this::onProgress)
             .build(written, pageCount, rowsWritten, schema, clock.wallMillis());
     commits.add(commit);
-    committedBytes += commit.version().weightBytes();
+    committedBytes += commit.version().weightBytes;
     latest = commit.version();
     beginRead();
   }
@@ -207,6 +223,11 @@ final class Connection implements Backing {
   }
 
   @Override
+  public long spareDiskBytes() {
+    return database.shard.spareDiskBytes();
+  }
+
+  @Override
   public boolean areWritesBlocked() {
     return database.record.getConfiguration().getBlockWrites();
   }
@@ -232,8 +253,9 @@ final class Connection implements Backing {
     if (!mayWait) {
       throw NeedsWorker.INSTANCE;
     }
+    Page spilled = snapshot.fetchUnstored(number);
     try {
-      return loader.load(database.pages, snapshot, number);
+      return spilled != null ? spilled : loader.load(database.pages, snapshot, number);
     } catch (DamagedPageException found) {
       damage = found;
       throw Failure.Code.UNAVAILABLE.because("a page is damaged");

@@ -1,6 +1,6 @@
 package dev.flotilla.object;
 
-import dev.flotilla.runtime.Loop;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.session.Session;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,13 +11,13 @@ final class Connections {
 
   private final Session.Factory sessions;
   private final Workers workers;
-  private final Loop loop;
+  private final NodeContext context;
   private final Deque<Connection> idle = new ArrayDeque<>();
 
-  Connections(Session.Factory sessions, Workers workers, Loop loop) {
+  Connections(Session.Factory sessions, Workers workers, NodeContext context) {
     this.sessions = sessions;
     this.workers = workers;
-    this.loop = loop;
+    this.context = context;
   }
 
   Connection take(OpenDatabase database) {
@@ -31,7 +31,7 @@ final class Connections {
 
   /** For any thread. */
   Connection open(OpenDatabase database) {
-    return new Connection(sessions, loop, database);
+    return new Connection(sessions, context.loop(), context.background(), database);
   }
 
   /** Takes back one whose session has been reset. */

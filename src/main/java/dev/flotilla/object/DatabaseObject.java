@@ -74,7 +74,7 @@ public final class DatabaseObject {
     this.database =
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
     this.engine = new Engine(node.resources, database, events);
-    this.gate = new OutputGate(database, events);
+    this.gate = new OutputGate(node.resources.context, database, events);
   }
 
   public Database database() {
@@ -360,6 +360,11 @@ public final class DatabaseObject {
     @Override
     public void onStored() {
       engine.grantIfFree();
+    }
+
+    @Override
+    public void onUnsendable(Version version, Failure cause) {
+      stop(cause, version.number - 1);
     }
 
     @Override

@@ -1,7 +1,12 @@
 package dev.flotilla.object;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,6 +23,9 @@ final class OutputGate {
     /** A commit has been stored, so the backlog is shorter. */
     void onStored();
 
+    /** A commit cannot be sent whole, so neither it nor a later one will ever be applied. */
+    void onUnsendable(Version version, Failure cause);
+
     /** The gate has been closed, and the log has settled all that it was given. */
     void onDrained();
   }
@@ -27,18 +35,28 @@ final class OutputGate {
    */
   private static final int WINDOW_BYTES = 2 << 20;
 
-  /** {@code completes} is set for the last part of a commit. */
-  private record Part(ByteString command, @Nullable Version completes) {}
+  /** A disk's reserve has room for this much of a commit, but may have none for the rest. */
+  private static final long UNCHECKED_BYTES = 16 << 20;
 
+  private sealed interface Unsent {}
+
+  /** {@code completes} is set for the last part of a commit. */
+  private record Part(ByteString command, @Nullable Version completes) implements Unsent {}
+
+  private record OnDisk(Version version, Spill spill, Spill.Extent extent) implements Unsent {}
+
+  private final NodeContext context;
   private final OpenDatabase database;
   private final Listener listener;
-  private final Deque<Part> unsent = new ArrayDeque<>(1);
+  private final Deque<Unsent> unsent = new ArrayDeque<>(1);
   private final Deque<Request> held = new ArrayDeque<>(1);
 
   private long bytesInLog;
+  private boolean fetching;
   private boolean closed;
 
-  OutputGate(OpenDatabase database, Listener listener) {
+  OutputGate(NodeContext context, OpenDatabase database, Listener listener) {
+    this.context = context;
     this.database = database;
     this.listener = listener;
   }
@@ -49,12 +67,17 @@ final class OutputGate {
    */
   void submit(Request request) {
     List<Commit> commits = request.connection.commits;
+    request.connection.onPublished();
     for (int i = 0; i < commits.size(); i++) {
       Version version = commits.get(i).version();
       database.pages.publish(version);
-      database.lock.addBacklog(version.weightBytes());
+      database.lock.addBacklog(version.weightBytes);
       request.firstCommit = Math.min(request.firstCommit, version.number);
       boolean hasAnswer = request.state == Request.State.HELD && i == commits.size() - 1;
+      Spill spill = version.spill;
+      if (spill != null) {
+        spill.parts.forEach(extent -> unsent.addLast(new OnDisk(version, spill, extent)));
+      }
       for (CommitEntry part : commits.get(i).parts()) {
         unsent.addLast(
             part.hasMore()
@@ -78,7 +101,11 @@ final class OutputGate {
   void close() {
     closed = true;
     held.clear();
-    unsent.forEach(this::leaveBacklog);
+    for (Unsent each : unsent) {
+      if (each instanceof Part part) {
+        leaveBacklog(part);
+      }
+    }
     unsent.clear();
     if (bytesInLog == 0) {
       listener.onDrained();
@@ -91,7 +118,11 @@ final class OutputGate {
 
   private void send() {
     while (!unsent.isEmpty() && bytesInLog < WINDOW_BYTES) {
-      Part part = unsent.removeFirst();
+      if (!(unsent.getFirst() instanceof Part part)) {
+        fetch((OnDisk) unsent.getFirst());
+        return;
+      }
+      unsent.removeFirst();
       bytesInLog += part.command().size();
       database
           .shard
@@ -100,11 +131,44 @@ final class OutputGate {
     }
   }
 
+  /** Brings the first unsent part into memory, and goes on. */
+  private void fetch(OnDisk part) {
+    if (fetching) {
+      return;
+    }
+    fetching = true;
+    context
+        .offload(() -> part.spill.readPart(part.extent))
+        .whenCompleteAsync((command, thrown) -> onFetched(part, command, thrown), context.loop());
+  }
+
+  private void onFetched(OnDisk part, @Nullable ByteString command, @Nullable Throwable thrown) {
+    fetching = false;
+    if (closed) {
+      return;
+    }
+    if (command == null) {
+      listener.onUnsendable(part.version, Failure.of(requireNonNull(thrown)));
+    } else if (part.extent.offset() > UNCHECKED_BYTES && database.shard.isOutOfDisk()) {
+      listener.onUnsendable(
+          part.version,
+          Code.UNAVAILABLE.because(
+              "a disk that holds the database is nearly full, so a large commit was dropped"));
+    } else {
+      unsent.removeFirst();
+      unsent.addFirst(new Part(command, null));
+      send();
+    }
+  }
+
   /**
    * A commit that is lost needs nothing here: the shard has been deposed, and stops its objects.
    */
   private void onSettled(Part part, boolean stored) {
     bytesInLog -= part.command().size();
+    if (stored && !closed && part.completes() != null) {
+      database.pages.markStored(part.completes());
+    }
     leaveBacklog(part);
     if (closed) {
       if (bytesInLog == 0) {
@@ -112,7 +176,6 @@ final class OutputGate {
       }
     } else if (stored) {
       if (part.completes() != null) {
-        database.pages.markStored(part.completes());
         listener.onStored();
       }
       while (!held.isEmpty() && mayLeave(held.getFirst())) {
@@ -123,8 +186,12 @@ final class OutputGate {
   }
 
   private void leaveBacklog(Part part) {
-    if (part.completes() != null) {
-      database.lock.addBacklog(-part.completes().weightBytes());
+    Version version = part.completes();
+    if (version != null) {
+      database.lock.addBacklog(-version.weightBytes);
+      if (version.spill != null) {
+        context.background().execute(version.spill::close);
+      }
     }
   }
 }

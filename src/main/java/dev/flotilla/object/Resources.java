@@ -28,7 +28,7 @@ final class Resources {
     this.context = context;
     this.loop = context.loop();
     this.workers = workers;
-    this.connections = new Connections(sessions, workers, loop);
+    this.connections = new Connections(sessions, workers, context);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");

@@ -26,6 +26,12 @@ public interface ShardPort {
   /** For any thread. */
   boolean isOwnDiskAlmostFull();
 
+  /** What this node's disk has free above its reserve. For any thread. */
+  long spareDiskBytes();
+
+  /** Whether some replica's disk is into its reserve. */
+  boolean isOutOfDisk();
+
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);
 

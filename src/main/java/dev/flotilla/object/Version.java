@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class Version {
-  /** A commit's pages, in rising order. Only the first {@code count} of each array are in use. */
-  record Changes(Version previous, int[] numbers, Page[] pages, int count) {}
+  /**
+   * A commit's pages, in rising order. Only the first {@code count} of each array are in use. A
+   * page whose bytes are {@link #SPILLED} is in {@code spill}.
+   */
+  record Changes(Version previous, int[] numbers, Page[] pages, int count, @Nullable Spill spill) {}
+
+  static final byte[] SPILLED = {};
 
   final long number;
   final int pageCount;
@@ -23,6 +28,15 @@ final class Version {
   final long contentId;
 
   final SchemaMemo schema;
+
+  /**
+   * What it holds until it is stored. A commit that changes rows but no page still takes a log
+   * entry, so it weighs as one page. One that has spilled holds back only its own database.
+   */
+  final long weightBytes;
+
+  /** What its commit has on disk, if that was too large for memory. */
+  final @Nullable Spill spill;
 
   /** The start of page 1, once somebody has read it. */
   volatile byte @Nullable [] header;
@@ -37,25 +51,31 @@ final class Version {
     this.contentId = contentId;
     this.schema = schema;
     this.changes = changes;
+    this.spill = changes == null ? null : changes.spill;
+    long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
+    this.weightBytes = spill == null ? bytes : Math.min(bytes, WriteLock.DATABASE_BACKLOG_BYTES);
   }
 
-  /** The page, if the last commit that changed it is not stored yet. */
+  /** The page, if the last commit that changed it is not stored yet. It may be {@link #SPILLED}. */
   @Nullable Page unstored(int page) {
+    return unstored(page, /* fetches= */ false);
+  }
+
+  /** The same with its bytes, for which it may wait for the disk. */
+  @Nullable Page fetchUnstored(int page) {
+    return unstored(page, /* fetches= */ true);
+  }
+
+  private @Nullable Page unstored(int page, boolean fetches) {
     for (Changes at = changes; at != null; at = at.previous.changes) {
       int index = Arrays.binarySearch(at.numbers, 0, at.count, page);
       if (index >= 0) {
-        return at.pages[index];
+        Page found = at.pages[index];
+        return fetches && at.spill != null && found.bytes() == SPILLED
+            ? at.spill.readPage(page, found.chainCost())
+            : found;
       }
     }
     return null;
-  }
-
-  /**
-   * What it holds until it is stored. A commit that changes rows but no page still takes a log
-   * entry, so it weighs as one page.
-   */
-  long weightBytes() {
-    Changes held = changes;
-    return held == null ? 0 : (long) Math.max(1, held.count) * Page.BYTES;
   }
 }

@@ -60,7 +60,7 @@ final class WorkingCopy {
   synchronized void markStored(Version next) {
     Version.Changes changes = requireNonNull(next.changes);
     checkState(changes.previous() == stored, "commits are stored out of order");
-    if (changes.count() > MAX_CACHED_CHANGES) {
+    if (changes.count() > MAX_CACHED_CHANGES || changes.spill() != null) {
       cacheOwner = cache.newName();
     } else {
       for (int i = 0; i < changes.count(); i++) {
@@ -69,6 +69,9 @@ final class WorkingCopy {
     }
     stored = next;
     next.changes = null;
+    if (next.spill != null) {
+      next.spill.markStored();
+    }
   }
 
   /** False if the page is not in memory. */
@@ -76,6 +79,9 @@ final class WorkingCopy {
     Page page = version.unstored(number);
     if (page == null) {
       return cache.copy(cacheOwner, number, version.number, memory, offset);
+    }
+    if (page.bytes() == Version.SPILLED) {
+      return false;
     }
     copy(page, memory, offset);
     return true;
@@ -88,7 +94,10 @@ final class WorkingCopy {
   /** Null if the page is not in memory. Its bytes may be {@code scratch}. */
   @Nullable Page find(Version version, int number, byte[] scratch) {
     Page page = version.unstored(number);
-    return page != null ? page : cache.get(cacheOwner, number, version.number, scratch);
+    if (page == null) {
+      return cache.get(cacheOwner, number, version.number, scratch);
+    }
+    return page.bytes() == Version.SPILLED ? null : page;
   }
 
   /**

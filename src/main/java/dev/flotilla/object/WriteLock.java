@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // A writer is its identity.
 final class WriteLock {
-  private static final long DATABASE_BACKLOG_BYTES = 16L << 20;
+  static final long DATABASE_BACKLOG_BYTES = 16L << 20;
 
   /** Past this, a database has one commit in the log at a time. Those that have none go on. */
   private static final long NODE_BACKLOG_BYTES = 256L << 20;

@@ -113,6 +113,16 @@ final class Allowance {
     grantedBytes = granted;
   }
 
+  /** As {@link #take}, but false where that would throw. */
+  boolean tryTake(long bytes) {
+    try {
+      take(bytes);
+      return true;
+    } catch (SqlFailure _) {
+      return false;
+    }
+  }
+
   /** Records use, or its end if negative. */
   void add(long bytes) {
     usedBytes += bytes;

@@ -2,7 +2,6 @@ package dev.flotilla.session;
 
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,12 +66,11 @@ public interface Backing {
   /**
    * Commits a transaction, and moves the snapshot to it. The write lock stays held.
    *
-   * @param pages those that were written, all within {@code pageCount}; the caller gives them up
+   * @param pages those that were written, all within {@code pageCount}; the caller gives up their arrays
    * @param rowsWritten SQLite's count of the rows that the transaction changed, or {@link #UPKEEP}
    * @param schemaChanged it changed something that a connection remembers
    */
-  void commit(
-      SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten, boolean schemaChanged);
+  void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
 
   /** Gives the write lock back. */
   void endWrite();
@@ -83,6 +81,11 @@ public interface Backing {
   /** Whether the disk that takes temporary files has no room for large ones. */
   default boolean isDiskAlmostFull() {
     return false;
+  }
+
+  /** What the disk that takes scratch files has free above its reserve. It may be negative. */
+  default long spareDiskBytes() {
+    return Long.MAX_VALUE;
   }
 
   /** Whether the database's configuration refuses every write. */

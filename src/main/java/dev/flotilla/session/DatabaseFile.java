@@ -13,8 +13,7 @@ import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.sqlite.VfsFile;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The database as SQLite sees it: a snapshot from the {@link Backing}, under the pages that this
@@ -32,8 +31,8 @@ final class DatabaseFile implements VfsFile {
 
     void afterWriteLock();
 
-    /** One more page is about to be held for the transaction. */
-    void beforeStaging();
+    /** The transaction is about to hold this much of changed pages. */
+    void beforeStaging(long bytes);
 
     void beforeCommit();
   }
@@ -43,10 +42,9 @@ final class DatabaseFile implements VfsFile {
 
   private final Sessions.Shared shared;
   private final Gate gate;
-  private final Allowance allowance;
+  private final StagedPages staged;
 
   private Backing backing;
-  private TreeMap<Integer, byte[]> staged = new TreeMap<>();
   private int pageCount;
   private boolean sealed;
 
@@ -77,12 +75,12 @@ final class DatabaseFile implements VfsFile {
   private boolean cacheIsSuspect;
 
   DatabaseFile(
-      Sessions.Shared shared, Backing backing, SchemaMemo schema, Gate gate, Allowance allowance) {
+      Sessions.Shared shared, Backing backing, SchemaMemo schema, Gate gate, StagedPages staged) {
     this.shared = shared;
     this.backing = backing;
     this.seenSchema = schema;
     this.gate = gate;
-    this.allowance = allowance;
+    this.staged = staged;
   }
 
   /** Becomes another stream's file, perhaps of another database. */
@@ -132,7 +130,7 @@ final class DatabaseFile implements VfsFile {
   private void releaseUnwantedLocks() {
     if (writing && access != Access.WRITE) {
       writing = false;
-      unstage();
+      staged.clear();
       backing.endWrite();
       pageCount = backing.pageCount();
     }
@@ -165,7 +163,7 @@ final class DatabaseFile implements VfsFile {
     if (bytes == PAGE_BYTES) {
       gate.beforeRead();
       pagesCached++;
-      if (!writing || (number <= backing.pageCount() && !staged.containsKey(number))) {
+      if (!writing || (number <= backing.pageCount() && !staged.contains(number))) {
         backing.read(number, memory, at);
         return bytes;
       }
@@ -176,7 +174,7 @@ final class DatabaseFile implements VfsFile {
   }
 
   private byte[] header() {
-    return staged.containsKey(1) || backing.pageCount() == 0 ? page(1) : backing.header();
+    return staged.contains(1) || backing.pageCount() == 0 ? page(1) : backing.header();
   }
 
   private byte[] page(int number) {
@@ -196,11 +194,10 @@ final class DatabaseFile implements VfsFile {
       throw SQLITE_FULL.because(
           "over the limit of %s on a database's size".formatted(SqlFailure.size(databaseBytes)));
     }
-    if (!staged.containsKey(number)) {
-      gate.beforeStaging();
-      allowance.take(PAGE_BYTES);
+    if (!staged.contains(number)) {
+      gate.beforeStaging(staged.bytes() + PAGE_BYTES);
     }
-    staged.put(number, from.toArray(JAVA_BYTE));
+    staged.put(number, from);
     pagesCached += Math.max(0, number - pageCount);
     pageCount = Math.max(pageCount, number);
   }
@@ -208,9 +205,7 @@ final class DatabaseFile implements VfsFile {
   @Override
   public void truncate(long bytes) {
     pageCount = (int) (bytes / PAGE_BYTES);
-    Map<Integer, byte[]> cut = staged.tailMap(pageCount, false);
-    allowance.add(-(long) cut.size() * PAGE_BYTES);
-    cut.clear();
+    staged.removeAfter(pageCount);
   }
 
   @Override
@@ -234,7 +229,9 @@ final class DatabaseFile implements VfsFile {
       return true;
     }
     Schema schema = bucketOf(backing, shared).schema;
-    return !schema.isPlain() && staged.keySet().stream().anyMatch(schema.isRemembered()::test);
+    return !schema.isPlain()
+        && IntStream.iterate(staged.after(0), it -> it != StagedPages.NONE, staged::after)
+            .anyMatch(schema.isRemembered()::test);
   }
 
   /** Throws away a commit that SQLite has made, but that has not been handed over. */
@@ -275,7 +272,7 @@ final class DatabaseFile implements VfsFile {
       cachedContent = backing.contentId();
       cacheIsSuspect = wasSuspect;
     }
-    unstage();
+    staged.clear();
     pageCount = backing.pageCount();
   }
 
@@ -287,24 +284,15 @@ final class DatabaseFile implements VfsFile {
     if (pageCount != backing.pageCount()) {
       return true;
     }
-    for (Map.Entry<Integer, byte[]> page : staged.entrySet()) {
-      byte[] before = backing.read(page.getKey());
-      boolean same =
-          page.getKey() == 1
-              ? Header.sameContent(before, page.getValue())
-              : Arrays.equals(before, page.getValue());
+    for (int number = staged.after(0); number != StagedPages.NONE; number = staged.after(number)) {
+      byte[] before = backing.read(number);
+      byte[] after = page(number);
+      boolean same = number == 1 ? Header.sameContent(before, after) : Arrays.equals(before, after);
       if (!same) {
         return true;
       }
     }
     return false;
-  }
-
-  private void unstage() {
-    if (!staged.isEmpty()) {
-      staged = new TreeMap<>();
-    }
-    allowance.add(-allowance.usedBytes());
   }
 
   /** How many more pages are in use after the transaction that is committing than before it. */

@@ -72,16 +72,23 @@ final class Runner {
   static Runner borrow(Sessions.Shared shared, Backing backing, Terms terms) {
     SchemaMemo memo;
     Bucket bucket;
+    boolean isLarge;
     backing.beginRead();
     try {
       memo = backing.schema();
       bucket = DatabaseFile.bucketOf(backing, shared);
+      isLarge = backing.pageCount() > shared.scratch().memoryShareBytes() / Backing.PAGE_BYTES;
     } finally {
       backing.endRead();
     }
     Runner runner = shared.connections().take(bucket);
+    if (runner != null && isLarge && !runner.sandbox.providesJournals()) {
+      // SQLite's own journals cost no upcalls, but cannot leave memory.
+      shared.connections().close(runner);
+      runner = null;
+    }
     if (runner == null) {
-      return new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket);
+      return new Runner(shared, new Sandbox(shared, backing, terms, memo, isLarge), bucket);
     }
     runner.sandbox.attach(backing, terms, memo);
     runner.freshness.attach(bucket);

@@ -9,7 +9,7 @@ import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
-import java.util.function.LongConsumer;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +20,16 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   /** The work on a larger value can take too long between two checks. */
   private static final int MAX_BRIEF_ALLOCATION_BYTES = 32 << 10;
 
+  /** A journal's share of memory, as a part of the share for changed pages. */
+  private static final int JOURNAL_SHARE_DIVISOR = 32;
+
   private final Sessions.Shared shared;
   private final Guard guard = new Guard();
   private final Allowance memory;
   private final Allowance stagedPages;
   private final Allowance temporaryFiles;
   private final DatabaseFile file;
+  private final boolean spillsJournals;
 
   // Those of the stream that has the connection, or that had it last.
   private Backing backing;
@@ -35,14 +39,15 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
 
-  Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo) {
+  Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo, boolean spillsJournals) {
     this.shared = shared;
+    this.spillsJournals = spillsJournals;
     this.backing = backing;
     this.terms = terms;
     this.memory = new Allowance(shared.memory(), backing.account());
     this.stagedPages = new Allowance(shared.stagedPages(), backing.account());
     this.temporaryFiles = new Allowance(shared.temporaryFiles(), backing.account());
-    this.file = new DatabaseFile(shared, backing, memo, this, stagedPages);
+    this.file = new DatabaseFile(shared, backing, memo, this, new StagedPages(stagedPages, this::newScratchFile));
   }
 
   /** Turns to another stream, of a database of the same account. */
@@ -85,7 +90,30 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   @Override
   public VfsFile createTemporaryFile() throws IOException {
     beforeLongWork();
-    return new DiskFile(shared.tempDir(), guard.isVacuuming() ? vacuumCharge() : this::chargeFile);
+    // A VACUUM's copy is as large as its database.
+    return guard.isVacuuming() ? newScratchFile() : new DiskFile(shared.tempDir(), this::chargeFile);
+  }
+
+  @Override
+  public boolean providesJournals() {
+    return spillsJournals;
+  }
+
+  @Override
+  public VfsFile createJournal() throws IOException {
+    return spillsJournals
+        ? new Journal(
+            this::newScratchFile, shared.scratch().memoryShareBytes() / JOURNAL_SHARE_DIVISOR)
+        : createTemporaryFile();
+  }
+
+  private ScratchFile newScratchFile() {
+    beforeLongWork();
+    try {
+      return shared.scratch().create(backing);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A node's temporary files may add up to more than its disk's reserve. */
@@ -100,32 +128,21 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     temporaryFiles.take(bytes);
   }
 
-  /** A VACUUM writes its whole copy back in one transaction, so a larger copy is work in vain. */
-  private LongConsumer vacuumCharge() {
-    long limitBytes =
-        temporaryFiles.usedBytes() + shared.limits().transactionBytes() + DiskFile.LEAST_BYTES;
-    return bytes -> {
-      if (bytes > 0 && temporaryFiles.usedBytes() + bytes > limitBytes) {
-        throw vacuumTooLarge();
-      }
-      chargeFile(bytes);
-    };
-  }
-
   @Override
-  public void beforeStaging() {
-    if (guard.isVacuuming()
-        && stagedPages.usedBytes() + Backing.PAGE_BYTES > shared.limits().transactionBytes()) {
-      throw vacuumTooLarge();
+  public void beforeStaging(long bytes) {
+    long limitBytes = shared.limits().transactionBytes();
+    if (bytes <= limitBytes) {
+      return;
     }
-  }
-
-  private SqlFailure vacuumTooLarge() {
-    return SQLITE_FULL.because(
-        ("VACUUM would rewrite more than the limit of %s on the bytes that a transaction"
-                + " changes; free pages are reused and not counted as storage, and to repack"
-                + " the rest, export a dump and import it")
-            .formatted(SqlFailure.size(shared.limits().transactionBytes())));
+    String limit =
+        "the limit of %s on the bytes that a transaction changes"
+            .formatted(SqlFailure.size(limitBytes));
+    throw SQLITE_FULL.because(
+        guard.isVacuuming()
+            ? ("VACUUM would rewrite more than %s; free pages are reused and not counted as"
+                    + " storage, and to repack the rest, export a dump and import it")
+                .formatted(limit)
+            : "over " + limit);
   }
 
   @Override

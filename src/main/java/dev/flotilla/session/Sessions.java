@@ -17,6 +17,9 @@ public final class Sessions implements Session.Factory {
   private static final long MIB = 1 << 20;
   private static final long DEFAULT_IDLE_BYTES = 192 * MIB;
 
+  /** All transactions' changed pages on the heap. One that finds no room there spills. */
+  private static final long STAGED_BYTES = 256 * MIB;
+
   /** A stream gets this much of temporary files, however little the node has left. */
   static final long MODEST_TEMPORARY_BYTES = 16 * MIB;
 
@@ -26,6 +29,7 @@ public final class Sessions implements Session.Factory {
       Limits limits,
       LongSupplier nanoClock,
       Path tempDir,
+      Scratch scratch,
       Allowance.Pool memory,
       Allowance.Pool stagedPages,
       Allowance.Pool temporaryFiles,
@@ -45,6 +49,7 @@ public final class Sessions implements Session.Factory {
         limits,
         nanoClock,
         tempDir,
+        Scratch.in(tempDir),
         idleBytes,
         new FairPool(2 * limits.queryMemoryBytes()));
   }
@@ -61,10 +66,10 @@ public final class Sessions implements Session.Factory {
       Limits limits,
       LongSupplier nanoClock,
       Path tempDir,
+      Scratch scratch,
       long idleBytes,
       FairPool sqlMemory) {
     long memoryBytes = limits.queryMemoryBytes();
-    long stagedBytes = limits.transactionBytes();
     long temporaryBytes = 2 * memoryBytes;
     shared =
         new Shared(
@@ -72,13 +77,10 @@ public final class Sessions implements Session.Factory {
             limits,
             nanoClock,
             tempDir,
+            scratch,
             new Allowance.Pool("a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, sqlMemory),
             new Allowance.Pool(
-                "the bytes that a transaction changes",
-                SQLITE_FULL,
-                MIB,
-                stagedBytes,
-                stagedBytes + stagedBytes / 2),
+"changed pages in memory", SQLITE_FULL, MIB, scratch.memoryShareBytes(), STAGED_BYTES),
             new Allowance.Pool(
                 "a stream's temporary files",
                 SQLITE_FULL,

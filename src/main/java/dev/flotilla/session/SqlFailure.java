@@ -56,6 +56,7 @@ final class SqlFailure extends RuntimeException {
       case SqlFailure refusal -> refusal;
       case NeedsWorker givingUp -> throw givingUp;
       case SqliteException cause -> of(cause, limits);
+      case Failure _ -> new SqlFailure(ResultCode.name(error.code()), error.getMessage());
       case null -> new SqlFailure(ResultCode.name(error.code()), explain(error, limits));
       default -> {
         LOG.error("A statement failed through no fault of its own", error.getCause());

@@ -138,7 +138,7 @@ public final class Connection implements AutoCloseable {
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
-    execute("PRAGMA journal_mode = MEMORY");
+    execute("PRAGMA journal_mode = " + (supervisor().providesJournals() ? "DELETE" : "MEMORY"));
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
   }

@@ -10,6 +10,16 @@ import java.io.IOException;
 public interface Supervisor {
   VfsFile database();
 
+  /** If not, a new connection keeps its database's journals in SQLite's own memory. */
+  default boolean providesJournals() {
+    return false;
+  }
+
+  /** What a transaction or a statement is undone from. It need not outlast the process. */
+  default VfsFile createJournal() throws IOException {
+    return createTemporaryFile();
+  }
+
   /** The file for a second database, such as {@code VACUUM INTO} writes, whatever its name. */
   default VfsFile attachedDatabase() {
     throw new SqliteException(ResultCode.CANTOPEN, "no other database can be opened", null);

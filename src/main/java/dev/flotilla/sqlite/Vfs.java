@@ -24,6 +24,7 @@ final class Vfs {
   private static final int MAX_PATH_BYTES = 16;
   private static final int SECTOR_BYTES = 4096;
   private static final int OPEN_MAIN_DB = 0x100;
+  private static final int OPEN_JOURNALS = /* main */ 0x800 | /* of a statement */ 0x2000;
   private static final int FCNTL_COMMIT_PHASETWO = 22;
 
   /** A {@code sqlite3_file} is its methods, then its slot in the connection's table of files. */
@@ -84,7 +85,9 @@ final class Vfs {
     Memory.putLong(file, NULL);
     Connection connection = CallingThread.caller();
     VfsFile opened;
-    if ((flags & OPEN_MAIN_DB) == 0) {
+    if ((flags & OPEN_JOURNALS) != 0) {
+      opened = connection.supervisor().createJournal();
+    } else if ((flags & OPEN_MAIN_DB) == 0) {
       opened = connection.supervisor().createTemporaryFile();
     } else if (connection.files().isEmpty()) {
       opened = connection.supervisor().database();

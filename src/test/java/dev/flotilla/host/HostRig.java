@@ -14,6 +14,8 @@ import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.session.Scratch;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
@@ -75,7 +77,11 @@ final class HostRig {
   private long sequence;
   private long attempts;
 
+  /** All hosts share it. */
+  final Scratch scratch;
+
   HostRig(Path temporary, long objectMemoryBytes) {
+    scratch = Scratch.in(temporary);
     Stream<Topology.Node> hosts = HOSTS.stream().map(name -> node(name, Role.HOST));
     world =
         new World(
@@ -255,9 +261,9 @@ final class HostRig {
     world.runFor(Duration.ofSeconds(5));
   }
 
-  private static void startHost(NodeContext context, Path temporary, long memoryBytes) {
+  private void startHost(NodeContext context, Path temporary, long memoryBytes) {
     Sessions sessions =
-        new Sessions(Sqlite.load(), Limits.DEFAULT, context.loop()::nanoTime, temporary);
+        new Sessions(Sqlite.load(), Limits.DEFAULT, context.loop()::nanoTime, temporary, scratch, /* idleBytes= */ 192 << 20, new FairPool(2 * Limits.DEFAULT.queryMemoryBytes()));
     ShardClient shards = new ShardClient(context, new Everywhere());
     Host host =
         new Host(

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,17 +19,11 @@ class IndexUpgradeTest extends SessionFixture {
   @BeforeEach
   void load() throws IOException {
     byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40.db"));
-    TreeMap<Integer, byte[]> pages = new TreeMap<>();
+    List<byte[]> pages = new ArrayList<>();
     for (int at = 0; at < file.length; at += PAGE_BYTES) {
-      pages.put(pages.size() + 1, Arrays.copyOfRange(file, at, at + PAGE_BYTES));
+      pages.add(Arrays.copyOfRange(file, at, at + PAGE_BYTES));
     }
-    Backing backing = database.newBacking();
-    backing.beginRead();
-    backing.beginWrite();
-    backing.commit(pages, pages.size(), 0, /* schemaChanged= */ true);
-    backing.endWrite();
-    backing.endRead();
-    database.commits.clear();
+    database.load(pages);
   }
 
   @Test

@@ -121,36 +121,6 @@ class LimitsTest extends SessionFixture {
   }
 
   @Test
-  void accountThatHasTakenTheNodesStagedPagesIsTheOneThatFails() {
-    limits = SMALL;
-    Client first = connect("CREATE TABLE t (a); BEGIN;" + fill(9));
-    database = new MemoryDatabase();
-    Client second = connect("CREATE TABLE t (a)");
-    assertThat(second.error(fill(7))).contains("shared limit");
-    second.run("INSERT INTO t VALUES ('a modest write still works')");
-
-    database = new MemoryDatabase();
-    database.account = 2;
-    Client neighbour = connect("CREATE TABLE t (a)");
-    neighbour.run(fill(3));
-    assertThat(neighbour.error(fill(7))).contains("shared limit");
-    first.run("ROLLBACK");
-    second.run(fill(7));
-  }
-
-  @Test
-  void committedPagesCountAgainstTheNodeUntilTheirRunIsReleased() {
-    limits = SMALL;
-    Run unreplicated = connect("CREATE TABLE t (a)").start(execute(fill(7)));
-    unreplicated.advance();
-    database = new MemoryDatabase();
-    Client second = connect("CREATE TABLE t (a)");
-    assertThat(second.error(fill(7))).contains("shared limit");
-    unreplicated.release();
-    second.run(fill(7));
-  }
-
-  @Test
   void aRunsEarlierCommitsLeaveRoomForItsNext() {
     limits = SMALL;
     connect("CREATE TABLE t (a);" + (fill(7) + "; DELETE FROM t;").repeat(4));

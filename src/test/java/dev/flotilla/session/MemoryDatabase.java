@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 
@@ -20,6 +19,7 @@ final class MemoryDatabase {
   boolean overLimit;
   boolean writesBlocked;
   long sizeLimitBytes = Long.MAX_VALUE;
+  long spareDiskBytes = Long.MAX_VALUE;
   boolean unreadable;
 
   /** These may throw, as a brief turn's backing does. */
@@ -37,6 +37,11 @@ final class MemoryDatabase {
 
   List<byte[]> pages() {
     return head;
+  }
+
+  void load(List<byte[]> pages) {
+    head = pages;
+    sleep();
   }
 
   boolean isLockedBy(Backing backing) {
@@ -154,14 +159,16 @@ final class MemoryDatabase {
 
     @Override
     public void commit(
-        SortedMap<Integer, byte[]> pages, int pageCount, long rowsWritten, boolean schemaChanged) {
+        StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged) {
       checkState(database.writer == this);
       List<byte[]> next =
           new ArrayList<>(database.head.subList(0, Math.min(pageCount, database.head.size())));
       while (next.size() < pageCount) {
         next.add(new byte[PAGE_BYTES]);
       }
-      pages.forEach((number, page) -> next.set(number - 1, page));
+      for (int number = pages.after(0); number != StagedPages.NONE; number = pages.after(number)) {
+        next.set(number - 1, pages.get(number));
+      }
       if (!pages.isEmpty()) {
         database.head = next;
         database.headId = IDS.incrementAndGet();
@@ -187,6 +194,11 @@ final class MemoryDatabase {
       return database.overLimit
           ? new Restriction(Restriction.Kind.NO_GROWTH, "the account is over its storage limit")
           : null;
+    }
+
+    @Override
+    public long spareDiskBytes() {
+      return database.spareDiskBytes;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -29,11 +30,13 @@ abstract class SessionFixture {
 
   private final List<Client> clients = new ArrayList<>();
   Sessions sessions;
+  Scratch scratch;
 
   Client connect() {
     if (sessions == null) {
+      scratch = Scratch.in(tempDir);
       sessions =
-          new Sessions(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, tempDir);
+          new Sessions(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, tempDir, scratch, 192 << 20, new FairPool(2 * limits.queryMemoryBytes()));
     }
     clients.add(new Client());
     return clients.getLast();
@@ -56,6 +59,9 @@ abstract class SessionFixture {
     if (sessions != null) {
       sessions.closeIdle();
       assertThat(sessions.idleBytes()).isZero();
+    }
+    if (scratch != null) {
+      assertThat(scratch.heldBytes()).isZero();
     }
     assertThat(database.isIdle()).isTrue();
     assertThat(tempDir).isEmptyDirectory();

@@ -16,6 +16,9 @@ import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.session.Scratch;
+import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -200,7 +203,9 @@ final class Fleet implements AutoCloseable {
   }
 
   private Session.Factory sessions(NodeContext context) {
-    Sessions factory = new Sessions(SQLITE, context.limits(), context.loop()::nanoTime, TEMPORARY);
+    // The smallest share makes nearly every transaction spill.
+    Scratch scratch = new Scratch(MemoryFile::new, 4096L << (2 * context.random().nextInt(6)));
+    Sessions factory = new Sessions(SQLITE, context.limits(), context.loop()::nanoTime, TEMPORARY, scratch, /* idleBytes= */ 192 << 20, new FairPool(2 * context.limits().queryMemoryBytes()));
     return backing -> sessions.open(factory, backing);
   }
 }

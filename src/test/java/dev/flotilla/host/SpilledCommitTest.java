@@ -1,0 +1,77 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Answer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Commits that go to the log from scratch files. */
+class SpilledCommitTest extends OneDatabase {
+  private static final long MIB = 1 << 20;
+  private static final String IS_SOUND = "SELECT integrity_check = 'ok' FROM pragma_integrity_check";
+
+  private static String fillRandomly(int rows) {
+    return fill(rows).replace("printf('%.*c', 4000, 'x')", "randomblob(4000)");
+  }
+
+  @AfterEach
+  void nothingIsLeftOnDisk() {
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(rig.scratch.heldBytes()).isZero();
+  }
+
+  @Test
+  void laterStatementsReadItBeforeItIsStored() {
+    String rewrite = "UPDATE t SET v = replace(v, 'x', 'y') WHERE rowid % 2 = 0";
+    String rewritten = "SELECT count(*) FROM t WHERE v = printf('%.*c', 4000, 'y')";
+    Answer answer = rig.run(rig.query(database, fill(3_000), rewrite, rewritten, IS_SOUND));
+
+    assertThat(answer.getResultsList()).noneMatch(result -> result.hasError());
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(rig.number(database, rewritten)).isEqualTo(1_500);
+    assertThat(rig.number(database, IS_SOUND)).isEqualTo(1);
+  }
+
+  @Test
+  void leaderThatIsDeposedHalfwayLosesItWholeAndTheNextRunsItAgain() {
+    CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(5_000)));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
+    assertThat(rig.pageRecords("a", SHARD)).isLessThan(2_500);
+    cutLeaderFromFollowers();
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(world.await(large).getResults(0).hasOk()).isTrue();
+    assertThat(rig.number(database, COUNT)).isEqualTo(5_000);
+    assertThat(rig.number(database, IS_SOUND)).isEqualTo(1);
+  }
+
+  @Test
+  void itIsDroppedOnceItHasFilledAFollowersDisk() {
+    CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(12_000)));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
+    world.machine("c").disk().setRoom(150 * MIB, 1_000 * MIB);
+
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.UNAVAILABLE);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(rig.pageRecords("c", SHARD)).isLessThan(6_000);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
+  void leaderWithNoRoomForItsLogEntriesKeepsNothingOfIt() {
+    world.machine("a").disk().setRoom(235 * MIB, 1_000 * MIB);
+    Answer answer = world.await(rig.send(rig.query(database, fillRandomly(12_000), COUNT)));
+
+    assertThat(answer.getResults(0).getError().getCode()).isEqualTo("SQLITE_FULL");
+    assertThat(answer.getResults(1).hasOk()).isTrue();
+    assertThat(rig.number(database, COUNT)).isZero();
+    rig.run(database, INSERT);
+    assertThat(rig.number(database, IS_SOUND)).isEqualTo(1);
+  }
+}
