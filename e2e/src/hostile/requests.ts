@@ -127,15 +127,18 @@ describe("a slow client", () => {
       const other = await cluster.newDatabase();
       const dismissed = await node.metric("flotilla_edge_dismissed_total");
       const raws: Raw[] = [];
+      // Requests may take half of the edge's bytes, and answers all of them.
+      const full = (name === "unread answers" ? 230 : 112) * MIB;
       await besideNeighbour(async () => {
         await eventually(async () => {
           // Each has an account of its own, since one account's ration would slow it down.
           raws.push(await hoard(await cluster.newDatabase()));
-          assert.ok((await node.metric("flotilla_edge_held_bytes")) >= 112 * MIB);
+          assert.ok((await node.metric("flotilla_edge_held_bytes")) >= full);
         });
         const large = Array<Uint8Array>(2).fill(new Uint8Array(5 * MIB));
         await eventually(async () => {
           await times(2, () => other.column("SELECT length(?) + length(?)", 0, large));
+          await times(2, () => other.column(blob.sql));
         }, 10_000);
       });
       assert.ok((await node.metric("flotilla_edge_dismissed_total")) > dismissed);

@@ -161,7 +161,7 @@ final class HranaEndpoints {
     return Service.Handler.whole(
         clientLoop.budget(),
         maxBodyBytes,
-        clientLoop.intake(endpoint.access().grant().getAccount()),
+        clientLoop.intake(endpoint.account()),
         body -> bodies.run(endpoint, caller, body));
   }
 }

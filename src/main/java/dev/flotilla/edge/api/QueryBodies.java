@@ -49,7 +49,7 @@ final class QueryBodies {
   CompletableFuture<Response> respond(
       QueryEndpoint endpoint, Buffer requests, String databaseId, Buffer answer) {
     return completedFuture(answer.size())
-        .thenCompose(size -> budget.encode(size, () -> encode(endpoint, requests, answer)))
+        .thenCompose(size -> budget.encode(endpoint.account(), size, () -> encode(endpoint, requests, answer)))
         .thenApply(response -> response.with(DATABASE_ID, databaseId));
   }
 
@@ -62,6 +62,7 @@ final class QueryBodies {
     String contentType = endpoint.format().contentType();
     if (isLarge(answer)) {
       return Response.large(
+          endpoint.account(),
           contentType,
           out -> {
             endpoint.format().write(requests, answer, new Output(body, piece -> drain(piece, out)));

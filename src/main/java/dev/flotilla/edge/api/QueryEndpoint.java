@@ -4,4 +4,8 @@ import dev.flotilla.edge.Access;
 import dev.flotilla.hrana.BodyFormat;
 
 /** What the URL and the token of a query come to. */
-record QueryEndpoint(Access access, BodyFormat format) {}
+record QueryEndpoint(Access access, BodyFormat format) {
+  long account() {
+    return access.grant().getAccount();
+  }
+}

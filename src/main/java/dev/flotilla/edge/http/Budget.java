@@ -9,15 +9,17 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
  * What a server spends on requests and answers: the bytes that it holds, and the loop's time. Large
- * requests may fill only a part of the bytes, so that they cannot crowd out small ones, and large
- * messages are coded off the loop. Use it on the loop only.
+ * requests may fill only a part of the bytes, so that they cannot crowd out small ones, and so may
+ * one account's large answers. Large messages are coded off the loop. Use it on the loop only.
  */
 public final class Budget {
   /** Most requests and answers are no larger. */
@@ -37,6 +39,11 @@ public final class Budget {
   public static final class Pool {
     private final long capacityBytes;
     private final AtomicLong heldBytes = new AtomicLong();
+
+    /** The part of that which is large answers, in all and by account. */
+    private final AtomicLong answerBytes = new AtomicLong();
+
+    private final Map<Long, Long> accountAnswerBytes = new ConcurrentHashMap<>();
     private volatile long contendedUntilNanos;
 
     /** Completes once the last huge message in line has been coded. */
@@ -65,8 +72,12 @@ public final class Budget {
   /** Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. */
   public void checkRoom(long sizeBytes, long more) {
     // Answers can pass the capacity, since they grow as they are encoded.
-    long limit = sizeBytes <= SMALL_BYTES ? 2 * pool.capacityBytes : pool.capacityBytes / 2;
-    if (heldBytes() + more > limit) {
+    long total = heldBytes() + more;
+    boolean fits =
+        sizeBytes <= SMALL_BYTES
+            ? total <= 2 * pool.capacityBytes
+            : total <= pool.capacityBytes && total - pool.answerBytes.get() <= pool.capacityBytes / 2;
+    if (!fits) {
       noteRefusal();
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
@@ -78,6 +89,25 @@ public final class Budget {
 
   public void release(long bytes) {
     pool.heldBytes.addAndGet(-bytes);
+  }
+
+  public void holdAnswer(long account, long bytes) {
+    hold(bytes);
+    if (bytes > SMALL_BYTES) {
+      countAnswer(account, bytes);
+    }
+  }
+
+  public void releaseAnswer(long account, long bytes) {
+    release(bytes);
+    if (bytes > SMALL_BYTES) {
+      countAnswer(account, -bytes);
+    }
+  }
+
+  private void countAnswer(long account, long bytes) {
+    pool.answerBytes.addAndGet(bytes);
+    pool.accountAnswerBytes.merge(account, bytes, (a, b) -> a + b == 0 ? null : a + b);
   }
 
   public long heldBytes() {
@@ -116,29 +146,39 @@ public final class Budget {
   /**
    * An answer's size was not known when its request was let in, so a large one may find no room.
    */
-  public void checkRoomForAnswer(int sizeBytes) {
-    if (sizeBytes > SMALL_BYTES && heldBytes() + sizeBytes > pool.capacityBytes) {
+  public void checkRoomForAnswer(long account, int sizeBytes) {
+    if (sizeBytes > SMALL_BYTES && !fitsShare(account, sizeBytes, /* heldBytes= */ 0)) {
       throw noRoomForAnswer();
     }
   }
 
+  /**
+   * An account may hold twice what it leaves free, and its only answer may take the rest. {@code
+   * heldBytes} of this answer are already held.
+   */
+  private boolean fitsShare(long account, int sizeBytes, int heldBytes) {
+    long earlier = pool.accountAnswerBytes.getOrDefault(account, 0L) - heldBytes;
+    long free = pool.capacityBytes - heldBytes() + heldBytes - sizeBytes;
+    return free >= 0 && (earlier == 0 || earlier + sizeBytes <= 2 * free);
+  }
+
   /** Encodes an answer, or throws if it has no room. */
-  public <T> CompletableFuture<T> encode(int sizeBytes, Supplier<T> work) {
+  public <T> CompletableFuture<T> encode(long account, int sizeBytes, Supplier<T> work) {
     if (sizeBytes <= SMALL_BYTES) {
       return now(work);
     }
-    checkRoomForAnswer(sizeBytes);
-    hold(sizeBytes);
+    checkRoomForAnswer(account, sizeBytes);
+    holdAnswer(account, sizeBytes);
     CompletableFuture<T> encoded =
-        sizeBytes <= HUGE_BYTES ? context.offload(work) : inTurn(() -> encodeIfRoom(work));
-    return encoded.whenComplete((_, _) -> release(sizeBytes));
+        sizeBytes <= HUGE_BYTES
+            ? context.offload(work)
+            : inTurn(() -> encodeIfRoom(account, sizeBytes, work));
+    return encoded.whenComplete((_, _) -> releaseAnswer(account, sizeBytes));
   }
 
   /** JSON can be six times the size of what it spells, so the room may have gone meanwhile. */
-  private <T> CompletableFuture<T> encodeIfRoom(Supplier<T> work) {
-    return heldBytes() > pool.capacityBytes
-        ? failedFuture(noRoomForAnswer())
-        : context.offload(work);
+  private <T> CompletableFuture<T> encodeIfRoom(long account, int sizeBytes, Supplier<T> work) {
+    return fitsShare(account, sizeBytes, sizeBytes) ? context.offload(work) : failedFuture(noRoomForAnswer());
   }
 
   /**

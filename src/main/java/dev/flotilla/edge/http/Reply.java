@@ -43,7 +43,7 @@ final class Reply {
     } else if (blocks == null) {
       reply.write(response.body());
     } else {
-      reply.write(blocks);
+      reply.write(blocks, response.account());
     }
     return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
   }
@@ -55,15 +55,15 @@ final class Reply {
     return text.append("\r\n").toString().getBytes(ISO_8859_1);
   }
 
-  private void write(Blocks blocks) {
+  private void write(Blocks blocks, long account) {
     int length = blocks.size();
-    budget.hold(length);
+    budget.holdAnswer(account, length);
     connection.patience().awaitTaking();
     writeBlock(
         blocks,
         () -> {
           blocks.release();
-          budget.release(length);
+          budget.releaseAnswer(account, length);
         });
   }
 

@@ -34,6 +34,9 @@ public final class Response {
   /** A large body is here instead. */
   private @Nullable Blocks blocks;
 
+  /** Whose the large body is. */
+  private long account;
+
   private @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
   private String errorMessage = "";
@@ -53,7 +56,7 @@ public final class Response {
   }
 
   /** Its body is kept off the heap, and is freed only by sending it. */
-  public static Response large(String contentType, Consumer<OutputStream> writeBody) {
+  public static Response large(long account, String contentType, Consumer<OutputStream> writeBody) {
     Blocks blocks = new Blocks();
     try {
       writeBody.accept(blocks);
@@ -62,6 +65,7 @@ public final class Response {
       throw e;
     }
     Response response = ok(contentType, new byte[0]);
+    response.account = account;
     response.blocks = blocks.isEmpty() ? null : blocks;
     return response;
   }
@@ -133,6 +137,10 @@ public final class Response {
 
   @Nullable Blocks blocks() {
     return blocks;
+  }
+
+  long account() {
+    return account;
   }
 
   void discardBody() {

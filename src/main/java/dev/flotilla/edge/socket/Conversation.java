@@ -95,7 +95,12 @@ final class Conversation {
 
   /** For one message after the hello. */
   Intake intake() {
-    return clientLoop.intake(requireNonNull(access).grant().getAccount());
+    return clientLoop.intake(account());
+  }
+
+  /** 0 before the hello. */
+  long account() {
+    return access == null ? 0 : access.grant().getAccount();
   }
 
   /** What stays held until the client closes it. */
@@ -187,7 +192,7 @@ final class Conversation {
             submit(
                 stream,
                 StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)).build());
-        cursors.put(cursor, new Cursor(budget, stream, result));
+        cursors.put(cursor, new Cursor(budget, account(), stream, result));
         done = result;
       }
       case Operation.CloseCursor(int cursor) -> {

@@ -12,6 +12,7 @@ final class Cursor {
   private static final int PAGE_BYTES = Budget.SMALL_BYTES / 2;
 
   private final Budget budget;
+  private final long account;
   private final int stream;
 
   /** Completes once the batch has run and every earlier call has been answered. */
@@ -19,14 +20,15 @@ final class Cursor {
 
   private int heldBytes;
 
-  Cursor(Budget budget, int stream, CompletableFuture<EncodedResult> result) {
+  Cursor(Budget budget, long account, int stream, CompletableFuture<EncodedResult> result) {
     this.budget = budget;
+    this.account = account;
     this.stream = stream;
     this.entries =
         result.thenApply(ran -> {
-          budget.checkRoomForAnswer(ran.sizeBytes());
+          budget.checkRoomForAnswer(account, ran.sizeBytes());
           heldBytes = ran.sizeBytes();
-          budget.hold(heldBytes);
+          budget.holdAnswer(account, heldBytes);
           return new CursorEntries(ran);
         });
   }
@@ -47,7 +49,7 @@ final class Cursor {
   }
 
   void close() {
-    entries.whenComplete((_, _) -> budget.release(heldBytes));
+    entries.whenComplete((_, _) -> budget.releaseAnswer(account, heldBytes));
   }
 
   private static ServerMessage take(CursorEntries rest, int requestId, long maxCount) {

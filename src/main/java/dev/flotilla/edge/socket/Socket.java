@@ -219,7 +219,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
     CompletableFuture<Void> taken = new CompletableFuture<>();
     CompletableFuture<Buffer> encoded =
-        budget.encode(message.sizeBytes(), () -> encoding.writeMessage(message));
+        budget.encode(conversation.account(), message.sizeBytes(), () -> encoding.writeMessage(message));
     outbound =
         outbound
             .thenCompose(_ -> encoded)
@@ -249,12 +249,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       activeNanos = context.loop().nanoTime();
     }
     unwrittenBytes += size;
-    budget.hold(size);
+    long account = conversation.account();
+    budget.holdAnswer(account, size);
     return channel
         .writeAndFlush(frame)
         .addListener(_ -> {
           unwrittenBytes -= size;
-          budget.release(size);
+          budget.releaseAnswer(account, size);
           progressed = true;
         });
   }

@@ -2,13 +2,14 @@ package dev.flotilla.edge.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
@@ -21,8 +22,8 @@ class BudgetTest {
   @Test
   void answersThatGrowAsTheyAreEncodedStopLaterLargeOnesButNoSmallRequest() {
     List<CompletableFuture<Void>> answers =
-        Stream.generate(() -> budget.encode(30 * MIB, () -> 180L * MIB).thenAccept(budget::hold))
-            .limit(5)
+        LongStream.rangeClosed(1, 5)
+            .mapToObj(account -> budget.encode(account, 30 * MIB, () -> 180L * MIB).thenAccept(bytes -> budget.holdAnswer(account, bytes)))
             .toList();
     world.await(answers.getFirst());
     assertThat(world.awaitFailure(answers.get(1)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
@@ -30,5 +31,19 @@ class BudgetTest {
     assertThat(budget.heldBytes()).isEqualTo(2 * 180L * MIB);
     assertThat(world.await(budget.holding(1_000, () -> completedFuture("small"))))
         .isEqualTo("small");
+  }
+
+  @Test
+  void accountWhoseAnswersAreUnreadLeavesRoomForAnothersRequestsAndAnswers() {
+    for (int i = 0; i < 17; i++) {
+      budget.checkRoomForAnswer(1, 10 * MIB);
+      budget.holdAnswer(1, 10 * MIB);
+    }
+    assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 10 * MIB)).hasMessageContaining("too many large answers");
+
+    budget.checkRoom(16 * MIB, 16 * MIB);
+    assertThat(world.await(budget.encode(2, 32 * MIB, () -> "large"))).isEqualTo("large");
+    budget.releaseAnswer(1, 10 * MIB);
+    budget.checkRoomForAnswer(1, 10 * MIB);
   }
 }
