@@ -9,8 +9,8 @@ const MEGABYTES = Number(process.env.LARGE_MEGABYTES ?? 60);
 const ROWS = MEGABYTES * 1_000;
 const MIB = 1 << 20;
 
-const limits = MEGABYTES < 512 ? ["--limit", `query_memory_bytes=${32 * MIB}`] : [];
-const cluster = await Cluster.start("large-transactions", limits);
+const limit = MEGABYTES < 512 ? `query_memory_bytes=${32 * MIB}` : "request_millis=120000";
+const cluster = await Cluster.start("large-transactions", ["--limit", limit]);
 
 const TABLE = "CREATE TABLE t (n, junk, padding);";
 const STATE = `SELECT count(*) || '|' || sum(n) || '|' || sum(length(padding)) || '|' ||

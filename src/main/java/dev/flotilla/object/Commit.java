@@ -3,5 +3,8 @@ package dev.flotilla.object;
 import dev.flotilla.pages.CommitEntry;
 import java.util.List;
 
-/** A transaction that SQLite has committed: the version that it makes, and its log entries. Those of its {@link Version#spill} come before {@code parts}. */
+/**
+ * A transaction that SQLite has committed: the version that it makes, and its log entries. Those of
+ * its {@link Version#spill} come before {@code parts}.
+ */
 record Commit(Version version, List<CommitEntry> parts) {}

@@ -14,8 +14,8 @@ import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,10 @@ final class CommitBuilder {
     // SQLite leaves some new pages unwritten. They get records too, so that a page without one is
     // damage, and so that nothing shows through from before the file was last shortened.
     for (int number = previous.pageCount + 1; number <= pageCount; number++) {
-      add(number, null, contains(free, number) ? ZEROS : requireNonNullElse(written.get(number), ZEROS));
+      add(
+          number,
+          null,
+          contains(free, number) ? ZEROS : requireNonNullElse(written.get(number), ZEROS));
     }
     parts.add(writer.end(rowsWritten));
     Version.Changes changes = new Version.Changes(previous, numbers, changed, count, spill);
@@ -103,7 +106,9 @@ final class CommitBuilder {
   private void addChanged(StagedPages written, int[] free) {
     int[] freed = free.length == 0 ? free : newlyFree(written, free);
     int next = 0;
-    for (int number = written.after(0); number != StagedPages.NONE; number = written.after(number)) {
+    for (int number = written.after(0);
+        number != StagedPages.NONE;
+        number = written.after(number)) {
       while (next < freed.length && freed[next] < number) {
         add(freed[next++], null, ZEROS);
       }
@@ -162,13 +167,16 @@ final class CommitBuilder {
     }
     numbers[count] = number;
     Page page = writer.add(number, old, bytes);
-    boolean isInFile = spill != null && number != 1 && bytes != ZEROS;
-    changed[count++] = isInFile ? placeholderFor(page) : page;
+    changed[count++] = spill == null || number == 1 ? page : withoutBytes(page);
   }
 
-  private Page placeholderFor(Page page) {
+  /** The file need not have a page of zeros, such as a free one. */
+  private Page withoutBytes(Page page) {
+    if (Arrays.equals(page.bytes(), ZEROS)) {
+      return new Page(page.version(), ZEROS, page.chainCost(), false);
+    }
     return placeholders.computeIfAbsent(
-        page.chainCost(), cost -> new Page(page.version(), Version.SPILLED, cost, false));
+        page.chainCost(), cost -> Version.spilled(page.version(), cost));
   }
 
   private void endPart() {

@@ -185,8 +185,7 @@ final class Connection implements Backing {
   }
 
   @Override
-  public void commit(
-      StagedPages written, int pageCount, long rowsWritten, boolean schemaChanged) {
+  public void commit(StagedPages written, int pageCount, long rowsWritten, boolean schemaChanged) {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
     Commit commit =
         new CommitBuilder(database.pages, latest, this::stored, this::onProgress)

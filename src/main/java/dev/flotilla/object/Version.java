@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Version {
   /**
    * A commit's pages, in rising order. Only the first {@code count} of each array are in use. A
-   * page whose bytes are {@link #SPILLED} is in {@code spill}.
+   * page that {@link #isSpilled} is in {@code spill}.
    */
   record Changes(Version previous, int[] numbers, Page[] pages, int count, @Nullable Spill spill) {}
 
-  static final byte[] SPILLED = {};
+  private static final byte[] NO_BYTES = {};
 
   final long number;
   final int pageCount;
@@ -56,7 +56,16 @@ final class Version {
     this.weightBytes = spill == null ? bytes : Math.min(bytes, WriteLock.DATABASE_BACKLOG_BYTES);
   }
 
-  /** The page, if the last commit that changed it is not stored yet. It may be {@link #SPILLED}. */
+  /** Stands in for a page whose bytes are on disk. */
+  static Page spilled(long version, int chainCost) {
+    return new Page(version, NO_BYTES, chainCost, false);
+  }
+
+  static boolean isSpilled(Page page) {
+    return page.bytes().length == 0;
+  }
+
+  /** The page, if the last commit that changed it is not stored yet. See {@link #isSpilled}. */
   @Nullable Page unstored(int page) {
     return unstored(page, /* fetches= */ false);
   }
@@ -71,7 +80,7 @@ final class Version {
       int index = Arrays.binarySearch(at.numbers, 0, at.count, page);
       if (index >= 0) {
         Page found = at.pages[index];
-        return fetches && at.spill != null && found.bytes() == SPILLED
+        return fetches && at.spill != null && isSpilled(found)
             ? at.spill.readPage(page, found.chainCost())
             : found;
       }

@@ -80,7 +80,7 @@ final class WorkingCopy {
     if (page == null) {
       return cache.copy(cacheOwner, number, version.number, memory, offset);
     }
-    if (page.bytes() == Version.SPILLED) {
+    if (Version.isSpilled(page)) {
       return false;
     }
     copy(page, memory, offset);
@@ -97,7 +97,7 @@ final class WorkingCopy {
     if (page == null) {
       return cache.get(cacheOwner, number, version.number, scratch);
     }
-    return page.bytes() == Version.SPILLED ? null : page;
+    return Version.isSpilled(page) ? null : page;
   }
 
   /**

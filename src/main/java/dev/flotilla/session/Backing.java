@@ -66,7 +66,8 @@ public interface Backing {
   /**
    * Commits a transaction, and moves the snapshot to it. The write lock stays held.
    *
-   * @param pages those that were written, all within {@code pageCount}; the caller gives up their arrays
+   * @param pages those that were written, all within {@code pageCount}; the caller gives up their
+   *     arrays
    * @param rowsWritten SQLite's count of the rows that the transaction changed, or {@link #UPKEEP}
    * @param schemaChanged it changed something that a connection remembers
    */

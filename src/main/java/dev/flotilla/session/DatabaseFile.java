@@ -231,7 +231,7 @@ final class DatabaseFile implements VfsFile {
     Schema schema = bucketOf(backing, shared).schema;
     return !schema.isPlain()
         && IntStream.iterate(staged.after(0), it -> it != StagedPages.NONE, staged::after)
-            .anyMatch(schema.isRemembered()::test);
+            .anyMatch(schema.isRemembered());
   }
 
   /** Throws away a commit that SQLite has made, but that has not been handed over. */

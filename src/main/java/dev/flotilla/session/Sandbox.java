@@ -39,7 +39,12 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
 
-  Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo, boolean spillsJournals) {
+  Sandbox(
+      Sessions.Shared shared,
+      Backing backing,
+      Terms terms,
+      SchemaMemo memo,
+      boolean spillsJournals) {
     this.shared = shared;
     this.spillsJournals = spillsJournals;
     this.backing = backing;
@@ -47,7 +52,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     this.memory = new Allowance(shared.memory(), backing.account());
     this.stagedPages = new Allowance(shared.stagedPages(), backing.account());
     this.temporaryFiles = new Allowance(shared.temporaryFiles(), backing.account());
-    this.file = new DatabaseFile(shared, backing, memo, this, new StagedPages(stagedPages, this::newScratchFile));
+    this.file =
+        new DatabaseFile(
+            shared, backing, memo, this, new StagedPages(stagedPages, this::newScratchFile));
   }
 
   /** Turns to another stream, of a database of the same account. */
@@ -91,7 +98,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   public VfsFile createTemporaryFile() throws IOException {
     beforeLongWork();
     // A VACUUM's copy is as large as its database.
-    return guard.isVacuuming() ? newScratchFile() : new DiskFile(shared.tempDir(), this::chargeFile);
+    return guard.isVacuuming()
+        ? newScratchFile()
+        : new DiskFile(shared.tempDir(), this::chargeFile);
   }
 
   @Override

@@ -80,7 +80,11 @@ public final class Sessions implements Session.Factory {
             scratch,
             new Allowance.Pool("a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, sqlMemory),
             new Allowance.Pool(
-"changed pages in memory", SQLITE_FULL, MIB, scratch.memoryShareBytes(), STAGED_BYTES),
+                "changed pages in memory",
+                SQLITE_FULL,
+                MIB,
+                scratch.memoryShareBytes(),
+                STAGED_BYTES),
             new Allowance.Pool(
                 "a stream's temporary files",
                 SQLITE_FULL,

@@ -114,9 +114,8 @@ public final class StagedPages {
   private void spill() {
     ScratchFile target = files.get();
     try {
-      inMemory.forEach(
-          (number, page) ->
-              target.write(MemorySegment.ofArray(page), offsetOf(number), PAGE_BYTES));
+      inMemory.forEach((number, page) ->
+          target.write(MemorySegment.ofArray(page), offsetOf(number), PAGE_BYTES));
     } catch (RuntimeException e) {
       target.close();
       throw e;

@@ -9,12 +9,12 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.session.Scratch;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.shard.QueryPort;
@@ -263,7 +263,14 @@ final class HostRig {
 
   private void startHost(NodeContext context, Path temporary, long memoryBytes) {
     Sessions sessions =
-        new Sessions(Sqlite.load(), Limits.DEFAULT, context.loop()::nanoTime, temporary, scratch, /* idleBytes= */ 192 << 20, new FairPool(2 * Limits.DEFAULT.queryMemoryBytes()));
+        new Sessions(
+            Sqlite.load(),
+            Limits.DEFAULT,
+            context.loop()::nanoTime,
+            temporary,
+            scratch,
+            /* idleBytes= */ 192 << 20,
+            new FairPool(2 * Limits.DEFAULT.queryMemoryBytes()));
     ShardClient shards = new ShardClient(context, new Everywhere());
     Host host =
         new Host(

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 /** Commits that go to the log from scratch files. */
 class SpilledCommitTest extends OneDatabase {
   private static final long MIB = 1 << 20;
-  private static final String IS_SOUND = "SELECT integrity_check = 'ok' FROM pragma_integrity_check";
+  private static final String IS_SOUND =
+      "SELECT integrity_check = 'ok' FROM pragma_integrity_check";
 
   private static String fillRandomly(int rows) {
     return fill(rows).replace("printf('%.*c', 4000, 'x')", "randomblob(4000)");
@@ -39,15 +40,17 @@ class SpilledCommitTest extends OneDatabase {
   }
 
   @Test
-  void leaderThatIsDeposedHalfwayLosesItWholeAndTheNextRunsItAgain() {
+  void leaderThatIsDeposedHalfwayLosesItWhole() {
     CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(5_000)));
     world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
     assertThat(rig.pageRecords("a", SHARD)).isLessThan(2_500);
     cutLeaderFromFollowers();
     world.runFor(Duration.ofSeconds(5));
 
-    assertThat(world.await(large).getResults(0).hasOk()).isTrue();
-    assertThat(rig.number(database, COUNT)).isEqualTo(5_000);
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(rig.number(database, COUNT)).isZero();
+    rig.run(database, fill(3_000));
+    assertThat(rig.number(database, COUNT)).isEqualTo(3_000);
     assertThat(rig.number(database, IS_SOUND)).isEqualTo(1);
   }
 

@@ -158,8 +158,7 @@ final class MemoryDatabase {
     }
 
     @Override
-    public void commit(
-        StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged) {
+    public void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged) {
       checkState(database.writer == this);
       List<byte[]> next =
           new ArrayList<>(database.head.subList(0, Math.min(pageCount, database.head.size())));

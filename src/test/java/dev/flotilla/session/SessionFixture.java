@@ -36,7 +36,14 @@ abstract class SessionFixture {
     if (sessions == null) {
       scratch = Scratch.in(tempDir);
       sessions =
-          new Sessions(Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, tempDir, scratch, 192 << 20, new FairPool(2 * limits.queryMemoryBytes()));
+          new Sessions(
+              Sqlite.load(),
+              limits,
+              () -> nowNanos += nanosPerClockReading,
+              tempDir,
+              scratch,
+              192 << 20,
+              new FairPool(2 * limits.queryMemoryBytes()));
     }
     clients.add(new Client());
     return clients.getLast();

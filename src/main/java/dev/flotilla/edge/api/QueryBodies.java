@@ -49,7 +49,8 @@ final class QueryBodies {
   CompletableFuture<Response> respond(
       QueryEndpoint endpoint, Buffer requests, String databaseId, Buffer answer) {
     return completedFuture(answer.size())
-        .thenCompose(size -> budget.encode(endpoint.account(), size, () -> encode(endpoint, requests, answer)))
+        .thenCompose(size ->
+            budget.encode(endpoint.account(), size, () -> encode(endpoint, requests, answer)))
         .thenApply(response -> response.with(DATABASE_ID, databaseId));
   }
 

@@ -76,7 +76,8 @@ public final class Budget {
     boolean fits =
         sizeBytes <= SMALL_BYTES
             ? total <= 2 * pool.capacityBytes
-            : total <= pool.capacityBytes && total - pool.answerBytes.get() <= pool.capacityBytes / 2;
+            : total <= pool.capacityBytes
+                && total - pool.answerBytes.get() <= pool.capacityBytes / 2;
     if (!fits) {
       noteRefusal();
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
@@ -178,7 +179,9 @@ public final class Budget {
 
   /** JSON can be six times the size of what it spells, so the room may have gone meanwhile. */
   private <T> CompletableFuture<T> encodeIfRoom(long account, int sizeBytes, Supplier<T> work) {
-    return fitsShare(account, sizeBytes, sizeBytes) ? context.offload(work) : failedFuture(noRoomForAnswer());
+    return fitsShare(account, sizeBytes, sizeBytes)
+        ? context.offload(work)
+        : failedFuture(noRoomForAnswer());
   }
 
   /**

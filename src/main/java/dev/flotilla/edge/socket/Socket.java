@@ -219,7 +219,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
     CompletableFuture<Void> taken = new CompletableFuture<>();
     CompletableFuture<Buffer> encoded =
-        budget.encode(conversation.account(), message.sizeBytes(), () -> encoding.writeMessage(message));
+        budget.encode(
+            conversation.account(), message.sizeBytes(), () -> encoding.writeMessage(message));
     outbound =
         outbound
             .thenCompose(_ -> encoded)

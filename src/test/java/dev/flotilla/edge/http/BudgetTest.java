@@ -23,7 +23,10 @@ class BudgetTest {
   void answersThatGrowAsTheyAreEncodedStopLaterLargeOnesButNoSmallRequest() {
     List<CompletableFuture<Void>> answers =
         LongStream.rangeClosed(1, 5)
-            .mapToObj(account -> budget.encode(account, 30 * MIB, () -> 180L * MIB).thenAccept(bytes -> budget.holdAnswer(account, bytes)))
+            .mapToObj(account ->
+                budget
+                    .encode(account, 30 * MIB, () -> 180L * MIB)
+                    .thenAccept(bytes -> budget.holdAnswer(account, bytes)))
             .toList();
     world.await(answers.getFirst());
     assertThat(world.awaitFailure(answers.get(1)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
@@ -39,7 +42,8 @@ class BudgetTest {
       budget.checkRoomForAnswer(1, 10 * MIB);
       budget.holdAnswer(1, 10 * MIB);
     }
-    assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 10 * MIB)).hasMessageContaining("too many large answers");
+    assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 10 * MIB))
+        .hasMessageContaining("too many large answers");
 
     budget.checkRoom(16 * MIB, 16 * MIB);
     assertThat(world.await(budget.encode(2, 32 * MIB, () -> "large"))).isEqualTo("large");

@@ -10,14 +10,14 @@ import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.node.Roles;
 import dev.flotilla.object.Workers;
+import dev.flotilla.session.Scratch;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
-import dev.flotilla.limits.FairPool;
-import dev.flotilla.session.Scratch;
 import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.Batch;
@@ -205,7 +205,15 @@ final class Fleet implements AutoCloseable {
   private Session.Factory sessions(NodeContext context) {
     // The smallest share makes nearly every transaction spill.
     Scratch scratch = new Scratch(MemoryFile::new, 4096L << (2 * context.random().nextInt(6)));
-    Sessions factory = new Sessions(SQLITE, context.limits(), context.loop()::nanoTime, TEMPORARY, scratch, /* idleBytes= */ 192 << 20, new FairPool(2 * context.limits().queryMemoryBytes()));
+    Sessions factory =
+        new Sessions(
+            SQLITE,
+            context.limits(),
+            context.loop()::nanoTime,
+            TEMPORARY,
+            scratch,
+            /* idleBytes= */ 192 << 20,
+            new FairPool(2 * context.limits().queryMemoryBytes()));
     return backing -> sessions.open(factory, backing);
   }
 }

@@ -66,8 +66,8 @@ enum PlantedBug {
           + " request.committedInLastTurn"),
   READ_SEES_AN_UNCOMMITTED_PAGE(
       "object/WorkingCopy",
-      "Page page = version.unstored(number); if (page == null) {",
-      "Page page = head.unstored(number); if (page == null) {"),
+      "Page page = version.unstored(number); if (page == null) { return cache.copy(",
+      "Page page = head.unstored(number); if (page == null) { return cache.copy("),
   BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
       "object/Engine",
       "if (!request.keepsConnection()) { connection.session.reset();",
