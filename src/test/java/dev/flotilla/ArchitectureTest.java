@@ -95,6 +95,12 @@ class ArchitectureTest {
             List.of("control.commands")));
   }
 
+  @Test
+  void hostIsLayered() {
+    checkLayers(
+        List.of(List.of("host.state"), List.of("host.leader"), List.of("host.move", "host.copy")));
+  }
+
   /** Every replica applies the log, and must come to the same state with no help from others. */
   @Test
   void replicatedStateUsesNoNetworkAndNoObject() {

@@ -203,7 +203,6 @@ public final class Host {
   private <T> CompletableFuture<T> atRest(
       Route route, Function<Leadership, CompletableFuture<T>> call) {
     return leader(route.getShard())
-        .moves
         .gate
         .await(route.getSequence())
         .thenCompose(_ -> call.apply(leader(route.getShard())));

@@ -4,7 +4,14 @@ import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.host.copy.Snapshots;
+import dev.flotilla.host.copy.Templates;
+import dev.flotilla.host.copy.Uploads;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.move.Moves;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.ShardPort;
@@ -21,6 +28,7 @@ import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
+import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.HandedStreams;
@@ -39,7 +47,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A data shard's leader, for one term: it wakes the objects, and judges the routes to them. */
-final class Leadership implements ShardPort {
+final class Leadership implements ShardPort, ShardLeader {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(20);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
@@ -52,6 +60,7 @@ final class Leadership implements ShardPort {
   final Deduplicator deduplicator;
   final Uploads uploads;
   final Descriptions descriptions;
+  final CutOverGate gate;
   final Moves moves;
   final LoadMeter load;
   final StreamHandoff handoff;
@@ -72,13 +81,14 @@ final class Leadership implements ShardPort {
     this.services = services;
     this.shard = shard;
     this.restrictions = new Restrictions(services, shard.replica());
-    this.snapshots = new Snapshots(services.context(), shard, this);
-    this.templates = new Templates(services, shard, this);
+    this.gate = new CutOverGate(services.context().loop());
+    this.snapshots = new Snapshots(services.context(), this);
+    this.templates = new Templates(services.context(), services.shards(), this);
     this.deduplicator = new Deduplicator(services.context().loop(), shard, this);
-    this.uploads = new Uploads(services, shard, this);
+    this.uploads = new Uploads(services.context(), services.shards(), this, snapshots, gate);
     this.reads = new ReadTally(shard::propose);
     this.descriptions = new Descriptions(services.context().name(), shard, this::unloggedRowsRead);
-    this.moves = new Moves(services, shard, this);
+    this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context(), shard.state);
     this.reclaimer = new Reclaimer(services, shard, this);
@@ -101,8 +111,8 @@ final class Leadership implements ShardPort {
     return confirmLeadership().thenCompose(_ -> shard.leadership().uploads.take(part));
   }
 
-  /** Encodes a file's next pages off the loop, and replicates them. */
-  CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
+  @Override
+  public CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
     long now = services.context().loop().wallMillis();
     return services
         .context()
@@ -110,8 +120,8 @@ final class Leadership implements ShardPort {
         .thenCompose(part -> replicate(part.command()));
   }
 
-  /** Stops the database's object, if it is awake. False while it still has commits in the log. */
-  boolean putToSleep(long sequence) {
+  @Override
+  public boolean putToSleep(long sequence) {
     DatabaseObject object = awake.get(sequence);
     if (object != null) {
       object.stop(beingUploaded());
@@ -119,12 +129,13 @@ final class Leadership implements ShardPort {
     return !awake.containsKey(sequence);
   }
 
-  Optional<DatabaseObject> awake(long sequence) {
+  @Override
+  public Optional<DatabaseObject> awake(long sequence) {
     return Optional.ofNullable(awake.get(sequence));
   }
 
-  /** Throws if this term is over, even though the node may lead again. */
-  void checkLeading() {
+  @Override
+  public void checkLeading() {
     if (ended) {
       throw shard.replica().notLeader();
     }
@@ -134,16 +145,13 @@ final class Leadership implements ShardPort {
     return ended;
   }
 
-  /** Fails, but only as the true leader: one that was deposed unawares judges from old records. */
-  <T> CompletableFuture<T> refuse(Throwable refusal) {
+  @Override
+  public <T> CompletableFuture<T> refuse(Throwable refusal) {
     return confirmLeadership().thenCompose(_ -> failedFuture(refusal));
   }
 
-  /**
-   * Reads committed pages off the loop. They can vanish under the read, so a miss is damage only if
-   * they should still be there: {@code checkKept} runs afterward, and throws if they need not be.
-   */
-  <T> CompletableFuture<T> readPages(Supplier<T> read, Runnable checkKept) {
+  @Override
+  public <T> CompletableFuture<T> readPages(Supplier<T> read, Runnable checkKept) {
     return services
         .context()
         .offload(read)
@@ -220,6 +228,46 @@ final class Leadership implements ShardPort {
   }
 
   @Override
+  public int shard() {
+    return shard.replica().shard();
+  }
+
+  @Override
+  public ShardState state() {
+    return shard.state;
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(DataCommand.Builder command) {
+    return shard.propose(command);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readLatest(Supplier<T> read) {
+    return shard.readLatest(read);
+  }
+
+  @Override
+  public boolean isBeingCopiedTo(long sequence) {
+    return uploads.holds(sequence);
+  }
+
+  @Override
+  public void checkWrite(long account, boolean grows) {
+    restrictions.checkWrite(account, grows);
+  }
+
+  @Override
+  public boolean isShortOfDisk() {
+    return restrictions.isShortOfDisk();
+  }
+
+  @Override
+  public boolean isOutOfDisk() {
+    return restrictions.isOutOfDisk();
+  }
+
+  @Override
   public CompletableFuture<Void> replicate(ByteString entry) {
     return ended ? failedFuture(shard.replica().notLeader()) : shard.replica().propose(entry);
   }
@@ -261,8 +309,8 @@ final class Leadership implements ShardPort {
     active.add(activity);
   }
 
-  /** The rows that this leader has read of a database, and not logged. */
-  long unloggedRowsRead(long sequence) {
+  @Override
+  public long unloggedRowsRead(long sequence) {
     gatherActivity();
     return reads.unflushed(sequence);
   }
@@ -314,7 +362,8 @@ final class Leadership implements ShardPort {
     awake.remove(object.database().getRoute().getSequence(), object);
   }
 
-  DatabaseObject objectAt(Route route) {
+  @Override
+  public DatabaseObject objectAt(Route route) {
     DatabaseObject object = awake.get(route.getSequence());
     if (object != null && object.database().getRoute().getId().equals(route.getId())) {
       return object;

@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import dev.flotilla.host.leader.Grants;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
@@ -52,7 +53,7 @@ final class QueryGates implements QueryCall.Handler {
     try {
       leader = leaders.apply(call.route.getShard());
       if (leader.moves.holds(call)) {
-        resume(call, leader.moves.gate.await(sequence), hasCaughtUp);
+        resume(call, leader.gate.await(sequence), hasCaughtUp);
         return;
       }
       if (leader.handoff.holds(call)) {

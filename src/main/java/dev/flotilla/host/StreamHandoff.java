@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.protocol.FleetCalls;

@@ -102,9 +102,9 @@ enum PlantedBug {
   FREEZE_OVERRIDES_BAR(
       "host/state/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
   COPY_MISSES_A_CHANGED_PAGE(
-      "host/Backlog", "pages.put(page, version)", "pages.putIfAbsent(page, version)"),
+      "host/move/Backlog", "pages.put(page, version)", "pages.putIfAbsent(page, version)"),
   NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG(
-      "host/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
+      "host/move/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
   RECEIPTS_STAY_BEHIND("host/state/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
   MOVED_SIZE_LEAVES_TWICE(
       "host/state/ShardState",
@@ -112,7 +112,7 @@ enum PlantedBug {
       "!record.hasArrival()"),
   OLD_TOKEN_IS_NOT_FOLLOWED(
       "host/state/MoveState", "state.records.noteVacated(sequence, batch);", ""),
-  RESTORE_TAKES_THE_PRESENT("host/Snapshots", "request.hasAtMillis()", "false"),
+  RESTORE_TAKES_THE_PRESENT("host/copy/Snapshots", "request.hasAtMillis()", "false"),
   ROUND_USES_FILE(
       "routing/Rounds",
       "return log.map().fleet().quorums();",

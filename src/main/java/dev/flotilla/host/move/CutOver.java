@@ -1,8 +1,10 @@
-package dev.flotilla.host;
+package dev.flotilla.host.move;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.LayerCopy;
@@ -43,19 +45,17 @@ final class CutOver {
 
   private final Loop loop;
   private final Timer held;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
   private final CutOverGate gate;
 
   private CompletableFuture<String> attempt = completedFuture("");
   private long restsUntilNanos;
   private List<IdleStream> streams = List.of();
 
-  CutOver(NodeContext context, DataShard shard, Leadership leadership, CutOverGate gate) {
+  CutOver(NodeContext context, ShardLeader leader, CutOverGate gate) {
     this.loop = context.loop();
     this.held = context.metrics().timer("flotilla.moves.held");
-    this.shard = shard;
-    this.leadership = leadership;
+    this.leader = leader;
     this.gate = gate;
     this.restsUntilNanos = loop.nanoTime();
   }
@@ -71,7 +71,7 @@ final class CutOver {
     if (!backlog.isWithin(MAX_BACKLOG_BYTES, progress)) {
       return completedFuture("");
     }
-    if (leadership.uploads.holds(sequence)) {
+    if (leader.isBeingCopiedTo(sequence)) {
       return completedFuture("a file is being uploaded to it");
     }
     if (idleStreamsOf(sequence).isEmpty()) {
@@ -99,24 +99,24 @@ final class CutOver {
   }
 
   private boolean isQuiet(long sequence) {
-    return !leadership.uploads.holds(sequence)
-        && leadership.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
+    return !leader.isBeingCopiedTo(sequence)
+        && leader.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
   }
 
   private CompletableFuture<String> freeze(Depart depart) {
-    leadership.checkLeading();
+    leader.checkLeading();
     long sequence = depart.getSource().getSequence();
     Optional<List<IdleStream>> idle = idleStreamsOf(sequence);
     if (idle.isEmpty()) {
       return completedFuture(TIED);
     }
-    Depart.Builder freeze = depart.toBuilder().setRowsRead(leadership.unloggedRowsRead(sequence));
+    Depart.Builder freeze = depart.toBuilder().setRowsRead(leader.unloggedRowsRead(sequence));
     freeze.getDepartureBuilder().setStage(Stage.FROZEN);
-    return shard
+    return leader
         .propose(DataCommand.newBuilder().setDepart(freeze))
         .thenApply(_ -> {
-          shard
-              .state
+          leader
+              .state()
               .records
               .get(sequence)
               .filter(ObjectRecords::isFrozen)
@@ -127,7 +127,7 @@ final class CutOver {
 
   private void retire(ObjectRecord frozen, List<IdleStream> idle) {
     streams = idle;
-    leadership
+    leader
         .awake(ObjectRecords.sequenceOf(frozen))
         .ifPresent(object ->
             object.stop(
@@ -137,9 +137,6 @@ final class CutOver {
 
   /** Empty if one of them cannot go on elsewhere. */
   private Optional<List<IdleStream>> idleStreamsOf(long sequence) {
-    return leadership
-        .awake(sequence)
-        .map(DatabaseObject::packStreams)
-        .orElse(Optional.of(List.of()));
+    return leader.awake(sequence).map(DatabaseObject::packStreams).orElse(Optional.of(List.of()));
   }
 }

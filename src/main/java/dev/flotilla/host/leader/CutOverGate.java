@@ -1,4 +1,4 @@
-package dev.flotilla.host;
+package dev.flotilla.host.leader;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * Where calls wait out a cut-over: on the source from when it drains the database until the freeze,
  * and on the target until the database starts. None of a call has run when it waits here.
  */
-final class CutOverGate {
+public final class CutOverGate {
   private static final int MAX_WAITING = 8_192;
 
   /** It outlasts an election on either shard. */
@@ -29,20 +29,20 @@ final class CutOverGate {
 
   private int waiting;
 
-  CutOverGate(Loop clock) {
+  public CutOverGate(Loop clock) {
     this.clock = clock;
   }
 
-  boolean isClosed(long sequence) {
+  public boolean isClosed(long sequence) {
     return !closed.isEmpty() && closed.containsKey(sequence);
   }
 
-  void close(long sequence) {
+  public void close(long sequence) {
     closed.putIfAbsent(sequence, new ArrayDeque<>());
   }
 
   /** Completes once the database is open, when the caller must look at its shard afresh. */
-  CompletableFuture<Void> await(long sequence) {
+  public CompletableFuture<Void> await(long sequence) {
     Deque<Waiter> waiters = closed.get(sequence);
     if (waiters == null) {
       return CompletableFuture.completedFuture(null);
@@ -55,7 +55,7 @@ final class CutOverGate {
     return waiters.getLast().turn();
   }
 
-  void open(long sequence) {
+  public void open(long sequence) {
     Deque<Waiter> waiters = closed.remove(sequence);
     if (waiters != null) {
       waiting -= waiters.size();
@@ -63,11 +63,11 @@ final class CutOverGate {
     }
   }
 
-  void openAll() {
+  public void openAll() {
     List.copyOf(closed.keySet()).forEach(this::open);
   }
 
-  void tick() {
+  public void tick() {
     long now = clock.nanoTime();
     for (Deque<Waiter> waiters : closed.values()) {
       while (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() > PATIENCE.toNanos()) {

@@ -1,14 +1,18 @@
-package dev.flotilla.host;
+package dev.flotilla.host.copy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -22,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * The files that are being uploaded to a leader's empty databases. An upload is one commit in many
  * parts, and stands in for the object as the database's one writer until it ends.
  */
-final class Uploads {
+public final class Uploads {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private static final class Upload {
@@ -40,31 +44,34 @@ final class Uploads {
   }
 
   /** They write in the object's place too. */
-  final Restores restores;
+  public final Restores restores;
 
   private final NodeContext context;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Upload> uploads = new HashMap<>();
 
-  Uploads(Services services, DataShard shard, Leadership leadership) {
-    this.context = services.context();
-    this.shard = shard;
-    this.leadership = leadership;
-    this.restores = new Restores(services, shard, leadership);
+  public Uploads(
+      NodeContext context,
+      ShardClient shards,
+      ShardLeader leader,
+      Snapshots snapshots,
+      CutOverGate gate) {
+    this.context = context;
+    this.leader = leader;
+    this.restores = new Restores(context, shards, leader, snapshots, gate);
   }
 
   /** Whether a file, or a restore, is being written to the database. */
-  boolean holds(long sequence) {
+  public boolean holds(long sequence) {
     return uploads.containsKey(sequence) || restores.holds(sequence);
   }
 
-  CompletableFuture<Void> take(UploadPart part) {
-    ObjectRecord record = shard.state.records.require(part.getRoute());
+  public CompletableFuture<Void> take(UploadPart part) {
+    ObjectRecord record = leader.state().records.require(part.getRoute());
     Grants.checkWrite(part.getGrant(), record.getDatabase());
-    leadership.restrictions.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
+    leader.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
     long sequence = sequenceOf(record);
     Upload upload = part.getFirst() == 1 ? start(record, part) : uploads.get(sequence);
     if (upload == null
@@ -78,7 +85,7 @@ final class Uploads {
         pages <= Math.min(CopyCalls.MAX_PAGES, upload.commit.pagesLeft()), "too many pages");
 
     upload.busy = true;
-    return leadership
+    return leader
         .append(upload.commit, part.getPages())
         .whenComplete((_, thrown) -> {
           upload.busy = false;
@@ -88,7 +95,7 @@ final class Uploads {
           }
         })
         // A delete that came first has made the log leave the part out.
-        .thenRun(() -> shard.state.records.require(part.getRoute()));
+        .thenRun(() -> leader.state().records.require(part.getRoute()));
   }
 
   static void checkSize(int pages, Database database, Limits limits) {
@@ -101,7 +108,7 @@ final class Uploads {
     }
   }
 
-  void tick() {
+  public void tick() {
     long now = context.loop().nanoTime();
     uploads
         .values()
@@ -118,10 +125,10 @@ final class Uploads {
     Upload earlier = uploads.get(sequence);
     if ((earlier != null && earlier.busy)
         || restores.holds(sequence)
-        || !leadership.putToSleep(sequence)) {
+        || !leader.putToSleep(sequence)) {
       throw Code.UNAVAILABLE.because("the database is being written to");
     }
-    var target = shard.state.volumes.reader(sequence, volume);
+    var target = leader.state().volumes.reader(sequence, volume);
     Upload upload =
         new Upload(part.getUpload(), new FileCommit(target, volume.getHead(), part.getPageCount()));
     upload.lastPartNanos = context.loop().nanoTime();

@@ -1,10 +1,11 @@
-package dev.flotilla.host;
+package dev.flotilla.host.copy;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -28,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * is dropped like a deleted database once no one asks for it, so its branches keep its pages. A new
  * leader does not know what its copies are of, and lets them lapse.
  */
-final class Templates {
+public final class Templates {
   private static final int MAX_COPIES = 256;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,30 +40,28 @@ final class Templates {
 
   private final NodeContext context;
   private final ShardClient shards;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
   private final Map<Snapshot, Copy> copies = new HashMap<>();
 
   /** By layer, on the monotonic clock. A copy that is still being made is absent. */
   private final Map<Long, Long> lastUsed = new LinkedHashMap<>();
 
-  Templates(Services services, DataShard shard, Leadership leadership) {
-    this.context = services.context();
-    this.shards = services.shards();
-    this.shard = shard;
-    this.leadership = leadership;
-    for (ObjectRecord record : shard.state.records.stored.templates()) {
+  public Templates(NodeContext context, ShardClient shards, ShardLeader leader) {
+    this.context = context;
+    this.shards = shards;
+    this.leader = leader;
+    for (ObjectRecord record : leader.state().records.stored.templates()) {
       touch(sequenceOf(record));
     }
   }
 
-  CompletableFuture<Seed> copyOf(Snapshot snapshot) {
+  public CompletableFuture<Seed> copyOf(Snapshot snapshot) {
     Copy copy = copies.get(snapshot);
     if (copy == null) {
       if (copies.size() >= MAX_COPIES) {
         throw Code.OVERLOADED.because("the shard holds " + MAX_COPIES + " templates");
       }
-      if (leadership.restrictions.isShortOfDisk()) {
+      if (leader.isShortOfDisk()) {
         throw Code.OVERLOADED.because("the shard is short of disk");
       }
       copy = start(snapshot);
@@ -71,7 +70,7 @@ final class Templates {
     return copy.seed().whenComplete((_, _) -> touch(layer));
   }
 
-  void tick() {
+  public void tick() {
     long now = context.loop().nanoTime();
     for (long layer :
         lastUsed.keySet().stream()
@@ -79,24 +78,24 @@ final class Templates {
             .toList()) {
       lastUsed.remove(layer);
       copies.values().removeIf(copy -> copy.layer() == layer);
-      shard.propose(DataCommand.newBuilder().setDropTemplate(layer));
+      leader.propose(DataCommand.newBuilder().setDropTemplate(layer));
     }
   }
 
   private Copy start(Snapshot snapshot) {
     long layer = context.random().nextLong(Long.MIN_VALUE + 1, -1);
     CompletableFuture<Seed> seed =
-        shard
+        leader
             .propose(DataCommand.newBuilder().setAddTemplate(layer))
             .thenCompose(_ -> {
               Volume empty = volumeOf(layer);
-              var target = shard.state.volumes.reader(layer, empty);
+              var target = leader.state().volumes.reader(layer, empty);
               int pageCount = snapshot.getRevision().getPageCount();
               return fetch(snapshot, new FileCommit(target, empty.getHead(), pageCount));
             })
             .thenApply(_ ->
                 Seed.newBuilder()
-                    .setShard(shard.replica().shard())
+                    .setShard(leader.shard())
                     .setLayer(layer)
                     .setRevision(
                         volumeOf(layer).getHead().toBuilder()
@@ -116,7 +115,7 @@ final class Templates {
     if (commit.pagesLeft() == 0) {
       return completedFuture(null);
     }
-    if (leadership.restrictions.isOutOfDisk()) {
+    if (leader.isOutOfDisk()) {
       return failedFuture(Code.OVERLOADED.because("the shard is short of disk"));
     }
     ReadPages read =
@@ -127,12 +126,12 @@ final class Templates {
             .build();
     return shards
         .call(snapshot.getRoute().getShard(), CopyCalls.READ, read, READ_TIMEOUT)
-        .thenCompose(pages -> leadership.append(commit, pages.getBytes()))
+        .thenCompose(pages -> leader.append(commit, pages.getBytes()))
         .thenCompose(_ -> fetch(snapshot, commit));
   }
 
   private Volume volumeOf(long layer) {
-    return shard.state.records.get(layer).orElseThrow().getVolume();
+    return leader.state().records.get(layer).orElseThrow().getVolume();
   }
 
   private void touch(long layer) {

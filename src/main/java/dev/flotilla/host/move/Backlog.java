@@ -1,4 +1,4 @@
-package dev.flotilla.host;
+package dev.flotilla.host.move;
 
 import com.google.common.collect.ImmutableSortedSet;
 import dev.flotilla.host.state.Receipts;

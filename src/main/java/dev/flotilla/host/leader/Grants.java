@@ -1,14 +1,14 @@
-package dev.flotilla.host;
+package dev.flotilla.host.leader;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Grant;
 
 /** Checks what a token says against the database's own record, and throws if they differ. */
-final class Grants {
+public final class Grants {
   private Grants() {}
 
-  static void checkRead(Grant grant, Database database) {
+  public static void checkRead(Grant grant, Database database) {
     if (grant.getAccount() != database.getAccount()
         || (grant.hasGroup() && !isOfGroup(grant, database))) {
       throw Code.FORBIDDEN.because("the token is for another group or account");
@@ -22,7 +22,7 @@ final class Grants {
     }
   }
 
-  static void checkWrite(Grant grant, Database database) {
+  public static void checkWrite(Grant grant, Database database) {
     checkRead(grant, database);
     if (grant.getReadOnly()) {
       throw Code.FORBIDDEN.because("the token is read-only");

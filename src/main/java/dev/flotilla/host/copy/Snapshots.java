@@ -1,10 +1,12 @@
-package dev.flotilla.host;
+package dev.flotilla.host.copy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
@@ -27,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Committed revisions that a leader hands out, for branches and exports. No object wakes for one.
  */
-final class Snapshots {
+public final class Snapshots {
   private static final Duration PIN = Duration.ofMinutes(1);
 
   private record Pin(long sequence, long version) implements Comparable<Pin> {
@@ -39,21 +41,19 @@ final class Snapshots {
   }
 
   private final NodeContext context;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
 
   /** When each was last used, on the monotonic clock. */
   private final TreeMap<Pin, Long> pins = new TreeMap<>();
 
-  Snapshots(NodeContext context, DataShard shard, Leadership leadership) {
+  public Snapshots(NodeContext context, ShardLeader leader) {
     this.context = context;
-    this.shard = shard;
-    this.leadership = leadership;
+    this.leader = leader;
   }
 
-  CompletableFuture<Snapshot> take(TakeSnapshot request) {
-    return shard.readLatest(() -> {
-      ObjectRecord record = shard.state.records.require(request.getRoute());
+  public CompletableFuture<Snapshot> take(TakeSnapshot request) {
+    return leader.readLatest(() -> {
+      ObjectRecord record = leader.state().records.require(request.getRoute());
       Grants.checkRead(request.getGrant(), record.getDatabase());
       Revision revision =
           request.hasAtMillis()
@@ -67,10 +67,10 @@ final class Snapshots {
   /**
    * Pages of a committed revision are right on any replica, but a refusal needs the true leader.
    */
-  CompletableFuture<Pages> read(ReadPages request) {
+  public CompletableFuture<Pages> read(ReadPages request) {
     return CompletableFuture.completedFuture(request)
         .thenCompose(this::readHere)
-        .exceptionallyCompose(leadership::refuse);
+        .exceptionallyCompose(leader::refuse);
   }
 
   private CompletableFuture<Pages> readHere(ReadPages request) {
@@ -79,18 +79,18 @@ final class Snapshots {
     checkArgument(
         request.getFirst() + request.getCount() - 1 <= snapshot.getRevision().getPageCount());
     long sequence = snapshot.getRoute().getSequence();
-    PageReader reader = shard.state.volumes.reader(sequence, volumeOf(snapshot));
+    PageReader reader = leader.state().volumes.reader(sequence, volumeOf(snapshot));
     pin(sequence, snapshot.getRevision());
-    return leadership.readPages(() -> pagesOf(reader, request), () -> volumeOf(snapshot));
+    return leader.readPages(() -> pagesOf(reader, request), () -> volumeOf(snapshot));
   }
 
   /** The oldest version of a database that is in use, or a number above every version. */
-  long oldest(long sequence) {
+  public long oldest(long sequence) {
     Pin pin = pins.ceilingKey(new Pin(sequence, 0));
     return pin != null && pin.sequence() == sequence ? pin.version() : Long.MAX_VALUE;
   }
 
-  void tick() {
+  public void tick() {
     long now = context.loop().nanoTime();
     pins.values().removeIf(used -> now - used > PIN.toNanos());
   }
@@ -98,7 +98,7 @@ final class Snapshots {
   private Revision revisionAt(ObjectRecord record, long atMillis) {
     Volume volume = record.getVolume();
     long now = context.loop().wallMillis();
-    History history = shard.state.volumes.history(sequenceOf(record), volume);
+    History history = leader.state().volumes.history(sequenceOf(record), volume);
     if (history.isInDoubt(atMillis, now)) {
       throw Code.BAD_REQUEST.because(
           "a clock jumped, so it is not known which writes to %s came before %s"
@@ -115,7 +115,7 @@ final class Snapshots {
   }
 
   private Volume volumeOf(Snapshot snapshot) {
-    Volume volume = shard.state.records.require(snapshot.getRoute()).getVolume();
+    Volume volume = leader.state().records.require(snapshot.getRoute()).getVolume();
     if (!Volumes.keeps(volume, snapshot.getRevision())) {
       throw Code.CONFLICT.because("the snapshot's history expired while it was being read");
     }

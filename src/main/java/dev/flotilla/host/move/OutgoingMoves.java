@@ -1,10 +1,12 @@
-package dev.flotilla.host;
+package dev.flotilla.host.move;
 
 import static dev.flotilla.host.state.ObjectRecords.isFrozen;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure.Code;
@@ -25,25 +27,23 @@ import java.util.concurrent.CompletableFuture;
  * The source's side of its moves. It only answers, and each pull says how far the copy has come, so
  * a new leader carries on with nothing but the database's record.
  */
-final class OutgoingMoves {
+public final class OutgoingMoves {
   private record Leaving(Backlog backlog, CutOver cutOver) {}
 
   private final NodeContext context;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
   private final CutOverGate gate;
 
   /** By the database's sequence number here. */
   private final Map<Long, Leaving> leaving = new HashMap<>();
 
-  OutgoingMoves(NodeContext context, DataShard shard, Leadership leadership, CutOverGate gate) {
+  OutgoingMoves(NodeContext context, ShardLeader leader, CutOverGate gate) {
     this.context = context;
-    this.shard = shard;
-    this.leadership = leadership;
+    this.leader = leader;
     this.gate = gate;
   }
 
-  CompletableFuture<Pulled> pull(Pull pull) {
+  public CompletableFuture<Pulled> pull(Pull pull) {
     Depart depart =
         Depart.newBuilder()
             .setSource(pull.getSource())
@@ -57,13 +57,13 @@ final class OutgoingMoves {
   }
 
   /** Takes a move to a stage, unless its record is past that, and gives the stage that stands. */
-  CompletableFuture<Departure> depart(Depart depart) {
-    return shard
+  public CompletableFuture<Departure> depart(Depart depart) {
+    return leader
         .propose(DataCommand.newBuilder().setDepart(depart))
         .thenApply(_ -> recordOf(depart).getDeparture());
   }
 
-  void onCommit(CommitEntry commit) {
+  public void onCommit(CommitEntry commit) {
     Leaving database = leaving.isEmpty() ? null : leaving.get(commit.layer());
     if (database != null) {
       database.backlog().add(commit);
@@ -74,7 +74,7 @@ final class OutgoingMoves {
     leaving
         .keySet()
         .removeIf(sequence ->
-            shard.state.records.get(sequence).filter(ObjectRecords::isLeaving).isEmpty());
+            leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isEmpty());
   }
 
   private CompletableFuture<Pulled> serve(Pull pull, Depart depart) {
@@ -82,10 +82,7 @@ final class OutgoingMoves {
     Leaving database =
         leaving.computeIfAbsent(
             sequenceOf(record),
-            _ ->
-                new Leaving(
-                    new Backlog(record.getVolume()),
-                    new CutOver(context, shard, leadership, gate)));
+            _ -> new Leaving(new Backlog(record.getVolume()), new CutOver(context, leader, gate)));
     Progress progress = pull.getProgress();
     if (progress.getPart() != Part.BETWEEN_ROUNDS) {
       return pack(depart, database, progress, "");
@@ -113,8 +110,8 @@ final class OutgoingMoves {
     if (head < Math.max(from.getAfter().getVersion(), from.getThrough().getVersion())) {
       throw Code.UNAVAILABLE.because("the source's leader is behind the copy");
     }
-    Packer packer = new Packer(context.store(), shard.state, record, from, database.backlog());
-    return leadership
+    Packer packer = new Packer(context.store(), leader.state(), record, from, database.backlog());
+    return leader
         .readPages(packer::pack, () -> leavingRecordOf(depart))
         .thenApply(parcel -> {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
@@ -136,7 +133,7 @@ final class OutgoingMoves {
   }
 
   private ObjectRecord recordOf(Depart depart) {
-    leadership.checkLeading();
-    return shard.state.records.find(depart.getSource()).orElseThrow(ObjectRecords::notFound);
+    leader.checkLeading();
+    return leader.state().records.find(depart.getSource()).orElseThrow(ObjectRecords::notFound);
   }
 }

@@ -1,10 +1,12 @@
-package dev.flotilla.host;
+package dev.flotilla.host.move;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
@@ -34,7 +36,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The source may have frozen at any moment, so a target never stops by itself. When it runs out
  * of patience it asks the sequencer to call the move off, and pulls on meanwhile.
  */
-final class IncomingMoves {
+public final class IncomingMoves {
   private static final int MAX_COPIES = 8;
   private static final Duration PULL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
@@ -45,34 +47,32 @@ final class IncomingMoves {
 
   private final NodeContext context;
   private final ShardClient shards;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
   private final CutOverGate gate;
 
   /** By the sequence number of the move's start. */
   private final Map<Long, Move> open = new TreeMap<>();
 
-  IncomingMoves(Services services, DataShard shard, Leadership leadership, CutOverGate gate) {
-    this.context = services.context();
-    this.shards = services.shards();
-    this.shard = shard;
-    this.leadership = leadership;
+  IncomingMoves(NodeContext context, ShardClient shards, ShardLeader leader, CutOverGate gate) {
+    this.context = context;
+    this.shards = shards;
+    this.leader = leader;
     this.gate = gate;
-    for (long sequence : shard.state.moves.openArrivals()) {
-      shard.state.records.get(sequence).ifPresent(this::add);
+    for (long sequence : leader.state().moves.openArrivals()) {
+      leader.state().records.get(sequence).ifPresent(this::add);
     }
     // A source may be frozen, with queries waiting here.
     context.loop().execute(this::startCopies);
   }
 
   /** Call it as the move's start is applied. */
-  void onStarted(ObjectRecord expected) {
+  public void onStarted(ObjectRecord expected) {
     add(expected);
     context.loop().execute(this::startCopies);
   }
 
   /** Call it as any later entry about a database is applied. */
-  void onEnded(long sequence) {
+  public void onEnded(long sequence) {
     Move move = open.remove(sequence);
     if (move != null && !move.arrived) {
       context.loop().execute(() -> gate.open(sequence));
@@ -152,7 +152,7 @@ final class IncomingMoves {
         return;
       }
       // The source cannot have frozen during the first round, so no query waits for this.
-      if (!progress.hasAfter() && leadership.restrictions.isShortOfDisk()) {
+      if (!progress.hasAfter() && leader.isShortOfDisk()) {
         pullLater("the shard that it would move to is short of disk");
         return;
       }
@@ -165,7 +165,7 @@ final class IncomingMoves {
       // A new round may freeze the source, so this shard first shows that it can still commit.
       CompletableFuture<Void> ready =
           progress.getPart() == Part.BETWEEN_ROUNDS
-              ? stored.thenCompose(_ -> leadership.confirmLeadership())
+              ? stored.thenCompose(_ -> leader.confirmLeadership())
               : completedFuture(null);
       ready
           .thenCompose(_ -> shards.call(source.getShard(), MoveCalls.PULL, pull, PULL_TIMEOUT))
@@ -186,7 +186,7 @@ final class IncomingMoves {
       Parcel parcel = pulled.getParcel();
       progress = parcel.getNext();
       stored =
-          shard.propose(
+          leader.propose(
               DataCommand.newBuilder()
                   .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel)));
       if (parcel.hasHandover()) {
@@ -204,7 +204,7 @@ final class IncomingMoves {
       }
       arrived = true;
       if (last.getStreamsCount() > 0) {
-        leadership.objectAt(database.getRoute()).adoptStreams(last.getStreamsList());
+        leader.objectAt(database.getRoute()).adoptStreams(last.getStreamsList());
       }
       gate.open(sequence);
       report();

@@ -1,10 +1,13 @@
-package dev.flotilla.host;
+package dev.flotilla.host.copy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
@@ -48,8 +51,9 @@ final class Restore {
 
   private final NodeContext context;
   private final ShardClient shards;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
+  private final Snapshots snapshots;
+  private final CutOverGate gate;
   private final RestoreDatabase request;
   private final long sequence;
   private final int pageCount;
@@ -64,11 +68,18 @@ final class Restore {
   private boolean queriesWait;
   private long closedNanos;
 
-  Restore(Services services, DataShard shard, Leadership leadership, RestoreDatabase request) {
-    this.context = services.context();
-    this.shards = services.shards();
-    this.shard = shard;
-    this.leadership = leadership;
+  Restore(
+      NodeContext context,
+      ShardClient shards,
+      ShardLeader leader,
+      Snapshots snapshots,
+      CutOverGate gate,
+      RestoreDatabase request) {
+    this.context = context;
+    this.shards = shards;
+    this.leader = leader;
+    this.snapshots = snapshots;
+    this.gate = gate;
     this.request = request;
     this.sequence = request.getRoute().getSequence();
     this.pageCount = request.getContent().getRevision().getPageCount();
@@ -113,8 +124,7 @@ final class Restore {
         () -> nextPage <= common,
         () -> {
           int count = Math.min(CopyCalls.MAX_PAGES, common - nextPage + 1);
-          return leadership
-              .snapshots
+          return snapshots
               .read(pagesOf(own, count))
               .thenAcceptBoth(readContent(count), (old, wanted) -> compare(old.getBytes(), wanted));
         });
@@ -132,8 +142,7 @@ final class Restore {
 
   /** True once the object has stopped, and has nothing left in the log. */
   private boolean tryToHold() {
-    CutOverGate gate = leadership.moves.gate;
-    if (leadership.uploads.holds(sequence) || (!queriesWait && gate.isClosed(sequence))) {
+    if (leader.isBeingCopiedTo(sequence) || (!queriesWait && gate.isClosed(sequence))) {
       return false;
     }
     long now = context.loop().nanoTime();
@@ -144,15 +153,15 @@ final class Restore {
     }
     boolean drained =
         now - closedNanos >= DRAIN.toNanos()
-            || leadership.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
-    holding = drained && leadership.putToSleep(sequence);
+            || leader.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
+    holding = drained && leader.putToSleep(sequence);
     return holding;
   }
 
   private void releaseQueries() {
     if (queriesWait) {
       queriesWait = false;
-      leadership.moves.gate.open(sequence);
+      gate.open(sequence);
     }
   }
 
@@ -161,7 +170,7 @@ final class Restore {
     Revision head = volume.getHead();
     differing.set(Math.min(head.getPageCount(), pageCount) + 1, pageCount + 1);
     differing.clear(pageCount + 1, Math.max(pageCount + 1, differing.length()));
-    writer.begin(shard.state.volumes.reader(sequence, volume), after(head), 0);
+    writer.begin(leader.state().volumes.reader(sequence, volume), after(head), 0);
     return Futures.whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
         .thenCompose(_ -> {
           checkedRecord();
@@ -169,12 +178,12 @@ final class Restore {
           return propose(writer.end(0));
         })
         // A delete that came first has made the log leave the commit out.
-        .thenRun(() -> shard.state.records.require(request.getRoute()));
+        .thenRun(() -> leader.state().records.require(request.getRoute()));
   }
 
   private CompletableFuture<Void> writeNextPages() {
     // The whole may be larger than the reserve.
-    if (leadership.restrictions.isOutOfDisk()) {
+    if (leader.isOutOfDisk()) {
       throw Code.BLOCKED.because("a disk that holds the database is nearly full");
     }
     nextPage = differing.nextSetBit(1);
@@ -196,8 +205,8 @@ final class Restore {
   }
 
   private CompletableFuture<Void> propose(CommitEntry part) {
-    leadership.checkLeading();
-    return shard.replica().propose(part.command());
+    leader.checkLeading();
+    return leader.replicate(part.command());
   }
 
   /** The content's failures must not pass for the database's own, such as that it has moved. */
@@ -209,10 +218,10 @@ final class Restore {
     ReadPages read = pagesOf(request.getContent(), count);
     int home = request.getContent().getRoute().getShard();
     return (home == request.getRoute().getShard()
-            ? leadership.snapshots.read(read)
+            ? snapshots.read(read)
             : shards.read(home, CopyCalls.READ, read, READ_TIMEOUT))
         .handle((pages, thrown) -> {
-          leadership.checkLeading();
+          leader.checkLeading();
           if (thrown != null) {
             throw Code.UNAVAILABLE.because(
                 "the content to restore cannot be read: " + Failure.of(thrown).getMessage());
@@ -223,12 +232,12 @@ final class Restore {
 
   /** Throws unless the database may take the content now. */
   private ObjectRecord checkedRecord() {
-    leadership.checkLeading();
-    ObjectRecord record = shard.state.records.require(request.getRoute());
+    leader.checkLeading();
+    ObjectRecord record = leader.state().records.require(request.getRoute());
     Grants.checkWrite(request.getGrant(), record.getDatabase());
     int pagesInUse = request.getContent().getRevision().getPagesInUse();
     boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
-    leadership.restrictions.checkWrite(record.getDatabase().getAccount(), grows);
+    leader.checkWrite(record.getDatabase().getAccount(), grows);
     if (grows) {
       Uploads.checkSize(pagesInUse, record.getDatabase(), context.limits());
     }

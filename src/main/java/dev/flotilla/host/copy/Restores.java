@@ -1,32 +1,45 @@
-package dev.flotilla.host;
+package dev.flotilla.host.copy;
 
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The restores that a leader has under way, one for a database at most. */
-final class Restores {
+public final class Restores {
   private static final int MAX_RUNNING = 16;
 
-  private final Services services;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final ShardLeader leader;
+  private final Snapshots snapshots;
+  private final CutOverGate gate;
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Restore> running = new HashMap<>();
 
-  Restores(Services services, DataShard shard, Leadership leadership) {
-    this.services = services;
-    this.shard = shard;
-    this.leadership = leadership;
+  Restores(
+      NodeContext context,
+      ShardClient shards,
+      ShardLeader leader,
+      Snapshots snapshots,
+      CutOverGate gate) {
+    this.context = context;
+    this.shards = shards;
+    this.leader = leader;
+    this.snapshots = snapshots;
+    this.gate = gate;
   }
 
   /** A leader that has been deposed may not know the database, so it is confirmed first. */
-  CompletableFuture<Void> run(RestoreDatabase request) {
-    return leadership.confirmLeadership().thenCompose(_ -> start(request));
+  public CompletableFuture<Void> run(RestoreDatabase request) {
+    return leader.confirmLeadership().thenCompose(_ -> start(request));
   }
 
   boolean holds(long sequence) {
@@ -34,7 +47,7 @@ final class Restores {
     return restore != null && restore.isHolding();
   }
 
-  void onCommit(CommitEntry part) {
+  public void onCommit(CommitEntry part) {
     Restore restore = running.isEmpty() ? null : running.get(part.layer());
     if (restore != null) {
       restore.onCommit(part);
@@ -49,7 +62,7 @@ final class Restores {
     if (running.size() >= MAX_RUNNING) {
       throw Code.OVERLOADED.because("the database's shard is running " + MAX_RUNNING + " restores");
     }
-    Restore restore = new Restore(services, shard, leadership, request);
+    Restore restore = new Restore(context, shards, leader, snapshots, gate, request);
     running.put(sequence, restore);
     return restore.run().whenComplete((_, _) -> running.remove(sequence));
   }

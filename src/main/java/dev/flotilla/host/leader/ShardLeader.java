@@ -1,0 +1,67 @@
+package dev.flotilla.host.leader;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.pages.FileCommit;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What moves and copies need of a data shard's leader, for one term. A database is named by the
+ * sequence number of its create.
+ */
+public interface ShardLeader {
+  int shard();
+
+  ShardState state();
+
+  CompletableFuture<Void> propose(DataCommand.Builder command);
+
+  /** Logs an entry that is already encoded. */
+  CompletableFuture<Void> replicate(ByteString entry);
+
+  /** Encodes a file's next pages off the loop, and replicates them. */
+  CompletableFuture<Void> append(FileCommit commit, ByteString pages);
+
+  /** Throws if this term is over, even though the node may lead again. */
+  void checkLeading();
+
+  CompletableFuture<Void> confirmLeadership();
+
+  /** Fails, but only as the true leader: one that was deposed unawares judges from old records. */
+  <T> CompletableFuture<T> refuse(Throwable refusal);
+
+  /** Runs {@code read}, and answers once it is sure to have seen every commit. */
+  <T> CompletableFuture<T> readLatest(Supplier<T> read);
+
+  /**
+   * Reads committed pages off the loop. They can vanish under the read, so a miss is damage only if
+   * they should still be there: {@code checkKept} runs afterward, and throws if they need not be.
+   */
+  <T> CompletableFuture<T> readPages(Supplier<T> read, Runnable checkKept);
+
+  Optional<DatabaseObject> awake(long sequence);
+
+  DatabaseObject objectAt(Route route);
+
+  /** Stops the database's object, if it is awake. False while it still has commits in the log. */
+  boolean putToSleep(long sequence);
+
+  /** The rows that this leader has read of a database, and not logged. */
+  long unloggedRowsRead(long sequence);
+
+  /** Whether a file, or a restore, is being written to the database. */
+  boolean isBeingCopiedTo(long sequence);
+
+  /** Throws if the account's databases may not take a commit that writes whole pages. */
+  void checkWrite(long account, boolean grows);
+
+  /** Whether a replica is too short of room for what could as well go to another shard. */
+  boolean isShortOfDisk();
+
+  boolean isOutOfDisk();
+}
