@@ -295,11 +295,6 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public boolean isOutOfDisk() {
-    return restrictions.isOutOfDisk();
-  }
-
-  @Override
   public boolean hasLease() {
     return shard.replica().hasLease();
   }
