@@ -11,12 +11,12 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * The line in which long requests wait for a core. The kernel would share a core equally between
+ * The queue in which long requests wait for a core. The kernel would share a core equally between
  * them and the loop, so only one for each core is let run. Accounts alternate, however many
  * requests each has. Thread-safe.
  */
 final class CpuQueue {
-  /** Leave to run, until it is closed. */
+  /** Permission to run, until it is closed. */
   final class Turn implements AutoCloseable {
     private final Share share;
     private boolean hasCore;
@@ -25,7 +25,7 @@ final class CpuQueue {
       this.share = share;
     }
 
-    /** False if the line's patience ran out first. */
+    /** False if the queue's patience ran out first. */
     boolean hasCore() {
       return hasCore;
     }
@@ -41,7 +41,7 @@ final class CpuQueue {
 
   /** One account's turns, of which it has one for each core. */
   private static final class Share {
-    /** Held by the one request of the account that stands in the line. */
+    /** Held by the one request of the account that stands in the queue. */
     final Lock place = new ReentrantLock(/* fair= */ true);
 
     private final Semaphore free;
@@ -78,7 +78,7 @@ final class CpuQueue {
 
   /**
    * @param patience how long the next request waits for those that have the cores, which may be
-   *     waiting for the disk, or be in a function that never looks up
+   *     waiting for the disk, or be in a function that cannot be interrupted
    */
   CpuQueue(int cores, Duration patience) {
     this.cores = new Semaphore(cores, /* fair= */ true);

@@ -46,7 +46,7 @@ final class SqlWorkers implements Workers {
   private final NettyLoop loop;
   private final ThreadFactory threads;
   private final int maxThreads;
-  private final LargeMessageLimiter ration;
+  private final LargeMessageLimiter largeMessages;
 
   /** With this patience, long requests are offered a quarter of a core however busy it is. */
   private final CpuQueue cpuQueue = new CpuQueue(CORES, TimeSlicer.SLICE.multipliedBy(4));
@@ -70,7 +70,7 @@ final class SqlWorkers implements Workers {
 
   SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
     this.loop = loop;
-    this.ration = new LargeMessageLimiter(loop::nanoTime, CORES);
+    this.largeMessages = new LargeMessageLimiter(loop::nanoTime, CORES);
     this.threads = Thread.ofPlatform().name("sql-", 1).daemon().stackSize(stackBytes).factory();
     this.maxThreads = maxThreads;
   }
@@ -99,7 +99,7 @@ final class SqlWorkers implements Workers {
   public Pace pace() {
     Worker worker = requireNonNull(SELF.get());
     Queued task = requireNonNull(worker.current);
-    ration.onQuery(task.account(), task.nanos());
+    largeMessages.onQuery(task.account(), task.nanos());
     return worker.slicer.start(task.account());
   }
 
@@ -198,7 +198,7 @@ final class SqlWorkers implements Workers {
 
   private final class Worker {
     final Thread thread = threads.newThread(this::work);
-    final TimeSlicer slicer = new TimeSlicer(cpuQueue, ration, this::stepAside);
+    final TimeSlicer slicer = new TimeSlicer(cpuQueue, largeMessages, this::stepAside);
     private final Condition bed = lock.newCondition();
 
     // Guarded by the lock.

@@ -23,7 +23,7 @@ final class TimeSlicer implements Workers.Pace {
   /** A turn stops yielding once it has lasted this long, or a busy core would starve it. */
   private static final Duration YIELDING = SLICE.multipliedBy(2);
 
-  /** A request that waits for its ration must still notice its deadline. */
+  /** A request that the limiter holds back must still notice its deadline. */
   private static final Duration LONGEST_SLEEP = Duration.ofMillis(100);
 
   /**
@@ -36,7 +36,7 @@ final class TimeSlicer implements Workers.Pace {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final CpuQueue cpuQueue;
-  private final LargeMessageLimiter ration;
+  private final LargeMessageLimiter largeMessages;
   private final Runnable onLong;
   private long account;
   private long sliceStartCpuNanos;
@@ -51,9 +51,9 @@ final class TimeSlicer implements Workers.Pace {
   private volatile long nextLookNanos;
   private volatile boolean inLine;
 
-  /** {@code onLong} runs each time that a request joins the line. */
-  TimeSlicer(CpuQueue cpuQueue, LargeMessageLimiter ration, Runnable onLong) {
-    this.ration = ration;
+  /** {@code onLong} runs each time that a request joins the queue. */
+  TimeSlicer(CpuQueue cpuQueue, LargeMessageLimiter largeMessages, Runnable onLong) {
+    this.largeMessages = largeMessages;
     this.cpuQueue = cpuQueue;
     this.onLong = onLong;
   }
@@ -92,10 +92,10 @@ final class TimeSlicer implements Workers.Pace {
    */
   @Override
   public boolean takeRation(long answerBytes) {
-    Duration delay = ration.delay(account);
+    Duration delay = largeMessages.delay(account);
     hasRation = delay.isZero() || (hasRation && delay.compareTo(MOST_DELAY) < 0);
     if (hasRation) {
-      ration.charge(account, answerBytes);
+      largeMessages.charge(account, answerBytes);
     } else {
       standAside();
       Uninterruptibles.sleepUninterruptibly(Comparators.min(delay, LONGEST_SLEEP));

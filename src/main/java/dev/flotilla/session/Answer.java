@@ -27,7 +27,7 @@ final class Answer {
   private Buffer out = new Buffer();
   private long chargedBytes;
 
-  /** What has been built since the ration last heard, even if it was then dropped. */
+  /** What has been built and not yet charged to the account, even if it was then dropped. */
   private long unrationedBytes;
 
   /** What it may grow to without asking the pool. */

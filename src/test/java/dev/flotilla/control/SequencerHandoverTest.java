@@ -69,7 +69,7 @@ class SequencerHandoverTest {
     assertThat(open).allMatch(CompletableFuture::isDone);
     assertThat(failures(rig, open)).isSubsetOf(Code.NOT_LEADER);
     Machine stopping = rig.world.machine(rig.controls.getFirst());
-    assertThat(stopping.isUp()).as("it outlasts the edges' search for its heir").isTrue();
+    assertThat(stopping.isUp()).as("it outlasts the edges' search for its successor").isTrue();
     rig.world.runFor(Duration.ofMillis(1_500));
     assertThat(stopping.isUp()).isFalse();
   }

@@ -76,9 +76,10 @@ class CpuQueueTest {
   @Test
   void anAnswerThatHasBegunGoesOnAndTheAccountsNextWaitsForItsDebt() {
     AtomicLong nowNanos = new AtomicLong();
-    LargeMessageLimiter ration = new LargeMessageLimiter(nowNanos::get, 1);
-    ration.onQuery(2, 0);
-    TimeSlicer slicer = new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), ration, () -> {});
+    LargeMessageLimiter largeMessages = new LargeMessageLimiter(nowNanos::get, 1);
+    largeMessages.onQuery(2, 0);
+    TimeSlicer slicer =
+        new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {});
     slicer.start(1);
     for (int second = 0; second < 3; second++) {
       assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
@@ -92,15 +93,15 @@ class CpuQueueTest {
 
   @Test
   void oneRequestCannotRunUpADebtWithoutEnd() {
-    LargeMessageLimiter ration = new LargeMessageLimiter(() -> 0, 1);
-    ration.onQuery(2, 0);
+    LargeMessageLimiter largeMessages = new LargeMessageLimiter(() -> 0, 1);
+    largeMessages.onQuery(2, 0);
     TimeSlicer slicer =
-        new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), ration, () -> {}).start(1);
+        new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {}).start(1);
     for (int second = 0; second < 4; second++) {
       assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
     assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isFalse();
-    assertThat(ration.delay(1)).isEqualTo(Duration.ofSeconds(3));
+    assertThat(largeMessages.delay(1)).isEqualTo(Duration.ofSeconds(3));
   }
 
   private static void awaitInLine(Thread request) throws InterruptedException {

@@ -47,7 +47,7 @@ public final class Fleet {
   private final Reads reads;
   private final SequencerClient sequencer;
   private final NodePoll nodePoll;
-  private final SharedRun<FleetStatus> surveys;
+  private final SharedRun<FleetStatus> statusPolls;
   private final SharedRun<Placements> probes;
 
   Fleet(NodeContext context, Reads reads, SequencerClient sequencer) {
@@ -56,7 +56,7 @@ public final class Fleet {
     this.reads = reads;
     this.nodePoll = new NodePoll(context.network());
     Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
-    this.surveys = new SharedRun<>(context.loop(), pause, this::survey);
+    this.statusPolls = new SharedRun<>(context.loop(), pause, this::pollStatus);
     PlacementsQuery nothing = PlacementsQuery.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
     this.probes =
         new SharedRun<>(
@@ -72,7 +72,7 @@ public final class Fleet {
 
   /** Asks every node. It does not fail: a node that does not answer is part of the report. */
   public CompletableFuture<FleetStatus> status() {
-    return surveys.join();
+    return statusPolls.join();
   }
 
   /** Adds a node, gives it a new address, or starts or calls off its drain. */
@@ -126,7 +126,7 @@ public final class Fleet {
         .thenApply(answers -> hosts.stream().filter(host -> !answers.containsKey(host)).toList());
   }
 
-  private CompletableFuture<FleetStatus> survey() {
+  private CompletableFuture<FleetStatus> pollStatus() {
     Topology topology = context.topology();
     List<String> nodes = topology.nodes().stream().map(Topology.Node::name).toList();
     CompletableFuture<List<Placement>> placements = placements();

@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ObjectRecords {
-  /** It bounds what moves leave behind. A shared residue costs a caller a look at the catalog. */
-  private static final int VACANCY_RESIDUES = 65_521;
+  /**
+   * A database that moves away marks one of this many buckets, by its sequence number, so the marks
+   * take bounded space. A miss in a marked bucket costs the caller a look at the catalog.
+   */
+  private static final int VACANCY_BUCKETS = 65_521;
 
   public final StoredRecords stored;
   private final View view;
@@ -174,7 +177,7 @@ public final class ObjectRecords {
   }
 
   private byte[] vacancyKey(long sequence) {
-    return Shard.key(shard, 'v').int32(Math.floorMod(sequence, VACANCY_RESIDUES)).bytes();
+    return Shard.key(shard, 'v').int32(Math.floorMod(sequence, VACANCY_BUCKETS)).bytes();
   }
 
   private byte[] nameKey(long account, String name) {
