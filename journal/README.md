@@ -50,6 +50,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Reusing SQLite connections](reusing-connections.md)
 - [Knowing what SQLite committed](sql-commits.md)
 - [Bounding a stranger's SQL](sql-memory.md)
+- [Transactions larger than memory](large-transactions.md)
 - [The pool of SQL threads](sql-workers.md)
 - [Statements that will not stop, or that kill their host](runaway-statements.md)
 - [Never running a database on an older SQLite](sqlite-versions.md)
