@@ -39,8 +39,8 @@ class ClusterDifferentialIT {
   private static final int STEPS = 600;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  /** Enough of them, awake, to push any other database out of the memory that the hosts get. */
-  private static final int NEIGHBOURS = 400;
+  /** A host's 8 MiB keep 682 databases awake, and its clock puts one to sleep within two laps. */
+  private static final int NEIGHBOURS = 1_500;
 
   @TempDir static Path dir;
   private static Http http;
@@ -70,7 +70,7 @@ class ClusterDifferentialIT {
     token = account.mintGroupToken(Account.GROUP, AccountClient.Grant.FULL).join().value();
     for (int i = 0; i < NEIGHBOURS; i++) {
       account.createDatabase("neighbour-" + i, Account.GROUP, "").join().value();
-      onNeighbour(i, "CREATE TABLE t AS SELECT randomblob(60000) AS x");
+      onNeighbour(i, "CREATE TABLE t AS SELECT randomblob(16000) AS x");
     }
   }
 
@@ -106,12 +106,12 @@ class ClusterDifferentialIT {
     List<ClusterFile.Node> leader =
         List.of(fleet.node(admin().locate(ORG, name).join().value().leader()));
     fleet.kill(leader);
-    beforeCrash.assertLost();
+    beforeCrash.assertAfterLeaderChange();
 
     Interleaving beforeHandover = new Interleaving(random, edges, file).run(STEPS);
     fleet.start(leader);
     fleet.awaitHealth();
-    beforeHandover.assertHandedOver();
+    beforeHandover.assertAfterLeaderChange();
 
     new Interleaving(random, edges, file).run(STEPS).close();
     try (Twins last = new Twins(edges.getFirst(), file)) {
@@ -139,7 +139,6 @@ class ClusterDifferentialIT {
   }
 
   private static void putToSleepAndWake(DatabaseClient database) {
-
     for (int i = 0; i < NEIGHBOURS; i++) {
       onNeighbour(i, "SELECT length(hex(x)) FROM t");
     }

@@ -62,15 +62,9 @@ final class Interleaving {
     }
   }
 
-  void assertLost() throws SQLException {
+  void assertAfterLeaderChange() throws SQLException {
     for (Twins stream : streams) {
-      stream.assertLost();
-    }
-  }
-
-  void assertHandedOver() throws SQLException {
-    for (Twins stream : streams) {
-      stream.assertHandedOver();
+      stream.assertAfterLeaderChange();
     }
   }
 

@@ -78,8 +78,8 @@ final class Twins implements AutoCloseable {
     return expected.isPresent();
   }
 
-  /** The leader has died, so the stream must refuse to go on. Its twin rolls back. */
-  void assertLost() throws SQLException {
+  /** The stream must refuse to go on. Its twin rolls back. */
+  private void assertLost() throws SQLException {
     if (baton != null) {
       Reply<Answer> late =
           client.stream(baton, List.of(Sql.of("DELETE FROM parent")), false).join();
@@ -88,8 +88,8 @@ final class Twins implements AutoCloseable {
     reference.close();
   }
 
-  /** The leader has handed over. A plain stream must go on as it was, and any other be lost. */
-  void assertHandedOver() throws SQLException {
+  /** A plain stream must go on as it was, and any other be lost. */
+  void assertAfterLeaderChange() throws SQLException {
     if (inTransaction() || hasSettings || hasTemporaryDatabase()) {
       assertLost();
       return;
