@@ -66,6 +66,6 @@ evicts the lines that the next query needs; that was not confirmed with counters
 
 ## What is left
 
-- A warm cluster allocates about 1 KB a query. A third of that is the copy of each page that a write changes, and those copies probably outlive a collection.
+- A warm cluster allocates about 1 KB a query. A third of that is the copy of each page that a write changes. About 10 MB outlive each collection.
 - The first seconds after the load changes its shape have a read p99 of 14 to 69 ms, against 4 to 6 later. The cause is not known; new connections and recompiling are suspects.
 - A node has one loop for all its shards. More cores serve reads on [client loops](front-loops.md), but not writes.
