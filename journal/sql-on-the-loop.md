@@ -49,6 +49,7 @@ The engine, the parser and the log landed within minutes of each other, so they 
 | Send a turn's answers together, at its end | 67.5 to 48 µs, and 60 to 43, with 256 clients. With 32, 84 to 77, and 78 to 71. Switched on and off inside one warm cluster. | Yes |
 | Also read all the ready sockets before running any query | 3 to 4% | No: within noise |
 | Keep turns 250 or 500 µs apart, to make batches larger | Worse with 32 clients | No |
+| A checkpoint after 1 MiB of changes, not 8 | 70 µs against 75, and 4 to 7 MB copied by a collection against 6 to 11. Side by side on a busy machine. | Yes |
 | The parallel collector | About 7% less CPU | No: its full collections outlast a lease |
 | ZGC | 66 µs against 53. A read's p99 was 8.5 ms, and then 80. | No |
 | A young generation of 24 MiB | Pauses of 6 to 8 ms twice a second, for 8 to 57 ms every 10 s. A read's p99 was 35 ms, against 6 to 10. | No |
@@ -66,6 +67,8 @@ evicts the lines that the next query needs; that was not confirmed with counters
 
 ## What is left
 
-- A warm cluster allocates about 1 KB a query. A third of that is the copy of each page that a write changes. About 10 MB outlive each collection.
+- A warm cluster allocates about 1 KB a query. A third of that is the copy of each page that a write changes.
+- A pause of 30 to 50 ms is mostly time in the kernel, and one of 9 to 15 ms has none. The likely cause is the first touch of new regions, which is dear in a virtual machine. Touching
+  the whole heap at the start was not tried, since it would make an idle node as large as a busy one.
 - The first seconds after the load changes its shape have a read p99 of 14 to 69 ms, against 4 to 6 later. The cause is not known; new connections and recompiling are suspects.
 - A node has one loop for all its shards. More cores serve reads on [client loops](front-loops.md), but not writes.

@@ -13,8 +13,10 @@ import java.util.random.RandomGenerator;
  * @param segmentBytes one file of the log
  * @param flushLogBytes the tables are flushed, and the log is cut, after this much log
  * @param flushRecordBytes or after this much in records, which bounds what a restart applies again
- * @param checkpointBytes changes are passed to the tables once they take this much memory
+ * @param checkpointBytes changes are passed to the tables once they take this much memory. The
+ *     collector copies them until then, so its pauses grow with it.
  * @param checkpointPeriod or once they are this old
+ * @param backlogBytes syncs wait while the tables are this far behind, which bounds that memory
  */
 public record LogSizes(
     int blockBytes,
@@ -22,7 +24,8 @@ public record LogSizes(
     long flushLogBytes,
     long flushRecordBytes,
     long checkpointBytes,
-    Duration checkpointPeriod) {
+    Duration checkpointPeriod,
+    long backlogBytes) {
 
   private static final int MIB = 1 << 20;
 
@@ -33,12 +36,8 @@ public record LogSizes(
   /** Replicas take the same writes, so at equal sizes they would all flush at the same moment. */
   static LogSizes forDisk(long capacityBytes, RandomGenerator random) {
     long logBytes = Math.min(random.nextLong(96 * MIB, 128 * MIB), capacityBytes / 24);
-    return new LogSizes(4096, 4 * MIB, logBytes, logBytes / 3, 8 * MIB, Duration.ofSeconds(5));
-  }
-
-  /** Syncs wait while the tables are this far behind, which bounds the memory of changes. */
-  long backlogBytes() {
-    return 6 * checkpointBytes;
+    return new LogSizes(
+        4096, 4 * MIB, logBytes, logBytes / 3, MIB, Duration.ofSeconds(5), 48 * MIB);
   }
 
   long wholeBlocks(long bytes) {

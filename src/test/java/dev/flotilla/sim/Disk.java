@@ -43,14 +43,18 @@ public final class Disk {
   Disk(RandomGenerator random) {
     this.random = random;
     this.platter = new Platter(random);
+    int flushLogBytes = 1 << random.nextInt(13, 19);
+    int flushRecordBytes = 1 << random.nextInt(13, 19);
+    int checkpointBytes = 1 << random.nextInt(13, 20);
     this.sizes =
         new LogSizes(
             BLOCK_BYTES,
             SEGMENT_BYTES,
-            /* flushLogBytes= */ 1 << random.nextInt(13, 19),
-            /* flushRecordBytes= */ 1 << random.nextInt(13, 19),
-            /* checkpointBytes= */ 1 << random.nextInt(13, 20),
-            /* checkpointPeriod= */ Duration.ofMillis(random.nextInt(50, 2_000)));
+            flushLogBytes,
+            flushRecordBytes,
+            checkpointBytes,
+            /* checkpointPeriod= */ Duration.ofMillis(random.nextInt(50, 2_000)),
+            /* backlogBytes= */ 6L * checkpointBytes);
   }
 
   /** What a reader sees now. It never changes, and it also serves as a backup. */
