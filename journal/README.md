@@ -96,5 +96,6 @@ Each file gives the state of things when it was written, under the names that th
 - [An honest comparison](comparison.md)
 - [A load generator that checks every answer](load-generator.md)
 - [Loading a fleet of many machines](many-machines.md)
+- [The first run at full load](first-full-load.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)

@@ -1,6 +1,6 @@
 # Loading a fleet of many machines
 
-The figures are in [Scale](../docs/operate/scale.md). Four early requests for machines were refused. Starting six and adding the rest worked.
+The figures are in [Scale](../docs/operate/scale.md). The first full run is [here](first-full-load.md), and the [second round](#the-second-round) is at the end. Four early requests for machines were refused. Starting six and adding the rest worked.
 
 ## The generator
 
@@ -98,3 +98,43 @@ fail, with a stale snapshot, and now does so at once.
 - A second loop was expected to add throughput by itself. It did so only once the edge let more queries wait.
 - The first pauses that we looked at, of 100 to 300 ms, were taken for the cause of the p99. They belonged to the fill. Under queries they
   were 20 to 55 ms, and the loops waited for a core a third of the time.
+
+## The second round
+
+This followed the rebuilt data path. The rule was to run the full load only once three sites answered everything at its rate for each core. They did not, so it was not run.
+
+**One ranking, with generators that never talk.** Each draws the whole fleet's arrivals and keeps those of its own users.
+
+| Option for a database that several sites query | Verdict |
+|---|---|
+| Only its own site writes | Reasoned only. Writes from afar, the harder case, would not be tried. |
+| Each site owns some of its items | Reasoned only. There are 20 items and 40 sites. |
+| All sites write, a read has only a lower bound, and the records' sum must equal the final count | Chosen, for the top 1 in 400. A write that is made twice is found only at the end. |
+
+Drawing from a table of every rank cost about 0.5 µs, which 500,000 draws a second on each of two threads could not afford. The table now has 1,024 ranks, and the
+law's integral does the rest. That, and writing requests with no tree, were not timed by themselves. The generator still takes about 70 µs a query on these machines
+at the highest rates, and a third of its profile was system calls.
+
+**Bottlenecks,** at 37,500 queries a second on three sites:
+
+| Step | Answered without creates; with 450 a second | What it showed |
+|---|---|---|
+| Two nodes of 2 cores a site, commit fd3e56c | 53 to 67%; 27 to 47% | Such a node has one loop, which was 90% busy while the second core was mostly idle. |
+| Four nodes on the same cores and the routing replica's | 91 to 93%; 82 to 87% | The loops were 50 to 75% busy. One machine was still compiling after three minutes. |
+| Four other fleets, warm | 98 to 99%; 87 to 97% | The generator sent up to 4.8 s late after the rate rose, and then in a burst. |
+| Heaps touched at the start, the generator's smaller, and commit 83c2411 | 100%; 89 to 95% | It was at most 8 ms late without creates. What is left is the creates' CPU. |
+
+The generator's stalls were probably its first touches of a 3 GiB heap, which are dear in these virtual machines; several things changed in that step. So the first three rows blame the nodes for too much.
+
+- **Schemas that all differ.** In the first profile, SQLite preparing statements again took 13% of the loop, and 30% of its SQL. Not changed.
+- **Pauses.** Young collections averaged 50 to 68 ms in new JVMs, with half of their time in the kernel. Touching the heap first gave 34 to 46, and a young generation of 64 MiB
+  31 to 53 but more of them. These were on different machines.
+- **Late refusals.** Refusals get 1/24 of a loop's time, and the rest of an excess waits at the clients. On an overloaded node even `/health` took seconds, and in the
+  160-node curve over a third of the failures were time-outs. Not changed.
+- **A slow machine stays slow.** In that curve three sites failed from 1,250 queries a node on. Afterward two of them had far fewer databases awake than other sites, and one's neighbours had begun to
+  refuse, so its shards had probably changed leaders. The curve was not repeated with warm JVMs.
+- **The hottest database.** One ranking at Zipf 0.99 gives it 33,000 of the target's queries a second, which is all that it can take on a fast machine of its own. Reads on followers, or on
+  more than one loop, would be needed. Neither was tried.
+- **A restart of everything under load** took two minutes at 160,000 queries a second. The earlier build had answered 99% of 300,000 after 24 s, with nodes of 2 cores and easier traffic. The cores were full
+  for a minute, and most failures were time-outs: nodes probably spent that time on queries whose clients had given up, and on new connections, since a client closes the one that timed out.
+  It was not profiled. These JVMs had not touched their heaps first.
