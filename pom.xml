@@ -7,133 +7,72 @@
   <groupId>dev.flotilla</groupId>
   <artifactId>flotilla</artifactId>
   <version>0.1.0</version>
+  <packaging>pom</packaging>
   <name>Flotilla</name>
   <description>A control plane and query router for millions of small SQLite databases.</description>
+
+  <modules>
+    <module>sqlite</module>
+    <module>server</module>
+    <module>client</module>
+    <module>tools</module>
+    <module>cli</module>
+    <module>testing</module>
+  </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <jline.version>3.30.6</jline.version>
     <netty.version>4.2.21.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- The checkout, as a module sees it. -->
+    <root>${project.basedir}/..</root>
     <!-- Where `mvn package` puts the program's jars. -->
-    <program>${project.build.directory}/program</program>
-    <!-- The SQLite that runs tenants' databases: a build from conda-forge that needs only the C library. -->
-    <sqlite.channel>https://conda.anaconda.org/conda-forge</sqlite.channel>
-    <sqlite.package>linux-64/libsqlite-3.54.1-h0737f62_100.conda</sqlite.package>
-    <sqlite.sha256>107ba2f9134b45a6fdaf8d2485f432e3a643fdfaf711a325d0c9139b580b3523</sqlite.sha256>
-    <sqlite.folder>${project.build.directory}</sqlite.folder>
+    <program>${root}/target/program</program>
   </properties>
 
+  <!-- What several modules use. -->
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-codec-http</artifactId>
+        <version>${netty.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-handler</artifactId>
+        <version>${netty.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-transport-native-epoll</artifactId>
+        <version>${netty.version}</version>
+        <classifier>${os.detected.classifier}</classifier>
+      </dependency>
+      <dependency>
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-databind</artifactId>
+        <version>2.23.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>${protobuf.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>info.picocli</groupId>
+        <artifactId>picocli</artifactId>
+        <version>4.7.7</version>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-      <version>${netty.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-      <version>${netty.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <version>${netty.version}</version>
-      <classifier>${os.detected.classifier}</classifier>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <version>2.0.85.Final</version>
-      <classifier>${os.detected.classifier}</classifier>
-      <exclusions>
-        <!-- The libraries for every other platform. -->
-        <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>netty-tcnative-boringssl-static</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.84</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-      <version>2.23.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-      <version>${protobuf.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-      <version>3.3.1</version>
-    </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
       <version>33.8.0-jre</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
-    </dependency>
-    <dependency>
-      <groupId>org.jline</groupId>
-      <artifactId>jline-reader</artifactId>
-      <version>${jline.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.jline</groupId>
-      <artifactId>jline-terminal-ffm</artifactId>
-      <version>${jline.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-      <version>1.18.1</version>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-      <version>2.0.20</version>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-      <version>1.6.10</version>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-      <version>2.2.2</version>
-    </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial</groupId>
-      <artifactId>sqlite-jdbc</artifactId>
-      <version>3.55.0.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.auth0</groupId>
-      <artifactId>java-jwt</artifactId>
-      <version>4.6.2</version>
     </dependency>
     <dependency>
       <groupId>org.jspecify</groupId>
@@ -158,28 +97,9 @@
       <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>net.bytebuddy</groupId>
-      <artifactId>byte-buddy</artifactId>
-      <version>1.18.3</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>net.bytebuddy</groupId>
-      <artifactId>byte-buddy-agent</artifactId>
-      <version>1.18.3</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
-    <finalName>flotilla</finalName>
     <extensions>
       <extension>
         <groupId>kr.motd.maven</groupId>
@@ -187,6 +107,19 @@
         <version>1.7.1</version>
       </extension>
     </extensions>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
+          <configuration>
+            <executable>${java.home}/bin/java</executable>
+            <includePluginDependencies>true</includePluginDependencies>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
@@ -199,22 +132,6 @@
             <configuration>
               <version>[25,)</version>
             </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <groupId>org.xolstice.maven.plugins</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <version>0.6.1</version>
-        <configuration>
-          <protocArtifact>com.google.protobuf:protoc:${protobuf.version}:exe:${os.detected.classifier}</protocArtifact>
-          <checkStaleness>true</checkStaleness>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>compile</goal>
-            </goals>
           </execution>
         </executions>
       </plugin>
@@ -233,6 +150,9 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
+          <workingDirectory>${root}</workingDirectory>
+          <!-- What -Dtest names is in one module, and not in the others. -->
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
       <plugin>
@@ -240,90 +160,11 @@
         <version>3.3.1</version>
       </plugin>
       <plugin>
-        <groupId>org.codehaus.mojo</groupId>
-        <artifactId>exec-maven-plugin</artifactId>
-        <version>3.6.4</version>
-        <configuration>
-          <executable>${java.home}/bin/java</executable>
-          <includePluginDependencies>true</includePluginDependencies>
-        </configuration>
-        <executions>
-          <execution>
-            <!-- The library goes beside the classes, for tests, and beside the program's jar. -->
-            <id>sqlite</id>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <phase>generate-resources</phase>
-            <configuration>
-              <arguments>
-                <argument>--enable-native-access=ALL-UNNAMED</argument>
-                <argument>-XX:TieredStopAtLevel=1</argument>
-                <argument>-cp</argument>
-                <classpath>
-                  <dependency>org.apache.commons:commons-compress</dependency>
-                  <dependency>org.apache.commons:commons-lang3</dependency>
-                  <dependency>commons-io:commons-io</dependency>
-                  <dependency>com.github.luben:zstd-jni</dependency>
-                </classpath>
-                <argument>src/build/FetchSqlite.java</argument>
-                <argument>${sqlite.channel}/${sqlite.package}</argument>
-                <argument>${sqlite.sha256}</argument>
-                <argument>${settings.localRepository}/.cache/flotilla</argument>
-                <argument>${sqlite.folder}</argument>
-                <argument>${program}</argument>
-              </arguments>
-            </configuration>
-          </execution>
-          <execution>
-            <id>console</id>
-            <goals>
-              <goal>exec</goal>
-            </goals>
-            <phase>prepare-package</phase>
-            <configuration>
-              <arguments>
-                <argument>--enable-native-access=ALL-UNNAMED</argument>
-                <argument>-Djava.io.tmpdir=${project.build.directory}</argument>
-                <argument>-cp</argument>
-                <classpath>
-                  <dependency>com.caoccao.javet:swc4j</dependency>
-                </classpath>
-                <argument>src/build/StripTypes.java</argument>
-                <argument>src/main/typescript</argument>
-                <argument>${project.build.outputDirectory}/console</argument>
-              </arguments>
-            </configuration>
-          </execution>
-        </executions>
-        <dependencies>
-          <dependency>
-            <!-- This version holds every platform's library in one jar. -->
-            <groupId>com.caoccao.javet</groupId>
-            <artifactId>swc4j</artifactId>
-            <version>1.3.0</version>
-          </dependency>
-          <dependency>
-            <groupId>org.apache.commons</groupId>
-            <artifactId>commons-compress</artifactId>
-            <version>1.28.0</version>
-          </dependency>
-          <dependency>
-            <groupId>com.github.luben</groupId>
-            <artifactId>zstd-jni</artifactId>
-            <version>1.5.7-9</version>
-          </dependency>
-        </dependencies>
-      </plugin>
-      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
         <configuration>
-          <outputDirectory>${program}</outputDirectory>
           <archive>
             <manifest>
-              <!-- An AOT cache needs the jars in one order, which a wildcard does not give. -->
-              <addClasspath>true</addClasspath>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
           </archive>
@@ -333,16 +174,6 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>
-          <execution>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <phase>package</phase>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${program}</outputDirectory>
-            </configuration>
-          </execution>
           <execution>
             <!-- For bin/format. -->
             <id>formatter</id>
@@ -369,18 +200,6 @@
   </build>
 
   <profiles>
-    <profile>
-      <id>arm</id>
-      <activation>
-        <os>
-          <arch>aarch64</arch>
-        </os>
-      </activation>
-      <properties>
-        <sqlite.package>linux-aarch64/libsqlite-3.51.2-h022381a_0.conda</sqlite.package>
-        <sqlite.sha256>22d51ca175abb6792bb31a67c8d13d55de04a1140500fb82629f6fb77e1d28df</sqlite.sha256>
-      </properties>
-    </profile>
     <!-- Error Prone and NullAway on the source. -Dquick leaves them out. -->
     <profile>
       <id>analysis</id>

@@ -99,3 +99,4 @@ Each file gives the state of things when it was written, under the names that th
 - [The first run at full load](first-full-load.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
+- [Names, packages and modules](structure.md)

@@ -12,7 +12,7 @@ import { eventually } from "./support/wait.js";
 
 const cluster = await Cluster.plan("crash");
 const library = join(import.meta.dirname, "crash.so");
-const source = join(import.meta.dirname, "../../src/test/c/crash.c");
+const source = join(import.meta.dirname, "../../testing/src/test/c/crash.c");
 await promisify(execFile)("gcc", ["-shared", "-fPIC", "-o", library, source]);
 const waiting = `${cluster.dir}.waiting`;
 process.env.LD_PRELOAD = library;

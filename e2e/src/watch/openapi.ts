@@ -32,7 +32,7 @@ interface Changes {
   body?: string;
 }
 
-const source = join(import.meta.dirname, "../../../src/main/resources/openapi.yaml");
+const source = join(import.meta.dirname, "../../../server/src/main/resources/openapi.yaml");
 const file = parse(readFileSync(source, "utf8")) as object;
 const { paths } = resolve(file) as { paths: Record<string, Record<string, Operation>> };
 const operations = Object.entries(paths).flatMap(([path, methods]) =>

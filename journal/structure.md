@@ -1,0 +1,21 @@
+# Names, packages and modules
+
+A review found the design sound and the code hard to enter. Its names were metaphors, some with three meanings. `control` was 43 flat
+files, twelve classes of `host` were one cycle, and the load generator and the checker were compiled with the server.
+
+## What was chosen
+
+- **Names** are the field's own. Only identifiers changed: calls, metrics and stored fields keep theirs.
+- **`control`** parted into four packages as it stood. With `catalog.feed` and `host.state`, that made about 190 declarations public.
+  The architecture test holds the direction between them in place of the compiler.
+- **Moves and copies** could not leave `host` while they held `Leadership` and `DataShard`, which hold them. `ShardLeader` lists the 18
+  methods that they use. That is wide, but it is all in one place.
+- **Modules** put the tools out of the server's reach. The first build of them failed: two server classes imported the checker's types
+  and never used them, which a test of bytecode cannot see.
+
+## What was left
+
+- The simulated world and the fakes stay among the server's tests, most of which run on them. `testing` takes them as a test jar.
+- `limits` gathers the rules, and does not merge them. `FairPool` lets one account hold two thirds and `FairShares` half, so one rule
+  would change who is refused.
+- The classes that remain in `host`, and those of `object`, still form cycles.

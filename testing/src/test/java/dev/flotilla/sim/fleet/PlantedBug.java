@@ -1,0 +1,177 @@
+package dev.flotilla.sim.fleet;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Bugs that the simulator must catch, as edits to the source. {@link Planter} applies each to a
+ * scratch copy, so none is ever in the program. When the code moves, move its edit with it.
+ */
+enum PlantedBug {
+  FOLLOWER_SKIPS_FSYNC(
+      "consensus/Follower",
+      "raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched",
+      "raft.send(leader, raft.message().setAppendReply(reply.setMatched"),
+  LEADER_SKIPS_FSYNC(
+      "consensus/Leader", "reachedByQuorum(syncedIndex,", "reachedByQuorum(log.lastIndex(),"),
+  VOTE_SKIPS_FSYNC(
+      "consensus/Raft",
+      "sendAfterSync(from, message().setVoteReply(reply));",
+      "send(from, message().setVoteReply(reply));"),
+  VOTE_IGNORES_LOG(
+      "consensus/Raft",
+      "term >= term() && !Positions.isBefore(request.getLast(), reach())",
+      "term >= term()"),
+  VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
+  RECOVERY_FORGETS_FLOOR(
+      "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
+  LEASE_IS_NOT_CHECKED(
+      "consensus/LeaderWaiters", "return now < leader.leaseEnd();", "return true;"),
+  LEASE_OUTLASTS_ELECTION(
+      "consensus/Progress",
+      "getSentNanos() + Timing.LEASE_NANOS",
+      "getSentNanos() + 4 * Timing.LEASE_NANOS"),
+  RESTART_FORGETS_LEASE(
+      "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
+  LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),
+  LOG_IS_CUT_ABOVE_NEEDED_ENTRIES(
+      "consensus/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
+  TABLES_RUN_AHEAD_OF_THE_LOG(
+      "storage/Checkpointer",
+      "Futures.on(parts.loop(), log.sync(), _ -> write(layer, checkpoint, flush));",
+      "write(layer, checkpoint, flush);"),
+  STALE_FRAME_IS_REPLAYED(
+      "storage/LogRecovery",
+      "if (!belongsAt(position, header)",
+      "if (header.logId() != checkpoint.logId()"),
+  CHECKPOINT_MISSES_STATE_IN_MEMORY(
+      "consensus/Checkpoints",
+      "member.stageState(); oldest",
+      "oldest",
+      "while (member.stageSomeState())",
+      "while (member == null)"),
+  LEADER_SERVES_BEFORE_APPLYING("consensus/Leader", "log.applied() >= firstIndex", "true"),
+  OUTPUT_GATE_IS_OPEN(
+      "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
+  READS_PASS_THE_GATE(
+      "object/Engine",
+      "request.dependOn(connection.seenVersion()); request.committedInLastTurn",
+      "request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"
+          + " request.committedInLastTurn"),
+  READ_SEES_AN_UNCOMMITTED_PAGE(
+      "object/WorkingCopy",
+      "Page page = version.unstored(number); if (page == null) { return cache.copy(",
+      "Page page = head.unstored(number); if (page == null) { return cache.copy("),
+  BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
+      "object/Engine",
+      "if (!request.keepsConnection()) { connection.session.reset();",
+      "if (!request.keepsConnection()) { connection.session.reset();"
+          + " node.connections.recycle(connection);"),
+  LOST_WRITE_IS_REFUSED(
+      "object/DatabaseObject",
+      "request.firstCommit <= lastVersion ? unknown(cause) : cause",
+      "cause"),
+  STALE_SNAPSHOT_WRITES("object/Connection", "snapshot != latest", "false"),
+  EDGE_RESENDS_BLINDLY("edge/Delivery", "settle(failure);", "attempt(now);"),
+  EARLY_DELETE_ACKNOWLEDGEMENT(
+      "control/sequencer/Sequencer",
+      "entry.getShard() == 0",
+      "entry.getShard() == 0 || entry.hasDatabaseDeleted()"),
+  EARLY_CREATE_ACKNOWLEDGEMENT(
+      "control/sequencer/Sequencer",
+      "entry.getShard() == 0",
+      "entry.getShard() == 0 || entry.hasDatabaseCreated()"),
+  REPEATED_DELETE_HITS_NEW_DATABASE(
+      "control/commands/Databases", "if (first != null) {", "if (false) {"),
+  PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
+  ROUTING_SKIPS_FSYNC(
+      "routing/Voter", "context.store().sync().thenApply(_ -> answer)", "completedFuture(answer)"),
+  OLD_ROUTING_DISK_COUNTS(
+      "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
+  NOT_FOUND_FROM_ONE_SITE(
+      "routing/Rounds",
+      "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
+      "true"),
+  FROZEN_MOVE_IS_CALLED_OFF("control/commands/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
+  FREEZE_OVERRIDES_BAR(
+      "host/state/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
+  COPY_MISSES_A_CHANGED_PAGE(
+      "host/move/Backlog", "pages.put(page, version)", "pages.putIfAbsent(page, version)"),
+  NEW_SOURCE_LEADER_TRUSTS_ITS_BACKLOG(
+      "host/move/Backlog", "round.getAfter().getVersion() >= wholeAfter", "true"),
+  RECEIPTS_STAY_BEHIND("host/state/MoveState", "state.receipts.keep(layer, receipt, batch)", "{}"),
+  MOVED_SIZE_LEAVES_TWICE(
+      "host/state/ShardState",
+      "!record.hasArrival() && !ObjectRecords.isFrozen(record)",
+      "!record.hasArrival()"),
+  OLD_TOKEN_IS_NOT_FOLLOWED(
+      "host/state/MoveState", "state.records.noteVacated(sequence, batch);", ""),
+  RESTORE_TAKES_THE_PRESENT("host/copy/Snapshots", "request.hasAtMillis()", "false"),
+  ROUND_USES_FILE(
+      "routing/Rounds",
+      "return log.map().fleet().quorums();",
+      "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
+  VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
+  DRAINED_TOO_SOON(
+      "control/placement/Drains",
+      "Stream.concat(placement.getMembersList().stream(),"
+          + " placement.getWantedMembersList().stream())",
+      "Spread.target(placement).stream()"),
+  LEADERS_SEESAW(
+      "control/placement/Balancer",
+      "spread.leaders(it) + 1 < spread.leaders(leader)",
+      "spread.leaders(it) < spread.leaders(leader)"),
+  DOUBLED_REPORT(
+      "usage/LedgerShard",
+      "total.getVersion() > counted(total).getVersion()",
+      "true",
+      "total.getVersion() > counted.getVersion()",
+      "total.getVersion() >= counted.getVersion()",
+      "counted.getUsage(),",
+      "total.equals(counted) ? Usage.getDefaultInstance() : counted.getUsage(),"),
+  LATE_REPORT_WINS(
+      "usage/LedgerShard",
+      "total.getVersion() > counted(total).getVersion()",
+      "true",
+      "total.getVersion() > counted.getVersion()",
+      "true"),
+  NEW_LEADER_REPORTS_NOTHING(
+      "host/DataShard", "state.totals.forEach(leadership().totals::report);", ""),
+  LIMIT_IS_HEARD_LATE(
+      "usage/QuotaWatcher",
+      "context.loop().untilTick(PERIOD), this::askRelay",
+      "PERIOD.multipliedBy(20), this::askRelay");
+
+  /** The class to change, under dev/flotilla. */
+  private final String file;
+
+  /** Pairs of a text that the file holds exactly once, and its replacement. */
+  private final List<String> edits;
+
+  PlantedBug(String file, String... edits) {
+    this.file = file;
+    this.edits = List.of(edits);
+  }
+
+  Path source() {
+    return Path.of("server/src/main/java/dev/flotilla", file + ".java");
+  }
+
+  /** Throws if the source no longer fits. Line breaks and indents do not matter. */
+  String plantIn(String source) {
+    for (int i = 0; i < edits.size(); i += 2) {
+      String original =
+          Arrays.stream(edits.get(i).split(" ")).map(Pattern::quote).collect(joining("\\s+"));
+      Matcher matcher = Pattern.compile(original).matcher(source);
+      checkState(matcher.results().count() == 1, "%s does not hold `%s` once", file, edits.get(i));
+      source = matcher.replaceFirst(Matcher.quoteReplacement(edits.get(i + 1)));
+    }
+    return source;
+  }
+}
