@@ -3,6 +3,7 @@ package dev.flotilla.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.nio.file.Path;
@@ -65,6 +66,13 @@ class DifferentialTest extends SessionFixture {
     }
     assertThat(database.commits).hasSizeGreaterThan(30);
     assertThat(connect().query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andWhenPagesAndJournalsSpill(long seed) throws SQLException {
+    scratch = new Scratch(MemoryFile::new, Backing.PAGE_BYTES << (seed % 3));
+    sessionsAgreeWithSqlite(seed);
   }
 
   private Connection openReference() throws SQLException {

@@ -34,7 +34,7 @@ abstract class SessionFixture {
 
   Client connect() {
     if (sessions == null) {
-      scratch = Scratch.in(tempDir);
+      scratch = scratch == null ? Scratch.in(tempDir) : scratch;
       sessions =
           new Sessions(
               Sqlite.load(),
