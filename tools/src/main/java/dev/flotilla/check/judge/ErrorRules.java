@@ -164,9 +164,7 @@ final class ErrorRules {
               || operation instanceof SettingProbe
               || (operation instanceof Create create && limited.contains(create.name().account()));
       for (Exchange exchange : operation.exchanges()) {
-        if (exchange.blocked()
-            && !evidence.timeline().disksHadRoom(exchange)
-            && !onlyReads(operation)) {
+        if (exchange.blocked() && evidence.timeline().lackedRoom(operation, exchange)) {
           continue;
         }
         boolean known =
@@ -239,13 +237,5 @@ final class ErrorRules {
       case UsageReading reading -> !reading.id().isEmpty();
       default -> true;
     };
-  }
-
-  private static boolean onlyReads(Operation operation) {
-    return operation instanceof Lookup
-        || operation instanceof Audit
-        || operation instanceof Operation.Sight
-        || operation instanceof Operation.Resumption
-        || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
   }
 }

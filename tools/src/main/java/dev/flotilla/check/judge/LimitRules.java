@@ -27,7 +27,7 @@ final class LimitRules {
         if (probe.action() == Action.GROW || probe.action() == Action.GROW_BY_DELETE) {
           judgeGrowth(probe.exchange(), over, evidence.timeline(), verdict);
         } else if (probe.action() != Action.FILL
-            && evidence.timeline().disksHadRoom(probe.exchange())) {
+            && !evidence.timeline().lackedRoom(probe, probe.exchange())) {
           verdict.expect(!probe.exchange().blocked(), "refused, though it adds nothing: %s", probe);
         }
       }

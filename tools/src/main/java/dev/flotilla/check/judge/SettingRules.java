@@ -31,7 +31,7 @@ final class SettingRules {
             && (!lags || evidence.timeline().usagePathWell(exchange, LAG))) {
           if (period.getValue()) {
             verdict.expect(!exchange.ok(), "allowed, though the setting is on: %s", probe);
-          } else if (evidence.timeline().disksHadRoom(exchange)) {
+          } else if (!evidence.timeline().lackedRoom(probe, exchange)) {
             verdict.expect(!exchange.blocked(), "refused, though the setting is off: %s", probe);
           }
         }

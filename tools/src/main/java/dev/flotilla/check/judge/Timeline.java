@@ -1,5 +1,15 @@
 package dev.flotilla.check.judge;
 
+import dev.flotilla.check.history.Operation.RefusedRestore;
+import dev.flotilla.check.history.Operation.Move;
+import dev.flotilla.check.history.Operation.Chore;
+import dev.flotilla.check.history.Operation.Overwrite;
+import dev.flotilla.check.history.Operation.Create;
+import dev.flotilla.check.history.Operation.Setting;
+import dev.flotilla.check.history.Operation.SettingProbe;
+import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -94,6 +104,25 @@ final class Timeline {
 
   boolean disksHadRoom(Exchange exchange) {
     return !disksFull.intersects(span(exchange));
+  }
+
+  /** Whether full disks excuse a refusal. They excuse none of a read or a delete. */
+  boolean lackedRoom(Operation operation, Exchange exchange) {
+    return !disksHadRoom(exchange) && mayGrow(operation);
+  }
+
+  private static boolean mayGrow(Operation operation) {
+    return switch (operation) {
+      case Transaction transaction -> !transaction.appends().isEmpty();
+      case LimitProbe probe ->
+          switch (probe.action()) {
+            case FILL, GROW, GROW_BY_DELETE -> true;
+            case FREE, SHRINK, READ -> false;
+          };
+      case SettingProbe probe -> probe.setting() != Setting.BLOCK_READS && !probe.deletes();
+      case Create _, Overwrite _, Chore _, Move _, RefusedRestore _ -> true;
+      default -> false;
+    };
   }
 
   boolean clocksRight(long from, long to) {

@@ -7,6 +7,8 @@ import static dev.flotilla.check.judge.Story.NAME;
 import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.Create;
@@ -45,6 +47,20 @@ class LimitRulesTest {
   @Test
   void lateEnforcementWithTheCentreDown() {
     story.fault(CENTRE, 0, 30).add(probe(ok(16), Action.GROW)).breaks(Judge.STORAGE_LIMITS, "grew");
+  }
+
+  @Test
+  void fullDisksExcuseRefusedGrowth() {
+    new Story().fault(Fault.Scope.ROOM, 0, 30).add(probe(blocked(16), Action.GROW)).isSound();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ", "SHRINK", "FREE"})
+  void butNoRefusedReadOrDelete(Action action) {
+    story
+        .fault(Fault.Scope.ROOM, 0, 30)
+        .add(probe(blocked(16), action))
+        .breaks(Judge.STORAGE_LIMITS, "adds nothing");
   }
 
   @Test
