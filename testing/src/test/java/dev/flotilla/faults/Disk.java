@@ -2,6 +2,7 @@ package dev.flotilla.faults;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -14,6 +15,11 @@ import java.util.stream.Stream;
 /** A folder that stands for a disk. Change it only while nothing runs on it. */
 record Disk(Path folder) {
   private static final int SECTOR = 512;
+  private static final int LOG_BLOCK = 4096;
+  private static final int FRAME_START = 64;
+
+  /** A file that stays until the disk is wiped. */
+  private static final String TAMPERED = "tampered";
 
   void wipe() throws IOException, InterruptedException {
     Shell.run("find", folder, "-mindepth", "1", "-delete");
@@ -29,6 +35,15 @@ record Disk(Path folder) {
   void restore(Disk copy) throws IOException, InterruptedException {
     Shell.run("rm", "--recursive", folder);
     Files.move(copy.folder, folder);
+    // A copy that ends in a torn frame, behind the node's mark, cannot be told from damage.
+    Files.writeString(folder.resolve(TAMPERED), "");
+  }
+
+  /** Whether a node has given up a store that had only been through kills and power cuts. */
+  boolean lostSoundStore() throws IOException {
+    return Files.notExists(folder.resolve(TAMPERED))
+        && MoreFiles.listFiles(folder).stream()
+            .anyMatch(path -> path.getFileName().toString().startsWith("corrupt-"));
   }
 
   /** Of what was never synced, keeps nothing, a part, or a part with a sector missing. */
@@ -57,11 +72,16 @@ record Disk(Path folder) {
 
   /** Flips a bit, zeroes a sector or cuts the end off, in each file with that ending. */
   void corrupt(String ending, RandomGenerator random) throws IOException {
+    Files.writeString(folder.resolve(TAMPERED), "");
     int damage = random.nextInt(3);
     for (Path path : files()) {
       if (path.toString().endsWith(ending) && Files.size(path) > 0) {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           long offset = random.nextLong(file.length());
+          if (ending.equals(".log")) {
+            // Most of a small frame's block is padding, which nobody reads.
+            offset = offset / LOG_BLOCK * LOG_BLOCK + offset % FRAME_START;
+          }
           file.seek(offset);
           int original = file.read();
           file.seek(offset);

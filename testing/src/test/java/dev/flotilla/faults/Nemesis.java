@@ -79,5 +79,10 @@ final class Nemesis {
     for (Machine machine : fleet.machines(each -> !each.isRunning())) {
       throw new IOException(machine + " has stopped by itself; see " + machine.log());
     }
+    for (Machine machine : fleet.machines()) {
+      if (machine.disk().lostSoundStore()) {
+        throw new IOException(machine + " took its store for corrupt; see " + machine.log());
+      }
+    }
   }
 }
