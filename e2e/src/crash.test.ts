@@ -41,13 +41,15 @@ async function restartOnlyVictim(victim: Node): Promise<void> {
 }
 
 /** Starts a statement that never ends, and returns once the leader is running it. */
-async function keepBusy(database: Database, leader: Node, sql = ENDLESS): Promise<void> {
+async function keepBusy(database: Database, leader: Node, sql = ENDLESS) {
   const heavy = () => leader.metric("flotilla_objects_heavy_requests_total");
   const before = await heavy();
-  void database.probe(cluster.edgeAt(leader) + 1, sql).catch(() => undefined);
+  const reply = database.probe(cluster.edgeAt(leader) + 1, sql);
+  reply.catch(() => undefined);
   await eventually(async () => {
     assert.ok((await heavy()) > before);
   });
+  return { reply };
 }
 
 async function neighbourOn(leader: Node): Promise<Database> {
@@ -110,9 +112,10 @@ for (const signal of ["SIGKILL", "SIGSEGV"] as const) {
   it(`a ${signal} from outside is not blamed on the SQL that was running`, async () => {
     const database = await cluster.newDatabase(SCHEMA);
     const leader = await cluster.leaderOf(database);
-    await keepBusy(database, leader);
+    const { reply } = await keepBusy(database, leader);
 
     process.kill(leader.pid, signal);
+    assertError(await reply, 503, /leader was lost while it ran this long/);
     await restartOnlyVictim(leader);
 
     assert.deepEqual(await database.column("SELECT x FROM t"), [1]);

@@ -7,8 +7,6 @@ import static dev.flotilla.check.judge.Story.NAME;
 import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.Create;
@@ -16,6 +14,8 @@ import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
 import dev.flotilla.check.history.Operation.Name;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LimitRulesTest {
   private final Story story = new Story().add(probe(ok(10), Action.FILL));
