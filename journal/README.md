@@ -94,6 +94,7 @@ Each file gives the state of things when it was written, under the names that th
 ### Measuring and checking
 
 - [An honest comparison](comparison.md)
+- [The figures of the first release](first-release-figures.md)
 - [A load generator that checks every answer](load-generator.md)
 - [Loading a fleet of many machines](many-machines.md)
 - [The first run at full load](first-full-load.md)

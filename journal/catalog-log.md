@@ -28,7 +28,7 @@ Three details follow from it.
 ## Figures
 
 `bench turnover` holds 6,000 creates and 6,000 deletes a second at 12 million databases;
-`docs/reference/performance.md` has the run.
+[The first release's figures](first-release-figures.md#the-catalog) have the run.
 
 ## Wrong guesses
 

@@ -78,6 +78,34 @@ The harness is that of 1377589, on an idle virtual machine of 32 AMD EPYC cores.
 | Writes a second | 9,263 (8,429 to 10,281) | 18,047 (16,387 to 18,539) | 17,816 (16,277 to 18,107) | 1,845; 1,727 |
 | Creates a second, cold | 573 (514 to 621) | 994 (967 to 1,084) | 1,136 (975 to 1,254) | 666; 566 |
 
+## The rebuilt data path, under `flotilla bench`
+
+Commit 6400716c alternated with f6cb6e1, by the commands of [Performance](../docs/reference/performance.md#the-main-job). Each cell has the three runs in order.
+The virtual cores waited 10, 28 and 29 s for their host's in the new runs, and 4, 26 and 3 s in the old ones.
+
+| Waits in ms | 6400716c | f6cb6e1 |
+|---|---|---|
+| Peak | 69,341; 64,830; 65,501 | 47,198; 46,961; 48,213 |
+| At 70%: read p99 | 7.0; 12.8; 10.6 | 13.5; 17.6; 15.3 |
+| Read p99.9 | 40; 36; 36 | 37; 48; 45 |
+| Write p99 | 14.1; 26.1; 22.0 | 18.7; 25.2; 21.2 |
+| Create to first answer, p99 | 48; 82; 61 | 61; 59; 56 |
+| At twice: goodput | 102,621; 97,412; 98,097 | 57,097; 57,150; 62,269 |
+| A refusal, p50 | 227; 362; 429 | 8.7; 7.6; 3.7 |
+| Reads refused | 238,594; 217,060; 227,050 | 330,939; 327,012; 301,648 |
+| Writes refused | 85,789; 76,784; 81,505 | 36,497; 36,104; 33,540 |
+| At 11,000 a second: CPU µs | 266; 264; 317 | 409; 431; 391 |
+| Empty creates a second | 10,070; 11,523; 10,727 | 12,897; 12,318; 12,102 |
+| From a template | 7,988; 8,637; 8,668 | 7,631; 7,607; 8,579 |
+| Scan of 513 MB, in seconds | 1.01; 1.04; 0.91 | 3.46; 3.58; 4.47 |
+| Over the shell's | 3.2; 4.5; 3.9 | 14; 14; 17 |
+
+The first new run went on to an idle cluster, whose three site nodes took 3.8 to 4.5% of a core from 12 to 18 s after their start. It then reached its time limit
+in a measure of one core.
+
+Goodput in the flood is half as much again as the "peak", so 256 waiting clients do not fill the new nodes. Empty creates are slower than before, and
+so are refusals. Neither was profiled.
+
 ## What is still weak
 
 - A measure of 4 s catches or misses a collection or a flush, so Flotilla's p99 varies sevenfold between runs. Use longer ones for a claim.

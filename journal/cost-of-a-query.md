@@ -1,7 +1,7 @@
 # The cost of a query
 
 **Problem.** The target is half of PostgreSQL's CPU a query and a fifth of workerd's: about 47 µs, over all
-processes, with a p99 of 5 ms. [docs/reference/performance.md](../docs/reference/performance.md) has where Flotilla stands, which is
+processes, with a p99 of 5 ms. [The first release's figures](first-release-figures.md) have where this work ended, which is
 about twice that.
 
 ## Where it goes

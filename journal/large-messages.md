@@ -2,7 +2,7 @@
 
 **Problem.** Beside a tenant that kept sending 15 MB or fetching 32 MiB, a neighbour's p99 was hundreds of milliseconds. The
 [line for the core](runaway-statements.md) did not help, because most of that time was in collections, which stop every thread.
-[Performance](../docs/reference/performance.md#overload-and-noisy-neighbours) has the final figures and the method.
+[The first release's figures](first-release-figures.md#overload-and-noisy-neighbours) have the final figures and the method.
 
 | Cause, from the collector's log and `perf` | Cure |
 |---|---|

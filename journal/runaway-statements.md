@@ -21,7 +21,7 @@ So the cure was not a better priority, but fewer runnable threads. SQLite alread
 | Queue for a core after each millisecond of CPU, one run | 32 | 16 |
 | The same, and yield every 200 µs (chosen) | 9.5; 11; 81 | 15; 14; 13 |
 
-The first and last rows ran alternately, by the method in [performance.md](../docs/reference/performance.md). The second is the last without `Thread.yield`.
+The first and last rows ran alternately, by the method in [the first release's figures](first-release-figures.md#overload-and-noisy-neighbours). The second is the last without `Thread.yield`.
 The 81 was not traced. In another run the only long waits came as the scans started together: 167 ms with new threads, and 49 the second time.
 
 The price is paid on a core that is full. Beside a thread that never sleeps, a scan of about 3.5 s took about 12 s, and 8 s before.
