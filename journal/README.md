@@ -32,7 +32,6 @@ Each file gives the state of things when it was written, under the names that th
 ### The way of a query
 
 - [The cost of a query](cost-of-a-query.md)
-- [SQL on the loop, and what is left above the limit](sql-on-the-loop.md)
 - [From the client's socket to the host](edge-data-path.md)
 - [One loop a node](one-loop-a-node.md)
 - [Loops for the clients' connections](front-loops.md)
@@ -44,21 +43,23 @@ Each file gives the state of things when it was written, under the names that th
 - [Large requests and answers on one core](large-messages.md)
 - [Four trade-offs, built both ways](trade-offs.md)
 - [Cold starts and planned stops](cold-start.md)
+- [SQL on the loop, and what is left above the limit](sql-on-the-loop.md)
 
 ### SQL
 
 - [Reusing SQLite connections](reusing-connections.md)
 - [Knowing what SQLite committed](sql-commits.md)
 - [Bounding a stranger's SQL](sql-memory.md)
-- [Transactions larger than memory](large-transactions.md)
 - [The pool of SQL threads](sql-workers.md)
 - [Statements that will not stop, or that kill their host](runaway-statements.md)
 - [Never running a database on an older SQLite](sqlite-versions.md)
 - [What we assumed of our libraries](outside-assumptions.md)
+- [Transactions larger than memory](large-transactions.md)
 
 ### Replication and storage
 
 - [Raft's log, snapshots and heartbeats in one RocksDB](raft-log-and-snapshots.md)
+- [A log in files of its own, and state that follows it](log-files.md)
 - [The restart rule, and what the fault test did to it](restart-rule.md)
 - [Silent voters](silent-voters.md)
 - [Telling a whole store from an old, torn or corrupt one](store-recovery.md)
@@ -91,13 +92,13 @@ Each file gives the state of things when it was written, under the names that th
 - [Expiry, and usage by period](expiry-and-periods.md)
 - [Seeing the fleet](seeing-the-fleet.md)
 
-### Measuring and checking
+### Measuring, checking and the code
 
 - [An honest comparison](comparison.md)
-- [The figures of the first release](first-release-figures.md)
 - [A load generator that checks every answer](load-generator.md)
 - [Loading a fleet of many machines](many-machines.md)
-- [The first run at full load](first-full-load.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
+- [The figures of the first release](first-release-figures.md)
+- [The first run at full load](first-full-load.md)
 - [Names, packages and modules](structure.md)
