@@ -91,7 +91,11 @@ enum PlantedBug {
       "control/commands/Databases", "if (first != null) {", "if (false) {"),
   PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
   ROUTING_SKIPS_FSYNC(
-      "routing/Voter", "context.store().sync().thenApply(_ -> answer)", "completedFuture(answer)"),
+      "routing/Voter",
+      "context.store().sync().thenApply(_ -> answer)",
+      "completedFuture(answer)",
+      "return context .store() .sync() .thenApply(_ -> {",
+      "return completedFuture(null).thenApply(_ -> {"),
   OLD_ROUTING_DISK_COUNTS(
       "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
   NOT_FOUND_FROM_ONE_SITE(
