@@ -44,6 +44,7 @@ final class Simulation implements AutoCloseable {
     this.audit = new Audit(fleet, management, transactions);
     this.moves = new MoveInvariants(fleet);
     RaftInvariants.watch(fleet);
+    RoutingPromises.watch(fleet.world());
     FeedInvariants.watch(world);
   }
 
