@@ -99,6 +99,17 @@ describe("an operator's limits", () => {
     assert.deepEqual(await database.column("SELECT count(*) FROM t"), [1]);
   });
 
+  it("refuse a transaction that changes too much, and keep none of it", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x)");
+    const insert = "INSERT INTO t VALUES (zeroblob(1300000))";
+    await assert.rejects(
+      database.column(`${insert}, (zeroblob(1300000))`),
+      /2500000 bytes on the bytes that a transaction changes/,
+    );
+    assert.deepEqual(await database.column("SELECT count(*) FROM t"), [0]);
+    await database.column(insert);
+  });
+
   it("refuse a VACUUM that would rewrite more than a transaction may, and say what to do", async () => {
     const database = await cluster.newDatabase("CREATE TABLE t (x)");
     await database.column("INSERT INTO t VALUES (zeroblob(1400000))");

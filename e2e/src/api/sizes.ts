@@ -63,11 +63,4 @@ describe("the default limit", () => {
     await assert.rejects(database.column(sql(2_001)), /2,?000/);
     await database.column(sql(2_000));
   });
-
-  it("on one transaction's changes is 256 MiB", async () => {
-    const database = await cluster.newDatabase("CREATE TABLE t (x)");
-    const sql = `${rows(260)} INSERT INTO t SELECT zeroblob(${MIB}) FROM n`;
-    await assert.rejects(database.column(sql), names(256));
-    assert.deepEqual(await database.column("SELECT count(*) FROM t"), [0]);
-  });
 });

@@ -31,7 +31,12 @@ final class RoutingPromises {
               // An answer leaves from a future's callback, which would swallow the violation.
               world.after(
                   Duration.ZERO,
-                  () -> DURABLE_PROMISES.require(false, "%s promised epoch %s before it was on disk", message.from(), status.getPromised()));
+                  () ->
+                      DURABLE_PROMISES.require(
+                          false,
+                          "%s promised epoch %s before it was on disk",
+                          message.from(),
+                          status.getPromised()));
             }
           }
         });
