@@ -66,6 +66,15 @@ The peak's range is too wide to give a percentage to better than a tenth. The wa
 Serving the newest keeps few sockets hot, but its refusals take over a second. It was a patch of three lines, and was not committed.
 With 1/12, a second account at 200 queries a second waited 1.7 ms at the median and 12 ms at p99, and was never refused.
 
+### On nodes with client loops
+
+`bench overload` on 12 cores showed a cost that one core had hidden. At twice the peak a refusal came after 362 ms, against 8 in f6cb6e1, and writes were refused three times as often as reads.
+Client loops go on answering local reads, so goodput rises, and the node's loop takes the whole excess: writes, and reads from other edges.
+
+The refusals' share was the suspect. One run on a very busy machine, with the share raised to the whole, did not bear that out: no refusal came sooner, though the generator was then itself late.
+The client loops refused nothing in it. The node's loop made about 25 turns a second, and refused more queries than it ran. So the next things to try are
+refusing on the client loop, before a query crosses, and finding what makes those turns long. Nothing was changed.
+
 ## A wrong guess
 
 Allowing half-closure was thought to be one option of Netty's. But Netty takes a socket that waits for nothing out of its epoll set, and later
