@@ -175,7 +175,8 @@ final class ReplicaRebalancer {
       if (relocations.mayBegin(shard)
           && pins.forbidden(placement, newcomers).isEmpty()
           && !shardFeeder.isStuck(shard)
-          && newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST)) {
+          && (waitsForAbsentee(placement)
+              || newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST))) {
         LOG.info("Moving shard {} from {} to {}", shard, Spread.target(placement), wanted);
         spread.remove(members(placement), weight(placement));
         spread.add(next, weight(placement));
@@ -183,6 +184,12 @@ final class ReplicaRebalancer {
         underWay++;
         begun.add(relocations.begin(placement, wanted, home));
       }
+    }
+
+    /** Such moves hold their turns until they are redirected, so they must not wait for a turn. */
+    private boolean waitsForAbsentee(Placement placement) {
+      return Relocations.isUnderWay(placement)
+          && !Spread.target(placement).stream().allMatch(hostReports::isPresent);
     }
 
     private Spread spread(Predicate<String> candidate) {
