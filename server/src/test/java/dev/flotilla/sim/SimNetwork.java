@@ -145,7 +145,16 @@ public final class SimNetwork {
           message.to(),
           Ascii.truncate(body, 4_000, "..."));
     }
-    observers.forEach(observer -> observer.accept(message));
+    try {
+      observers.forEach(observer -> observer.accept(message));
+    } catch (RuntimeException | AssertionError violation) {
+      // Many messages leave from a future's callback, which would swallow it.
+      world.after(
+          Duration.ZERO,
+          () -> {
+            throw violation;
+          });
+    }
     return doomed.test(message) || (!message.from().equals(message.to()) && happens(lossRate));
   }
 
