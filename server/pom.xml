@@ -90,7 +90,6 @@
     <dependency>
       <groupId>org.xerial</groupId>
       <artifactId>sqlite-jdbc</artifactId>
-      <version>3.55.0.0</version>
     </dependency>
     <dependency>
       <groupId>com.auth0</groupId>
