@@ -341,3 +341,16 @@ empty databases. No call had an idempotency key.
 | From `kill -9` of the sequencer to the next create | 2.0 s |
 | Refilling an emptied PostgreSQL (12.9 million rows), with changes refused | 235 s |
 
+## A node, by its number of databases
+
+Three sites of one node, so that each node has a replica of every database and the whole map. The databases are those of `bench fill`.
+Commit 9ceefc0, which had an earlier store on disk, with an AOT cache and JVMs sized for 2 cores, on one machine whose 18 cores were shared with other work. One node was started three times: after a kill,
+and twice after a planned stop. A minute later it was measured for a minute.
+
+| Databases | Live heap | Resident | Descriptors | Idle CPU, of a core | Start to `/ready` | CPU of the start | Load average | Disk |
+|---|---|---|---|---|---|---|---|---|
+| 10,000 | 19.5 MiB | 460 MiB | 103 | 4.5% | 2.5 to 4.2 s | 3.2 to 4.9 s | 81 | 263 MiB |
+| 100,000 | 19.4 MiB | 496 MiB | 118 | 4.3% | 4.9 to 5.1 s | 4.9 to 5.0 s | 81 | 750 MiB |
+| 1,000,000 | 19.5 MiB | 629 MiB | 138 | 4.0% | 1.5 to 2.7 s | 2.6 to 4.9 s | 38 | 6,204 MiB |
+
+A sleeping database takes no heap and no CPU. The start follows the machine's load, not the number of databases.

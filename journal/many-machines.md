@@ -76,7 +76,7 @@ first figure is threads being woken for one query each, so CPU says little about
 They are now spread over the regions. The large fleet had been founded before that.
 
 **At 1,000 nodes** the limits were the shared cores and the sequencer. Its loop is one thread, and on one core it also competes with
-compaction and its calls to PostgreSQL. It needs the two cores that [Sizing](../docs/operate/sizing.md) gives it. Connections were no limit for the nodes: 1,300 each, of 20,000 allowed.
+compaction and its calls to PostgreSQL. It needs the two cores that [Sizing](../docs/operate/scale.md#sizing) gives it. Connections were no limit for the nodes: 1,300 each, of 20,000 allowed.
 They probably were for the generators, which may open 4,096 to each of a site's 23 edges.
 
 **The first status** of an edge listed 866 of the 1,000 nodes as not answering, because it dialled them all within one call's time. It now dials 64 at a
