@@ -23,6 +23,9 @@ export async function olderSqlite(version: keyof typeof PACKAGES): Promise<strin
     `-Dprogram=${folder}`,
   ];
   const env = { ...process.env, JAVA_HOME: (await execute(`${ROOT}/bin/find-jdk`)).stdout.trim() };
-  await execute("mvn", ["-B", "-q", "-pl", "sqlite", ...settings, "exec:exec@sqlite"], { cwd: ROOT, env });
+  await execute("mvn", ["-B", "-q", "-pl", "sqlite", ...settings, "exec:exec@sqlite"], {
+    cwd: ROOT,
+    env,
+  });
   return join(folder, "libsqlite3.so");
 }
