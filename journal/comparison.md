@@ -78,6 +78,36 @@ The harness is that of 1377589, on an idle virtual machine of 32 AMD EPYC cores.
 | Writes a second | 9,263 (8,429 to 10,281) | 18,047 (16,387 to 18,539) | 17,816 (16,277 to 18,107) | 1,845; 1,727 |
 | Creates a second, cold | 573 (514 to 621) | 994 (967 to 1,084) | 1,136 (975 to 1,254) | 666; 566 |
 
+## The rebuilt data path, beside PostgreSQL
+
+By the commands of [Performance](../docs/reference/performance.md#beside-other-systems), in turn on an idle machine. Each cell has the three runs in order.
+
+| 10,000 databases on 4 cores | Flotilla, da2eb7d2 | PostgreSQL | Tuned |
+|---|---|---|---|
+| Queries a second, 256 clients | 73,927; 71,038; 77,731 | 40,542; 43,810; 43,269 | 57,339; 53,951; 54,211 |
+| The same, mixed | 62,914; 67,507; 66,639 | 43,940; 43,705; 44,652 | not run |
+| CPU µs a query, 256 clients | 44.5; 46.9; 42.6 | 87.5; 81.3; 81.8 | 55.8; 59.6; 58.8 |
+| The same, mixed | 51.6; 47.7; 48.0 | 81.6; 81.8; 80.2 | not run |
+| Queries a second, 32 clients | 39,215; 38,233; 48,612 | 36,770; 42,190; 41,223 | 52,804; 46,304; 48,965 |
+| CPU µs a query, 32 clients | 77.9; 85.2; 63.8 | 94.7; 83.7; 85.1 | 59.4; 67.7; 64.4 |
+| The same, mixed | 76.7; 74.3; 71.1 | 90.6; 82.3; 90.9 | not run |
+| Open loop at 70% of its own peak: queries a second | 51,748; 49,757; 54,224 | 28,357; 30,822; 30,353 | 40,151; 37,674; 37,798 |
+| p50 of reads, in ms | 1.62; 0.76; 1.11 | 0.33; 0.33; 0.34 | 0.3; 0.28; 0.3 |
+| p99 of reads | 54.53; 11.4; 18.87 | 1.96; 2.08; 2.85 | 2.36; 1.63; 1.97 |
+| p99 of writes | 60.56; 17.83; 26.21 | 3.62; 3.57; 4.52 | 3.15; 2.31; 2.75 |
+| p99 of reads, mixed | 24.12; 16.06; 25.95 | 1.98; 2.29; 1.93 | not run |
+| p99 of writes, mixed | 31.85; 23.2; 33.55 | 3.29; 4.01; 3.38 | not run |
+| One hot database, 64 clients: reads a second | 55,438; 57,927; 55,475 | 116,163; 107,938; 107,390 | not run |
+| Writes a second | 19,275; 21,736; 22,229 | 16,896; 18,219; 17,790 | not run |
+| Creates a second, from a cold start | 562; 607; 674 | 813; 1,007; 1,028 | 1,203; 958; 1,064 |
+| 5,000 more once warm, each with its own schema | 1,328; 1,607; 1,763 | 942; 943; 984 | not run |
+
+- A query costs less than half of what it did with 256 clients, but still 0.54 to 0.59 of PostgreSQL's, and 0.76 of the tuned one's. With 32 clients the tuned one is cheaper.
+- The open loop's p99 is no shorter than f6cb6e1's was, at about twice the rate. PostgreSQL's is a tenth of it, at 58% of the rate. The two were not run at one rate.
+  Flotilla's measures lasted 10 s and PostgreSQL's 6, so ours had more chance to meet a pause.
+- The first quiet 2 s ended the warm-up, after 40, 16 and 26 s. The compilers may have woken again later.
+- Hot reads cost 29 to 31 µs against PostgreSQL's 34 to 37, but use 1.7 of the 4 cores.
+
 ## The rebuilt data path, under `flotilla bench`
 
 Commit 6400716c alternated with f6cb6e1, by the commands of [Performance](../docs/reference/performance.md#the-main-job). Each cell has the three runs in order.
@@ -105,6 +135,11 @@ in a measure of one core.
 
 Goodput in the flood is half as much again as the "peak", so 256 waiting clients do not fill the new nodes. Empty creates are slower than before, and
 so are refusals. Neither was profiled.
+
+At 4d027f20, from 28 to 38 s after the start, idle site nodes took 6.7, 4.7 and 5.1% of a core; 4.4, 5.0 and 5.0%; and 4.6, 4.7 and 4.9%.
+
+One run of `bench wakes` at da2eb7d2 failed to measure what it is for. With `--object-memory 134217728`, which used to keep 4,500 of 10,000 databases open, all of them
+now stayed open. At 35,000 queries a second, a read after 4 s of rest had a p99 of 15 ms, and of 9.8 ms in databases of 40 MB, but it woke nothing. The next run needs less memory.
 
 ## What is still weak
 
