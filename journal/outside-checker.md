@@ -189,3 +189,58 @@ None of these loses data. New JVMs compiling on too few cores probably make them
 | A drain is slow. | A host takes two copies at a time, and on starved cores a snapshot of a few megabytes took up to 22 s. | 92 s for 32 shards, with seed 61 |
 | An export of 1.5 MB takes over 3 s, which `available-without-centre` counts as waiting for the centre. | Its node is cold and starved. | One of 3.46 s, on 442bd02 with seed 63 |
 | The checker counts its own delay against a create's 3 s. | In its first seconds, if it is starved itself. | Five creates of up to 3.3 s, with four soaks on 8 cores |
+
+## The check of the rebuilt data path
+
+The checker was again a model that wrote none of the code under test. `docs/reference/guarantees.md` has the final runs. None was repeated.
+
+Two judges are new, and each caught a bug that was planted for it: a restore that ignores writes made while it compares (2 violations of
+`restores-in-place` in a minute), and a stream that forgets its last row id (128 of `streams`). Their clients add a little load, one site now has client
+loops, and the deck has new faults. So an old seed is no longer quite the old run. The layouts and lengths of seeds 171 and 172 had not been recorded, so each ran in all four.
+
+The simulator caught the eight planted bugs of the new log and data path within 15 seeds, and `DRAINED_TOO_SOON` at seed 1,751.
+
+### Before the final runs
+
+These had 8 cores of a shared machine of 32, together with the simulator.
+
+| Run | Load: mean; peak | Outcome |
+|---|---|---|
+| The short form | | Its ports were taken, and it never began |
+| The short form | 34; 39 | Passed |
+| Seed 201, `three_sites`, 5 minutes | 47; 117 | 967 of the `available`s |
+| Seed 202, `five_sites`, 30 MB, 4 minutes | 76; 121 | Passed |
+| Seed 203, `two_regions`, 4 minutes | 57; 70 | Passed |
+| Seed 204, `split_roles`, 4 minutes | 83; 116 | 16 of `available`, 1 of `no-hung-call` |
+| Seed 205, `pairs`, 4 minutes | 85; 126 | 7 of `available`, 1 of `management-deadline` |
+| Seed 206, `three_sites`, 600 a second, 3 minutes | 63; 107 | 878 of `available` |
+| 9,000 simulator seeds | | One failed |
+
+### Mended
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| 429 at 200 transactions a second, 17 s after a fault (seed 201) | Probably that waiting queries got 1 ms of each turn, however long the turn. A unit test shows that starvation. | They get a third of the loop: 15f533d6. Seeds 205 and 206 still saw such 429s. |
+| An export was answered after 44 s (seed 204) | Four searches for a leader, on each of two routes | 402d091e |
+| Drains never ended, in 10 simulator seeds of 100,000 | Moves that kept a dead member held every turn to copy, and redirecting them needed a turn. | 3c94450c |
+| Seed 7000464 got `SQLITE_INTERRUPT` for a whole batch | The simulator's mistake. The host was paused past the request's limit, and ran no step. | It takes that as a batch that must leave no trace: 74f19251 |
+
+### Not mended
+
+- **The hot database's lock.** The rebuilt data path did not cure what failed seeds 63, 64, 171 and 172 before the release. Only the first
+  violations of each judge were read, and most were writers that had waited 30 s.
+- **Seed 61.** A site was away for 66 s and lost its vote in the catalog. That left three voters in two sites, all of which a write needs. One was destroyed
+  2.5 s after the site's return, before the change that gave the vote back was published. It is the cost that [silent voters](silent-voters.md) names for
+  shards. Five minutes later the lost node was started by hand with an empty disk, and there was a sequencer within 5 s. The run's last reads overlapped that.
+  Its 6 violations of `usage-exact` come from a database whose `block_reads` could not be lifted for the audit.
+- **Seed 132.** While one site was away, replicas were made again in the other two. Two minutes later another site was lost, with two members of 16 shards.
+  The judge of exports then objected 282 times, by its own mistake: it compares with the empty log of an audit that failed. The 201 exports of databases that were audited are right.
+- **A restart of everything**, on 3c94450c: five nodes on five cores, 30,000 databases, 4,000 queries a second in an open loop. One run a row, on two machines.
+
+  | JVM | Answered 10 to 20 s after | 30 to 40 s | All from |
+  |---|---|---|---|
+  | As shipped | 25% | 23% | 90 s |
+  | As shipped; the optimising compilers took 2.4 cores | 2% | 23% | Not within 80 s |
+  | `-XX:TieredStopAtLevel=1` | 87% | 99% | 40 s |
+
+  At 15,000 a second, of which 88% were answered before the restart, half were answered 100 s after it.
