@@ -89,7 +89,9 @@ final class DatabaseApi {
 
   void addTo(Routes routes) {
     routes.forAccount(
-        Endpoint.post(DATABASES).with(Trait.TIMED, Trait.KEYED), Create.class, this::create);
+        Endpoint.post(DATABASES).with(Trait.TIMED, Trait.ASKS_FIRST, Trait.KEYED),
+        Create.class,
+        this::create);
     routes.forAccount(
         Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
         (account, call) -> list(account, call, parentId(call)));
@@ -115,7 +117,7 @@ final class DatabaseApi {
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
     return checkLocation(account, wanted.group(), nullToEmpty(body.location()))
-        .thenCompose(_ -> databases.create(account, wanted))
+        .thenCompose(_ -> databases.create(account, wanted, call.deadline()::begin))
         .thenApply(database -> {
           ObjectNode answer = Json.object("database", view(account, call.request(), database));
           return Boolean.TRUE.equals(body.token())

@@ -22,6 +22,8 @@ record Endpoint(String method, List<String> pattern, List<String> parameters, Se
   enum Trait {
     /** It is held to its {@link Deadline}. */
     TIMED,
+    /** It first asks other nodes, and tells its {@link Deadline} itself when the change begins. */
+    ASKS_FIRST,
     /** A repeat with the same {@code Idempotency-Key} gives the first answer. */
     KEYED,
     /** It changes nothing, so it is safe to repeat with a key or without. */

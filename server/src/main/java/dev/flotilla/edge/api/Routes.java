@@ -86,7 +86,7 @@ final class Routes {
                   .get()
                   .thenCompose(account -> {
                     B body = understand(call, bytes, bodyType);
-                    if (endpoint.is(Trait.TIMED)) {
+                    if (endpoint.is(Trait.TIMED) && !endpoint.is(Trait.ASKS_FIRST)) {
                       call.deadline().begin();
                     }
                     return respond(action.run(account, call, body));

@@ -61,6 +61,12 @@ public final class Databases {
   }
 
   public CompletableFuture<Database> create(Claims.Api account, NewDatabase wanted) {
+    return create(account, wanted, () -> {});
+  }
+
+  /** Nothing is changed until {@code beforeChange} has run, and it may throw to refuse. */
+  public CompletableFuture<Database> create(
+      Claims.Api account, NewDatabase wanted, Runnable beforeChange) {
     DatabaseName name = new DatabaseName(account.account(), wanted.name());
     CreateDatabase.Builder request =
         CreateDatabase.newBuilder()
@@ -77,6 +83,7 @@ public final class Databases {
     return quotas
         .isOverLimitNow(account.account(), account.ledgerShard())
         .thenApply(request::setOverLimit)
+        .thenRun(beforeChange)
         .thenCompose(_ ->
             wanted
                 .source()
