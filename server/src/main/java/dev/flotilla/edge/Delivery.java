@@ -216,7 +216,8 @@ final class Delivery extends QueryCall implements Call {
   private void settle(Failure unknown) {
     calls++;
     deliveries.settlements.increment();
-    Settle settle = Settle.newBuilder().setRoute(route).setAttempt(toAttempt()).build();
+    Settle settle =
+        Settle.newBuilder().setRoute(route).setAttempt(toAttempt()).setBaton(baton).build();
     Duration left = Duration.ofNanos(deadlineNanos - loop.nanoTime());
     Futures.on(
         loop,
@@ -244,7 +245,7 @@ final class Delivery extends QueryCall implements Call {
               "the database's leader was lost while it ran this long request, which changed"
                   + " nothing and was not sent again"));
     } else if (mayCall(now)) {
-      // With a baton, this runs only if the stream is still there and the baton was not used.
+      // With a baton, this runs only if the lost attempt left nothing on the stream that matters.
       attempt(now);
     } else {
       sender.onUndelivered(Code.UNAVAILABLE.because("the database's leader keeps being lost"));

@@ -76,7 +76,7 @@ final class Deduplicator {
                 .map(reply ->
                     reply.handle((answer, thrown) ->
                         thrown == null ? answered(answer) : failed(settle, thrown)))
-                .orElseGet(() -> completedFuture(shard.recentWrites.settle(settle.getAttempt()))));
+                .orElseGet(() -> completedFuture(unanswered(settle))));
   }
 
   void tick() {
@@ -95,7 +95,21 @@ final class Deduplicator {
     if (failure.mayHaveApplied()) {
       throw failure;
     }
-    return shard.recentWrites.settle(settle.getAttempt());
+    return unanswered(settle);
+  }
+
+  /** The attempt is not running, and whatever answer it had has reached nobody. */
+  private Settlement unanswered(Settle settle) {
+    Settlement settlement = shard.recentWrites.settle(settle.getAttempt());
+    leadership
+        .awake(settle.getRoute().getSequence())
+        .ifPresent(object -> {
+          object.endStreamLeftBy(settle.getAttempt());
+          if (!settlement.hasApplied()) {
+            object.restoreBaton(settle.getBaton());
+          }
+        });
+    return settlement;
   }
 
   private static ByteString answerIn(Receipt receipt) {

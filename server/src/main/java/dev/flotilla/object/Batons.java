@@ -51,14 +51,27 @@ final class Batons {
 
   /** The state in a baton that no idle stream has, unless it is known to have been used. */
   @Nullable StreamState revive(String text) {
+    Baton baton = parse(text);
+    boolean used = baton.getIssuer() == issuer && baton.getIssuedNanos() - forgottenNanos > 0;
+    return used ? null : stateIn(baton);
+  }
+
+  /** The state that a baton carries, whether or not it has been used. */
+  @Nullable StreamState stateIn(String text) {
+    return stateIn(parse(text));
+  }
+
+  private @Nullable StreamState stateIn(Baton baton) {
+    return baton.hasState() && baton.getDatabase() == database
+        ? baton.getState().toBuilder().clearStoredSql().build()
+        : null;
+  }
+
+  private static Baton parse(String text) {
     try {
-      Baton baton = Baton.parseFrom(Base64.getUrlDecoder().decode(text));
-      boolean used = baton.getIssuer() == issuer && baton.getIssuedNanos() - forgottenNanos > 0;
-      return baton.hasState() && baton.getDatabase() == database && !used
-          ? baton.getState().toBuilder().clearStoredSql().build()
-          : null;
+      return Baton.parseFrom(Base64.getUrlDecoder().decode(text));
     } catch (IllegalArgumentException | InvalidProtocolBufferException forged) {
-      return null;
+      return Baton.getDefaultInstance();
     }
   }
 }

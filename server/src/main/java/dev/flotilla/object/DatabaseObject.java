@@ -19,6 +19,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Attempt;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -112,6 +113,23 @@ public final class DatabaseObject {
       return Optional.of(failedFuture(unknown(stopped)));
     }
     return requests.stream().filter(it -> matches.test(it.call)).findFirst().map(Request::outcome);
+  }
+
+  /**
+   * An attempt's answer was lost, and with it the only baton of the stream that it left. That
+   * stream may have the write lock, which it would keep until the idle limit.
+   */
+  public void endStreamLeftBy(Attempt attempt) {
+    if (idleStreams != null) {
+      idleStreams.endLeftBy(attempt);
+    }
+  }
+
+  /** The request that came with a baton wrote nothing and gave no answer, so it may come again. */
+  public void restoreBaton(String baton) {
+    if (stopped == null && !baton.isEmpty()) {
+      streams().restore(baton);
+    }
   }
 
   public boolean hasNothingInLog() {
@@ -271,6 +289,8 @@ public final class DatabaseObject {
   private void answer(Request request) {
     if (request.stream != null) {
       WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, request.stream.baton);
+      request.stream.leftByEdge = request.call.edge;
+      request.stream.leftByAttempt = request.call.attempt;
       streams().suspend(request.stream);
     }
     database.activity.onAnswer(request.rowsRead);
@@ -284,6 +304,9 @@ public final class DatabaseObject {
   private void fail(Request request, Failure cause) {
     engine.abort(request, cause);
     retire(request);
+    if (request.firstCommit == Request.NO_COMMIT) {
+      restoreBaton(request.call.baton);
+    }
     request.fail(cause);
   }
 

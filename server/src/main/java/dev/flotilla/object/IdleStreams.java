@@ -4,6 +4,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Attempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +59,21 @@ final class IdleStreams {
     }
     StreamState state = batons.revive(baton);
     return state == null ? null : new Stream(account, state);
+  }
+
+  /** Makes a baton that carries its stream's state good for one more request. */
+  void restore(String baton) {
+    StreamState state = batons.stateIn(baton);
+    if (state != null) {
+      adopt(IdleStream.newBuilder().setBaton(baton).setState(state).build());
+    }
+  }
+
+  void endLeftBy(Attempt attempt) {
+    streams.values().stream()
+        .filter(stream -> stream.connection != null && stream.wasLeftBy(attempt))
+        .findAny()
+        .ifPresent(this::expire);
   }
 
   void adopt(IdleStream packed) {

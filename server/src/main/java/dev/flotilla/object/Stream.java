@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Attempt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ final class Stream {
   // While it is idle.
   String baton = "";
   long issuedNanos;
+  long leftByEdge;
+  long leftByAttempt;
   Runnable expire = () -> {};
   Loop.Timer expiry = () -> {};
 
@@ -40,6 +43,10 @@ final class Stream {
     this.connection = connection;
     this.inTransaction = connection.session.inTransaction();
     this.memoryBytes = OWN_BYTES + connection.session.memoryBytes();
+  }
+
+  boolean wasLeftBy(Attempt attempt) {
+    return leftByEdge == attempt.getEdge() && leftByAttempt == attempt.getNumber();
   }
 
   long heldVersion() {

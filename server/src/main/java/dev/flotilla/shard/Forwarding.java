@@ -8,6 +8,7 @@ import dev.flotilla.wire.catalog.Route;
 public final class Forwarding {
   private static final String MAY_HAVE_MOVED = "moved?";
   private static final String NOT_AGAIN = "not again";
+  private static final String CONTENT_MOVED = "content moved";
 
   private Forwarding() {}
 
@@ -37,9 +38,20 @@ public final class Forwarding {
     return new Failure(Code.UNAVAILABLE, message, NOT_AGAIN);
   }
 
+  /** A refusal of a restore whose content must be looked for again. Its target is where it was. */
+  public static Failure contentMoved() {
+    return new Failure(Code.UNAVAILABLE, "the content to restore keeps moving", CONTENT_MOVED);
+  }
+
+  public static boolean hasContentMoved(Failure failure) {
+    return failure.code() == Code.UNAVAILABLE && failure.hint().equals(CONTENT_MOVED);
+  }
+
   /** Whether a route could not be tried, so that the request may be sent once more. */
   public static boolean isOutOfReach(Failure failure) {
-    return failure.code() == Code.UNAVAILABLE && !failure.hint().equals(NOT_AGAIN);
+    return failure.code() == Code.UNAVAILABLE
+        && !failure.hint().equals(NOT_AGAIN)
+        && !hasContentMoved(failure);
   }
 
   /** Whether the database may answer at another route than the one that gave this failure. */

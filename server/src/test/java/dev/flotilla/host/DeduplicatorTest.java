@@ -84,9 +84,60 @@ class DeduplicatorTest extends OneDatabase {
     assertThat(rig.number(database, COUNT)).isEqualTo(1);
   }
 
+  @Test
+  void aStreamWithNothingToLoseOutlivesTheLossOfAnAnswer() {
+    String baton = rig.run(rig.open(database, INSERT)).getBaton();
+    Query.Builder lost = rig.open(database, COUNT).setBaton(baton);
+    rig.run(lost);
+
+    assertThat(settle(lost).hasApplied()).isFalse();
+    Answer again = rig.run(rig.open(database, "SELECT last_insert_rowid()").setBaton(baton));
+    assertThat(HostRig.number(again)).isOne();
+    var replayed = rig.send(rig.open(database, INSERT).setBaton(baton));
+    assertThat(world.awaitFailure(replayed).code()).isEqualTo(Code.STREAM_EXPIRED);
+  }
+
+  @Test
+  void andARefusalOfItsRequest() {
+    String baton = rig.run(rig.open(database, INSERT)).getBaton();
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    rig.clientsWait = false;
+    var dropped = rig.send(rig.open(database, INSERT).setBaton(baton));
+    assertThat(world.awaitFailure(dropped).code()).isEqualTo(Code.UNAVAILABLE);
+
+    assertThat(HostRig.number(rig.run(rig.open(database, COUNT).setBaton(baton)))).isOne();
+  }
+
+  @Test
+  void theBatonOfAWriteWhoseAnswerWasLostStaysUsed() {
+    String baton = rig.run(rig.open(database, COUNT)).getBaton();
+    Query.Builder lost = rig.open(database, INSERT).setBaton(baton);
+    rig.run(lost);
+
+    assertThat(settle(lost).hasApplied()).isTrue();
+    var replayed = rig.send(rig.open(database, INSERT).setBaton(baton));
+    assertThat(world.awaitFailure(replayed).code()).isEqualTo(Code.STREAM_EXPIRED);
+  }
+
+  @Test
+  void aTransactionWhoseBatonWasLostGivesUpTheLockAtOnce() {
+    Query.Builder lost = rig.open(database, "BEGIN IMMEDIATE", INSERT);
+    rig.run(lost);
+    var queued = rig.send(rig.query(database, INSERT));
+
+    settle(lost);
+    world.runFor(Duration.ofMillis(100));
+    assertThat(queued).isCompleted();
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
   private Settlement settle(Query.Builder query) {
     Settle settle =
-        Settle.newBuilder().setRoute(query.getRoute()).setAttempt(query.getAttempt()).build();
+        Settle.newBuilder()
+            .setRoute(query.getRoute())
+            .setAttempt(query.getAttempt())
+            .setBaton(query.getBaton())
+            .build();
     return world.await(rig.call(SHARD, ShardCalls.SETTLE, settle));
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.CopyTemplate;
@@ -90,6 +91,22 @@ class RestoreTest extends OneDatabase {
     assertThat(left).isBetween(1L, row - 5L);
     assertThat(rig.number(database, "SELECT min(rowid)" + changed)).isGreaterThan(5);
     assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  @Test
+  void contentThatHasMovedIsToldApartFromADatabaseThatHas() {
+    Database source = rig.create();
+    rig.run(source, "CREATE TABLE t AS SELECT 7 AS v");
+    Snapshot before = rig.snapshot(source);
+    Database moved = new MoveRig(rig).move(source, HostRig.OTHER_SHARD);
+
+    Failure refusal = world.awaitFailure(restore(before));
+    assertThat(Forwarding.hasContentMoved(refusal)).isTrue();
+    assertThat(Forwarding.mayBeElsewhere(refusal)).isFalse();
+    assertThat(rig.number(database, COUNT)).isZero();
+
+    world.await(restore(rig.snapshot(moved)));
+    assertThat(rig.number(database, "SELECT v FROM t")).isEqualTo(7);
   }
 
   @Test

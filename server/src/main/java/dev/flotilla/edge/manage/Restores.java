@@ -6,6 +6,8 @@ import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.TakeSnapshot;
@@ -19,6 +21,9 @@ public final class Restores {
   /** The leader gives up before this. */
   private static final Duration TIMEOUT = CopyCalls.RESTORE_TIME.plusSeconds(30);
 
+  /** This bounds the chase of a source that keeps moving. */
+  private static final int MAX_ATTEMPTS = 4;
+
   private final Reads reads;
   private final Locator locator;
 
@@ -29,6 +34,23 @@ public final class Restores {
 
   /** The content holds every write to {@code from} that was acknowledged before this call. */
   public CompletableFuture<?> restore(Claims.Api account, String name, NewDatabase.Source from) {
+    return restore(account, name, from, MAX_ATTEMPTS);
+  }
+
+  /** A snapshot is pinned only where it was taken, so a source that has moved gives a new one. */
+  private CompletableFuture<Empty> restore(
+      Claims.Api account, String name, NewDatabase.Source from, int attempts) {
+    return restoreOnce(account, name, from)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return attempts > 1 && Forwarding.hasContentMoved(failure)
+              ? restore(account, name, from, attempts - 1)
+              : CompletableFuture.failedFuture(failure);
+        });
+  }
+
+  private CompletableFuture<Empty> restoreOnce(
+      Claims.Api account, String name, NewDatabase.Source from) {
     DatabaseName target = new DatabaseName(account.account(), name);
     Grant grant = Grant.newBuilder().setAccount(account.account()).build();
     TakeSnapshot.Builder take = TakeSnapshot.newBuilder().setGrant(grant);

@@ -16,6 +16,7 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.RestoreDatabase;
@@ -222,11 +223,14 @@ final class Restore {
             : shards.read(home, CopyCalls.READ, read, READ_TIMEOUT))
         .handle((pages, thrown) -> {
           leader.checkLeading();
-          if (thrown != null) {
-            throw Code.UNAVAILABLE.because(
-                "the content to restore cannot be read: " + Failure.of(thrown).getMessage());
+          if (thrown == null) {
+            return pages.getBytes();
           }
-          return pages.getBytes();
+          Failure cause = Failure.of(thrown);
+          throw cause.code() == Code.MOVED || cause.code() == Code.NOT_FOUND
+              ? Forwarding.contentMoved()
+              : Code.UNAVAILABLE.because(
+                  "the content to restore cannot be read: " + cause.getMessage());
         });
   }
 

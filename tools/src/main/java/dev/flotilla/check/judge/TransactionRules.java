@@ -209,7 +209,10 @@ final class TransactionRules {
   /** An export is sound, and its log is the beginning of the one that the audit found. */
   static void exports(Evidence evidence, Verdict verdict) {
     Map<String, List<Long>> audited = new HashMap<>();
-    evidence.all(Audit.class).forEach(audit -> audited.put(audit.id(), audit.log()));
+    // An audit that failed found no log. The judge of progress objects to that.
+    evidence.all(Audit.class).stream()
+        .filter(audit -> audit.exchange().ok())
+        .forEach(audit -> audited.put(audit.id(), audit.log()));
     for (Export export : evidence.all(Export.class)) {
       verdict.expect(export.damage().isEmpty(), "damaged: %s", export);
       List<Long> log = audited.get(export.id());

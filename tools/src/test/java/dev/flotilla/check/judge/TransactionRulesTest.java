@@ -16,6 +16,7 @@ import static dev.flotilla.check.judge.Story.put;
 import static dev.flotilla.check.judge.Story.saw;
 import static dev.flotilla.check.judge.Story.status;
 
+import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Branch;
 import dev.flotilla.check.history.Operation.Export;
@@ -256,6 +257,18 @@ class TransactionRulesTest {
     story.add(new Export(ok(2), Story.ID, 1, List.of(7L).hashCode(), List.of())).isSound();
     story
         .add(new Export(ok(4), Story.ID, 2, List.of(6L, 8L).hashCode(), List.of()))
+        .breaks(Judge.EXPORTS, "not the database's");
+  }
+
+  @Test
+  void anAuditThatFailedNeitherConvictsNorAcquitsAnExport() {
+    Story story = new Story().commit(ok(1), put(1, 7));
+    story.add(new Audit(Story.status(9, 503), Story.NAME, Story.ID, List.of(), List.of(), 0));
+    story.fault(Fault.Scope.SITES, 8, 10);
+    story.add(new Export(ok(2), Story.ID, 1, List.of(7L).hashCode(), List.of())).isSound();
+    story
+        .audit(7, 7L)
+        .add(new Export(ok(4), Story.ID, 1, List.of(6L).hashCode(), List.of()))
         .breaks(Judge.EXPORTS, "not the database's");
   }
 
