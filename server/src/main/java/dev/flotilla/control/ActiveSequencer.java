@@ -69,10 +69,7 @@ final class ActiveSequencer {
   }
 
   void describe(NodeStatus.Builder status) {
-    status.setSequencerEpoch(epoch.number);
-    if (epoch.store.isSlow()) {
-      status.addStuck("changes are refused, because the central store does not answer");
-    }
+    status.setSequencerEpoch(epoch.number).setRefusal(sequencer.refusal());
     placer.describe(status);
     scrubber.describe(status);
     sequencer.shardFeeder().describe(status);

@@ -263,7 +263,7 @@ public final class Control {
   /** The obstacle itself is for operators: it can name the store's address. */
   private Failure notInOffice() {
     if (standby != null && !standby.obstacle().isEmpty()) {
-      return Code.UNAVAILABLE.because("the central region cannot take changes now");
+      return Code.NOT_READY.because("the central region cannot take changes now");
     }
     String hint = standby == null ? "" : standby.sequencer();
     return new Failure(Code.NOT_LEADER, "this node is not the sequencer", hint);

@@ -37,7 +37,9 @@ public final class Failure extends RuntimeException {
     /** A later attempt of the same edge has been settled, so this one needs a new number. */
     FENCED(20, 503),
     /** The database is on another shard, which the hint names. */
-    MOVED(25, 503);
+    MOVED(25, 503),
+    /** The central region takes no change at this moment, but may in the next. */
+    NOT_READY(26, 503);
 
     private final int number;
     private final int httpStatus;

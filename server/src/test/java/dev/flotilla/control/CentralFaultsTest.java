@@ -79,8 +79,8 @@ class CentralFaultsTest {
     CompletableFuture<Database> delete = rig.send(rig.deleting("other"));
     CompletableFuture<Database> create = rig.send(rig.creating("app"));
 
-    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.UNAVAILABLE);
-    assertThat(world.awaitFailure(create).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.NOT_READY);
+    assertThat(world.awaitFailure(create).code()).isEqualTo(Code.NOT_READY);
   }
 
   @Test
@@ -139,7 +139,7 @@ class CentralFaultsTest {
     rig.store.restore(backup);
 
     assertThat(world.awaitFailure(rig.send(rig.creating("other"))).code())
-        .isEqualTo(Code.UNAVAILABLE);
+        .isEqualTo(Code.NOT_READY);
     rig.awaitHealth();
     assertThat(rig.store.copy().rows()).containsAllEntriesOf(rows);
     assertThat(rig.list("site-1-a")).extracting(Database::getName).containsExactly("app");

@@ -48,13 +48,14 @@ class DetourTest {
             context.name(),
             Roles.start(context, PlainServices.of(context, catalog, temporary, 16 << 20))));
     world.runFor(Duration.ofSeconds(30));
-    Management management = roles.get(LEADER).edge().orElseThrow().management();
+    Edge near = roles.get(LEADER).edge().orElseThrow();
+    Management management = near.management();
     Account account =
         world.await(
             management.accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
     Claims.Api claims =
         management.authorize(world.await(management.apiTokens().forOperator(account)));
-    Database app = world.await(management.databases().create(claims, NewDatabases.empty("app")));
+    Database app = world.await(NewDatabases.create(near, claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);
     Edge edge = roles.get(EDGE).edge().orElseThrow();
     NodeContext context = edge.context();

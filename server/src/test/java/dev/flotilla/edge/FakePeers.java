@@ -80,9 +80,11 @@ public final class FakePeers {
   public int listPagesLeft = Integer.MAX_VALUE;
   public int listPagesServed;
   public int searches;
+  public int refusedCreates;
   public int snapshots;
   public long sourceVersion = 1;
   public Duration queryTime = Duration.ZERO;
+  public Optional<Failure> createRefusal = Optional.empty();
   public Optional<Failure> queryFailure = Optional.empty();
 
   private final World world;
@@ -118,7 +120,15 @@ public final class FakePeers {
     world
         .context("sequencer")
         .network()
-        .serve(ControlCalls.CREATE_DATABASE, (_, create) -> completedFuture(create(create)));
+        .serve(
+            ControlCalls.CREATE_DATABASE,
+            (_, create) -> {
+              if (createRefusal.isPresent()) {
+                refusedCreates++;
+                throw createRefusal.get();
+              }
+              return completedFuture(create(create));
+            });
   }
 
   /** A record that nobody knows yet. */

@@ -67,7 +67,7 @@ class RequestFuzzTest {
             management.accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
     apiToken = world.await(management.apiTokens().forOperator(account));
     Claims.Api claims = management.authorize(apiToken);
-    Database app = world.await(management.databases().create(claims, NewDatabases.empty("app")));
+    Database app = world.await(NewDatabases.create(edge, claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);
     api = new Api(edge).at(ClientLoop.open(edge, List.of(world.context(NODE))).getFirst());
     server =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.control.store.MemoryCatalogStore;
+import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
@@ -49,7 +50,7 @@ class DriftTest implements DeafListener {
     world.runFor(Duration.ofSeconds(15));
     world.await(management().accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
     account = world.await(management().accounts().identify("acme"));
-    database = world.await(management().databases().create(account, NewDatabases.empty("one")));
+    database = world.await(NewDatabases.create(edge(), account, NewDatabases.empty("one")));
   }
 
   @Test
@@ -62,15 +63,15 @@ class DriftTest implements DeafListener {
     assertThat(refusal.code()).isEqualTo(Code.UNAVAILABLE);
     assertThat(stuck()).singleElement().asString().contains("has lost the data of 1 databases");
 
-    world.await(management().databases().delete(account, "one", ""));
-    world.await(management().databases().create(account, NewDatabases.empty("one")));
+    world.await(NewDatabases.delete(edge(), account, "one", ""));
+    world.await(NewDatabases.create(edge(), account, NewDatabases.empty("one")));
     world.runFor(Duration.ofSeconds(10));
     assertThat(stuck()).isEmpty();
   }
 
   @Test
   void aMissedDeleteIsRepeated() {
-    world.await(management().databases().delete(account, "one", ""));
+    world.await(NewDatabases.delete(edge(), account, "one", ""));
     plant((state, batch) -> state.create(1, database, batch));
 
     assertThat(world.runUntil(() -> !isHeld(), PATIENCE)).isTrue();
@@ -121,6 +122,10 @@ class DriftTest implements DeafListener {
   }
 
   private Management management() {
-    return roles.get("site-1-a").edge().orElseThrow().management();
+    return edge().management();
+  }
+
+  private Edge edge() {
+    return roles.get("site-1-a").edge().orElseThrow();
   }
 }

@@ -116,7 +116,7 @@ final class Proximity {
   /** A pinned database is refused for good, and so rests like one that has moved. */
   private void onRefused(Name name, @Nullable Rest earlier, Failure refusal) {
     LOG.debug("{} stays where it is: {}", name, refusal.getMessage());
-    if (refusal.code() == Code.UNAVAILABLE) {
+    if (refusal.code().forClients() == Code.UNAVAILABLE) {
       rests.asMap().compute(name, (_, _) -> earlier);
     }
   }

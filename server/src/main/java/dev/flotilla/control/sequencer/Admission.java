@@ -85,7 +85,8 @@ public final class Admission {
         && (byDeadline.getFirst().request().answer().isDone()
             || now - byDeadline.getFirst().deadlineNanos() >= 0)) {
       Request<?> request = byDeadline.removeFirst().request();
-      fail(request, request.sequence() != 0, "the change was not confirmed in time");
+      Code code = request.sequence() != 0 ? Code.OUTCOME_UNKNOWN : Code.UNAVAILABLE;
+      fail(request, code, "the change was not confirmed in time");
     }
     if (!byDeadline.isEmpty()) {
       epoch.after(SWEEP_PERIOD, this::sweep);
@@ -96,14 +97,17 @@ public final class Admission {
     long maybeStored = sequencer.writer().maybeStored();
     for (Open open : byDeadline) {
       long sequence = open.request().sequence();
-      fail(open.request(), sequence != 0 && sequence <= maybeStored, "the sequencer stopped");
+      boolean mayApply = sequence != 0 && sequence <= maybeStored;
+      fail(
+          open.request(),
+          mayApply ? Code.OUTCOME_UNKNOWN : Code.NOT_READY,
+          "the sequencer stopped");
     }
     byDeadline.clear();
   }
 
-  private static void fail(Request<?> request, boolean mayApply, String reason) {
+  private static void fail(Request<?> request, Code code, String reason) {
     if (!request.answer().isDone()) {
-      Code code = mayApply ? Code.OUTCOME_UNKNOWN : Code.UNAVAILABLE;
       request.answer().completeExceptionally(code.because(reason));
     }
   }

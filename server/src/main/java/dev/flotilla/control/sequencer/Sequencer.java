@@ -151,12 +151,18 @@ public final class Sequencer {
 
   /** Refuses if a new entry could not be expected to get through in time. */
   public void checkAvailable() {
+    String refusal = refusal();
+    if (!refusal.isEmpty()) {
+      throw Code.NOT_READY.because(refusal);
+    }
+  }
+
+  /** Why {@link #checkAvailable} refuses now, or empty. */
+  public String refusal() {
     if (epoch.store.isSlow()) {
-      throw Code.UNAVAILABLE.because("the central store does not answer");
+      return "the central store does not answer";
     }
-    if (!publisher.hasQuorum()) {
-      throw Code.UNAVAILABLE.because("too few sites are within reach of the central region");
-    }
+    return publisher.hasQuorum() ? "" : "too few sites are within reach of the central region";
   }
 
   private void onPublished(List<Entry> entries) {

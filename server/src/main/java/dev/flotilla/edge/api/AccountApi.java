@@ -41,15 +41,12 @@ final class AccountApi {
     routes.forAccount(Endpoint.get("/v1/organizations"), (account, _) -> listOwn(account));
     routes.forAccount(Endpoint.get(ORGANIZATION), (account, _) -> get(account));
     routes.forAccount(Endpoint.get(GROUPS), (account, _) -> listGroups(account));
-    routes.forAccount(
-        Endpoint.post(GROUPS).with(Trait.TIMED),
-        NewGroup.class,
-        (account, _, body) -> createGroup(account, body));
+    routes.forAccount(Endpoint.post(GROUPS).with(Trait.TIMED), NewGroup.class, this::createGroup);
     routes.forAccount(
         Endpoint.get(GROUP), (account, call) -> view(groups.get(account, call.get("group"))));
     routes.forAccount(
         Endpoint.delete(GROUP).with(Trait.TIMED),
-        (account, call) -> view(groups.delete(account, call.get("group"))));
+        (account, call) -> view(groups.delete(account, call.get("group"), call.deadline())));
     routes.forAccount(
         Endpoint.post(GROUP + "/auth/rotate"),
         (account, call) -> groups.rotate(account, call.get("group")).thenApply(_ -> Json.object()));
@@ -79,11 +76,11 @@ final class AccountApi {
         .thenApply(all -> Json.object("groups", all.stream().map(Views::group).toList()));
   }
 
-  private CompletableFuture<?> createGroup(Claims.Api account, NewGroup body) {
+  private CompletableFuture<?> createGroup(Claims.Api account, Call call, NewGroup body) {
     if (!List.of("", "latest").contains(nullToEmpty(body.version()))) {
       throw Code.BAD_REQUEST.because("\"version\" can only be latest");
     }
-    return view(groups.create(account, body.name(), nullToEmpty(body.location())));
+    return view(groups.create(account, body.name(), nullToEmpty(body.location()), call.deadline()));
   }
 
   private static CompletableFuture<?> view(CompletableFuture<Group> group) {

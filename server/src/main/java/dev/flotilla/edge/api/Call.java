@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.audit.AuditEntry;
 import java.util.Map;

@@ -89,9 +89,7 @@ final class DatabaseApi {
 
   void addTo(Routes routes) {
     routes.forAccount(
-        Endpoint.post(DATABASES).with(Trait.TIMED, Trait.ASKS_FIRST, Trait.KEYED),
-        Create.class,
-        this::create);
+        Endpoint.post(DATABASES).with(Trait.TIMED, Trait.KEYED), Create.class, this::create);
     routes.forAccount(
         Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
         (account, call) -> list(account, call, parentId(call)));
@@ -117,7 +115,7 @@ final class DatabaseApi {
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
     return checkLocation(account, wanted.group(), nullToEmpty(body.location()))
-        .thenCompose(_ -> databases.create(account, wanted, call.deadline()::begin))
+        .thenCompose(_ -> databases.create(account, wanted, call.deadline()))
         .thenApply(database -> {
           ObjectNode answer = Json.object("database", view(account, call.request(), database));
           return Boolean.TRUE.equals(body.token())
@@ -223,7 +221,7 @@ final class DatabaseApi {
 
   private CompletableFuture<?> delete(Claims.Api account, Call call) {
     return databases
-        .delete(account, call.get("name"), call.request().idempotencyKey())
+        .delete(account, call.get("name"), call.request().idempotencyKey(), call.deadline())
         .thenApply(_ -> Json.object("database", call.get("name")));
   }
 

@@ -20,10 +20,8 @@ import java.util.Set;
 record Endpoint(String method, List<String> pattern, List<String> parameters, Set<Trait> traits) {
   /** How a call differs from the usual. */
   enum Trait {
-    /** It is held to its {@link Deadline}. */
+    /** The connection's loop holds it to {@link Call#deadline}. */
     TIMED,
-    /** It first asks other nodes, and tells its {@link Deadline} itself when the change begins. */
-    ASKS_FIRST,
     /** A repeat with the same {@code Idempotency-Key} gives the first answer. */
     KEYED,
     /** It changes nothing, so it is safe to repeat with a key or without. */

@@ -9,6 +9,7 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.wire.audit.AuditEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
@@ -84,13 +85,8 @@ final class Routes {
           return bytes ->
               caller
                   .get()
-                  .thenCompose(account -> {
-                    B body = understand(call, bytes, bodyType);
-                    if (endpoint.is(Trait.TIMED) && !endpoint.is(Trait.ASKS_FIRST)) {
-                      call.deadline().begin();
-                    }
-                    return respond(action.run(account, call, body));
-                  });
+                  .thenCompose(account ->
+                      respond(action.run(account, call, understand(call, bytes, bodyType))));
         });
   }
 

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 /** Turns the source of a branch into the seed that it is born from. */
 final class Branches {
   /** The source's share of a create's 3 s. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofMillis(1_800);
 
   /** Between the snapshots of one source. A near leader would answer too soon for any sharing. */
   private static final Duration SNAPSHOT_PAUSE = Duration.ofMillis(2);
@@ -73,10 +73,10 @@ final class Branches {
   final class Branch {
     private final Attempt attempt;
     private final String group;
-    private final long startNanos;
+    private final Deadline deadline;
     private final CompletableFuture<Snapshot> snapshot;
 
-    Branch(CreateDatabaseOrBuilder create, NewDatabase.Source source, long startNanos) {
+    Branch(CreateDatabaseOrBuilder create, NewDatabase.Source source, Deadline deadline) {
       Wanted wanted = new Wanted(new DatabaseName(create.getAccount(), source.name()), source.at());
       this.attempt =
           new Attempt(
@@ -84,7 +84,7 @@ final class Branches {
               create.getIdempotencyKey(),
               wanted);
       this.group = create.getGroup();
-      this.startNanos = startNanos;
+      this.deadline = deadline;
       Snapshot earlier = unfinished.asMap().remove(attempt);
       this.snapshot =
           earlier != null
@@ -127,9 +127,7 @@ final class Branches {
                   .setParentId(snapshot.join().getRoute().getId())
                   .build());
       Loop.Timer timer =
-          loop.schedule(
-              PATIENCE.minusNanos(Math.min(PATIENCE.toNanos(), loop.nanoTime() - startNanos)),
-              () -> seed.completeExceptionally(late.get()));
+          loop.schedule(deadline.until(PATIENCE), () -> seed.completeExceptionally(late.get()));
       return seed.whenComplete((_, _) -> timer.cancel());
     }
 

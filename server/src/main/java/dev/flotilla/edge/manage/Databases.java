@@ -60,13 +60,8 @@ public final class Databases {
     this.quotas = quotas;
   }
 
-  public CompletableFuture<Database> create(Claims.Api account, NewDatabase wanted) {
-    return create(account, wanted, () -> {});
-  }
-
-  /** Nothing is changed until {@code beforeChange} has run, and it may throw to refuse. */
   public CompletableFuture<Database> create(
-      Claims.Api account, NewDatabase wanted, Runnable beforeChange) {
+      Claims.Api account, NewDatabase wanted, Deadline deadline) {
     DatabaseName name = new DatabaseName(account.account(), wanted.name());
     CreateDatabase.Builder request =
         CreateDatabase.newBuilder()
@@ -79,17 +74,15 @@ public final class Databases {
     if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
       request.setConfiguration(wanted.configuration());
     }
-    long startNanos = context.loop().nanoTime();
     return quotas
         .isOverLimitNow(account.account(), account.ledgerShard())
         .thenApply(request::setOverLimit)
-        .thenRun(beforeChange)
         .thenCompose(_ ->
             wanted
                 .source()
-                .map(source -> branch(request, source, startNanos))
-                .orElseGet(() ->
-                    sequencer.call(ControlCalls.CREATE_DATABASE, request.build(), startNanos)))
+                .map(source -> branch(request, source, deadline))
+                .orElseGet(
+                    () -> sequencer.call(ControlCalls.CREATE_DATABASE, request.build(), deadline)))
         .thenApply(database -> {
           locator.remember(name, database.getRoute());
           return database;
@@ -97,39 +90,39 @@ public final class Databases {
   }
 
   private CompletableFuture<Database> branch(
-      CreateDatabase.Builder request, NewDatabase.Source source, long startNanos) {
-    Branches.Branch branch = branches.new Branch(request, source, startNanos);
-    return createFrom(branch.seed(), request, startNanos)
+      CreateDatabase.Builder request, NewDatabase.Source source, Deadline deadline) {
+    Branches.Branch branch = branches.new Branch(request, source, deadline);
+    return createFrom(branch.seed(), request, deadline)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return failure.code() == Code.MOVED && request.hasSeed()
               ? createFrom(
                   branch.seedInstead(request.getSeed(), Integer.parseInt(failure.hint())),
                   request,
-                  startNanos)
+                  deadline)
               : failedFuture(failure);
         });
   }
 
   private CompletableFuture<Database> createFrom(
-      CompletableFuture<Seed> found, CreateDatabase.Builder request, long startNanos) {
+      CompletableFuture<Seed> found, CreateDatabase.Builder request, Deadline deadline) {
     return found
         .handle((seed, thrown) ->
             thrown == null
                 ? sequencer.call(
-                    ControlCalls.CREATE_DATABASE, request.setSeed(seed).build(), startNanos)
-                : repeatOr(Failure.of(thrown), request, startNanos))
+                    ControlCalls.CREATE_DATABASE, request.setSeed(seed).build(), deadline)
+                : repeatOr(Failure.of(thrown), request, deadline))
         .thenCompose(outcome -> outcome);
   }
 
   /** A repeat gives its first answer even if the source has gone since. */
   private CompletableFuture<Database> repeatOr(
-      Failure noSource, CreateDatabase.Builder request, long startNanos) {
+      Failure noSource, CreateDatabase.Builder request, Deadline deadline) {
     if (request.getIdempotencyKey().isEmpty()) {
       return failedFuture(noSource);
     }
     return sequencer
-        .call(ControlCalls.CREATE_DATABASE, request.setOnlyIfRepeat(true).build(), startNanos)
+        .call(ControlCalls.CREATE_DATABASE, request.setOnlyIfRepeat(true).build(), deadline)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return failedFuture(failure.code() == Code.NOT_FOUND ? noSource : failure);
@@ -145,7 +138,7 @@ public final class Databases {
   }
 
   public CompletableFuture<Database> delete(
-      Claims.Api account, String name, String idempotencyKey) {
+      Claims.Api account, String name, String idempotencyKey, Deadline deadline) {
     DatabaseName key = new DatabaseName(account.account(), name);
     DeleteDatabase request =
         DeleteDatabase.newBuilder()
@@ -154,7 +147,7 @@ public final class Databases {
             .setIdempotencyKey(checkKey(idempotencyKey))
             .build();
     return sequencer
-        .call(ControlCalls.DELETE_DATABASE, request)
+        .call(ControlCalls.DELETE_DATABASE, request, deadline)
         .thenApply(database -> {
           locator.forget(key, database.getRoute());
           return database;

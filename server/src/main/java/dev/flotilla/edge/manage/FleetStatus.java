@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fleet, as {@link Reports} shows it. The names of the components are the API's field names.
  *
- * @param ready there is an active sequencer, shards of both kinds, and a leader for every shard
+ * @param ready there is a sequencer that takes changes, shards of both kinds, and a leader for
+ *     every shard
  * @param feedLag how many feed entries the furthest routing replica in reach is behind
  * @param stuck one sentence for each thing that is stuck, with the reason, gravest first
  * @param changes one sentence for each change of nodes or shards that is under way

@@ -35,7 +35,8 @@ public final class Groups {
   }
 
   /** With an empty location, each database goes near the edge that took its create. */
-  public CompletableFuture<Group> create(Claims.Api account, String name, String location) {
+  public CompletableFuture<Group> create(
+      Claims.Api account, String name, String location, Deadline deadline) {
     if (!location.isEmpty() && !fleet.locations().containsKey(location)) {
       throw Code.BAD_REQUEST.because(
           "location must be one of " + String.join(", ", fleet.locations().keySet()));
@@ -46,13 +47,15 @@ public final class Groups {
             .setAccount(account.account())
             .setName(checkName(name))
             .setLocation(location)
-            .build());
+            .build(),
+        deadline);
   }
 
-  public CompletableFuture<Group> delete(Claims.Api account, String name) {
+  public CompletableFuture<Group> delete(Claims.Api account, String name, Deadline deadline) {
     return sequencer.call(
         ControlCalls.DELETE_GROUP,
-        DeleteGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build());
+        DeleteGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build(),
+        deadline);
   }
 
   public CompletableFuture<List<Group>> list(Claims.Api account) {

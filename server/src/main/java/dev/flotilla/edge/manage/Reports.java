@@ -56,7 +56,7 @@ final class Reports {
     Optional<String> sequencer = sequencer();
     List<NodeState> nodes = nodes();
     List<ShardState> shards = shards(placements);
-    List<String> obstacles = obstacles(sequencer.isPresent(), shards);
+    List<String> obstacles = obstacles(sequencer.map(reports::get), shards);
     long lag =
         nodes.stream()
             .mapToLong(node -> Objects.requireNonNullElse(node.feedLag(), 0L))
@@ -183,10 +183,12 @@ final class Reports {
   }
 
   /** What keeps the fleet from being ready. */
-  private static List<String> obstacles(boolean hasSequencer, List<ShardState> shards) {
+  private static List<String> obstacles(Optional<NodeStatus> sequencer, List<ShardState> shards) {
     List<String> obstacles = new ArrayList<>();
-    if (!hasSequencer) {
+    if (sequencer.isEmpty()) {
       obstacles.add("no sequencer is active, so creates and deletes are refused");
+    } else if (!sequencer.get().getRefusal().isEmpty()) {
+      obstacles.add("changes are refused, because " + sequencer.get().getRefusal());
     }
     for (String kind : List.of("ledger", "data")) {
       if (shards.stream().noneMatch(shard -> shard.kind().equals(kind))) {

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.MessageLite;
@@ -13,20 +14,25 @@ import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the active sequencer, whichever control node that is, and always answers within 3 s. It
- * resends a request only when the last attempt is known to have done nothing.
+ * Calls the active sequencer, whichever control node that is, and answers by the call's {@link
+ * Deadline}. It sends a request again only when the last attempt is known to have done nothing. So
+ * a takeover, or a moment in which the centre cannot take changes, costs the caller only time.
  */
 final class SequencerClient {
-  /** The rest of the promised 3 s is for a loop that is cold or short of CPU. */
-  private static final Duration DEADLINE = Duration.ofMillis(2_200);
+  /** No pass over the control nodes follows one that ends later in the call than this. */
+  private static final Duration SEARCH = Duration.ofMillis(1_800);
 
-  /** No attempt starts later, so that each has time to finish rather than end unknown. */
-  private static final Duration SEARCH = Duration.ofMillis(1_200);
-
-  /** The pause after each pass over the control nodes. */
+  /** The pause after each pass. */
   private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /**
+   * Once every pass has failed for this long, each call makes only one. More would multiply the
+   * load on a centre that is in real trouble.
+   */
+  private static final Duration OUTAGE = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final Gateways gateways;
@@ -34,56 +40,77 @@ final class SequencerClient {
   /** The position among the control nodes of the last one that acted as the sequencer. */
   private int active;
 
+  /** When the present run of failed passes began, or null if there is none. */
+  private @Nullable Long failingSinceNanos;
+
+  private long lastFailedNanos;
+
   SequencerClient(NodeContext context) {
     this.context = context;
     this.gateways = Gateways.toCentre(context);
   }
 
+  /** For a call whose time begins now. */
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       Method<Q, A> method, Q request) {
-    return call(method, request, context.loop().nanoTime());
+    return call(method, request, new Deadline(context.loop()));
   }
 
-  /** For a caller whose own time began to run at {@code startNanos}. */
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
-      Method<Q, A> method, Q request, long startNanos) {
+      Method<Q, A> method, Q request, Deadline deadline) {
     if (context.topology().with(Role.CONTROL).isEmpty()) {
       return failedFuture(Code.UNAVAILABLE.because("the cluster has no control node"));
     }
-    Call<Q, A> call = new Call<>(method, request, startNanos);
+    Call<Q, A> call = new Call<>(method, request, deadline);
     call.send();
     return call.result;
   }
 
+  /** Notes a failed pass, and gives how long they have failed. A long lull ends the run. */
+  private Duration noteFailedPass() {
+    long now = context.loop().nanoTime();
+    if (failingSinceNanos == null || now - lastFailedNanos > SEARCH.toNanos()) {
+      failingSinceNanos = now;
+    }
+    lastFailedNanos = now;
+    return Duration.ofNanos(now - failingSinceNanos);
+  }
+
+  private static Failure outOfReach() {
+    return Code.UNAVAILABLE.because(
+        "the central region is out of reach, so nothing was changed; queries still work");
+  }
+
   private final class Call<Q extends MessageLite, A extends MessageLite> {
     private final CompletableFuture<A> result = new CompletableFuture<>();
-    private final long startNanos;
     private final List<Topology.Node> nodes = context.topology().with(Role.CONTROL);
     private final int first = active;
     private final Method<Q, A> method;
     private final Q request;
+    private final Deadline deadline;
     private int attempts;
 
-    Call(Method<Q, A> method, Q request, long startNanos) {
-      this.startNanos = startNanos;
+    /** The last reason that a control node gave for taking no change. */
+    private @Nullable Failure refusal;
+
+    Call(Method<Q, A> method, Q request, Deadline deadline) {
       this.method = method;
       this.request = request;
+      this.deadline = deadline;
     }
 
     void send() {
-      Duration elapsed = Duration.ofNanos(context.loop().nanoTime() - startNanos);
-      if (elapsed.compareTo(SEARCH) > 0) {
-        result.completeExceptionally(
-            Code.UNAVAILABLE.because(
-                "the central region is out of reach, so nothing was changed; queries still work"));
+      if (!deadline.trySend()) {
+        giveUp();
         return;
       }
       int position = (first + attempts++) % nodes.size();
       gateways
-          .call(nodes.get(position).name(), method, request, DEADLINE.minus(elapsed))
+          .call(nodes.get(position).name(), method, request, deadline.timeout())
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
               active = position;
+              failingSinceNanos = null;
               result.complete(answer);
             } else {
               onFailure(position, Failure.of(thrown));
@@ -92,16 +119,39 @@ final class SequencerClient {
     }
 
     private void onFailure(int position, Failure failure) {
-      if (failure.code() != Code.NOT_LEADER && failure.code() != Code.UNREACHABLE) {
-        // A node that kept silent or refused may have been deposed, so the next call asks another.
-        boolean suspect = failure.mayHaveApplied() || failure.code() == Code.UNAVAILABLE;
-        active = suspect ? (position + 1) % nodes.size() : position;
+      if (failure.mayHaveApplied()) {
+        // A node that kept silent may have been deposed, so the next call asks another.
+        active = (position + 1) % nodes.size();
         result.completeExceptionally(failure);
-      } else if (attempts % nodes.size() == 0) {
+        return;
+      }
+      deadline.onRefused();
+      switch (failure.code()) {
+        case NOT_LEADER, UNREACHABLE -> tryNext();
+        case NOT_READY -> {
+          refusal = Code.UNAVAILABLE.because(failure.getMessage());
+          tryNext();
+        }
+        default -> {
+          active = position;
+          result.completeExceptionally(failure);
+        }
+      }
+    }
+
+    private void tryNext() {
+      if (attempts % nodes.size() != 0) {
+        send();
+      } else if (noteFailedPass().compareTo(OUTAGE) < 0 && deadline.until(SEARCH).isPositive()) {
         context.loop().schedule(PAUSE, this::send);
       } else {
-        send();
+        giveUp();
       }
+    }
+
+    private void giveUp() {
+      result.completeExceptionally(
+          attempts == 0 ? Deadline.tooLate() : requireNonNullElse(refusal, outOfReach()));
     }
   }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,12 +30,7 @@ class DeadlineTest {
   void oneThatWasRefusedIsNotMadeLater() {
     node.pause();
     send("POST", "/databases");
-    assertThat(statusInTime()).isEqualTo(503);
-
-    node.resume();
-    wire.runFor(Duration.ofSeconds(10));
-    assertThat(rig.peers.creates).isEmpty();
-    rig.hangUp(wire);
+    assertRefusedAndNotMadeLater();
   }
 
   @ParameterizedTest
@@ -62,15 +59,48 @@ class DeadlineTest {
     assertThat(statusInTime()).isEqualTo(504);
   }
 
+  @Test
+  void oneThatOnlyAskedOtherNodesIsRefused() {
+    rig.peers.create("main", 1001);
+    send(
+        "POST",
+        "/databases",
+        "{\"name\":\"app\",\"seed\":{\"type\":\"database\",\"name\":\"main\"}}");
+    rig.world.runUntil(() -> rig.peers.snapshots == 1);
+    node.pause();
+    assertRefusedAndNotMadeLater();
+  }
+
+  @Test
+  void oneThatWaitsToBeSentAgainIsRefused() {
+    rig.peers.createRefusal = Optional.of(Code.NOT_READY.because("not now"));
+    send("POST", "/databases");
+    rig.world.runUntil(() -> rig.peers.refusedCreates == 1);
+    rig.world.runFor(Duration.ofMillis(50));
+    node.pause();
+    rig.peers.createRefusal = Optional.empty();
+    assertRefusedAndNotMadeLater();
+  }
+
+  private void assertRefusedAndNotMadeLater() {
+    assertThat(statusInTime()).isEqualTo(503);
+    node.resume();
+    wire.runFor(Duration.ofSeconds(10));
+    assertThat(rig.peers.creates).isEmpty();
+    rig.hangUp(wire);
+  }
+
   private void stall(Duration duration) {
     node.pause();
     rig.world.after(duration, node::resume);
   }
 
   private void send(String method, String path) {
-    wire.send(
-        Wire.request(
-            method, "/v1/organizations/acme" + path, rig.apiToken(), "{\"name\":\"app\"}"));
+    send(method, path, "{\"name\":\"app\"}");
+  }
+
+  private void send(String method, String path, String body) {
+    wire.send(Wire.request(method, "/v1/organizations/acme" + path, rig.apiToken(), body));
   }
 
   private int statusInTime() {

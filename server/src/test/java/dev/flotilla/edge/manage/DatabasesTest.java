@@ -11,6 +11,7 @@ import dev.flotilla.wire.catalog.Seed;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,31 @@ class DatabasesTest {
     world.runFor(Duration.ofSeconds(1));
     assertFailsInTime(create(), Code.UNAVAILABLE);
     assertThat(world.await(databases.describe(EdgeRig.ORG, "old")).getDatabase()).isEqualTo(old);
+  }
+
+  @Test
+  void inALongOutageEachCallAsksOnceUntilTheCentreIsBack() {
+    peers.createRefusal = Optional.of(Code.NOT_READY.because("the store is down"));
+    for (int i = 0; i < 3; i++) {
+      assertFailsInTime(create(), Code.UNAVAILABLE);
+    }
+    int before = peers.refusedCreates;
+    assertThat(world.awaitFailure(create())).hasMessage("the store is down");
+    assertThat(peers.refusedCreates).isEqualTo(before + 1);
+
+    peers.createRefusal = Optional.empty();
+    world.await(create());
+    peers.createRefusal = Optional.of(Code.NOT_READY.because("a hiccup"));
+    world.after(Duration.ofSeconds(1), () -> peers.createRefusal = Optional.empty());
+    world.await(create());
+    assertThat(peers.creates).hasSize(2);
+  }
+
+  @Test
+  void aRefusalOfTheCreateItselfIsNotAskedAgain() {
+    peers.createRefusal = Optional.of(Code.UNAVAILABLE.because("the disks are full"));
+    assertThat(world.awaitFailure(create())).hasMessage("the disks are full");
+    assertThat(peers.refusedCreates).isOne();
   }
 
   @Test
@@ -100,11 +126,11 @@ class DatabasesTest {
   }
 
   private CompletableFuture<Database> create() {
-    return databases.create(EdgeRig.ORG, NewDatabases.empty("app"));
+    return NewDatabases.create(rig.edge, EdgeRig.ORG, NewDatabases.empty("app"));
   }
 
   private CompletableFuture<Database> branch(String name, String key) {
-    return databases.create(EdgeRig.ORG, NewDatabases.branch(name, key, "main"));
+    return NewDatabases.create(rig.edge, EdgeRig.ORG, NewDatabases.branch(name, key, "main"));
   }
 
   private void assertFailsInTime(CompletableFuture<?> call, Code code) {

@@ -50,6 +50,15 @@ class FleetStatusTest {
   }
 
   @Test
+  void aFleetWhoseSequencerRefusesChangesIsNotReady() {
+    NodeStatus leader = leading(3, 1, 1000).setSequencerEpoch(1).setRefusal("it is alone").build();
+    NodeStatus follower = following(3, "follower");
+    FleetStatus status = status(SHARDS, Map.of("a", leader, "b", follower, "c", follower));
+    assertThat(status.ready()).isFalse();
+    assertThat(status.stuck()).containsExactly("changes are refused, because it is alone");
+  }
+
+  @Test
   void aMemberThatDoesNotFollowItsLeaderIsStuck() {
     NodeStatus leader = leading(3, 1, 1000).setSequencerEpoch(1).build();
     NodeStatus follower = following(3, "follower");

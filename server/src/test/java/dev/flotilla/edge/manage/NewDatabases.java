@@ -1,14 +1,34 @@
 package dev.flotilla.edge.manage;
 
+import dev.flotilla.auth.Claims;
 import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.edge.Edge;
 import dev.flotilla.wire.catalog.Configuration;
+import dev.flotilla.wire.catalog.Database;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The creates that tests ask for, all in the default group. */
 public final class NewDatabases {
   private NewDatabases() {}
+
+  /** Creates a database in a call that reaches the edge now. */
+  public static CompletableFuture<Database> create(
+      Edge edge, Claims.Api account, NewDatabase wanted) {
+    return edge.management()
+        .databases()
+        .create(account, wanted, new Deadline(edge.context().loop()));
+  }
+
+  /** Deletes one in the same way. */
+  public static CompletableFuture<Database> delete(
+      Edge edge, Claims.Api account, String name, String idempotencyKey) {
+    return edge.management()
+        .databases()
+        .delete(account, name, idempotencyKey, new Deadline(edge.context().loop()));
+  }
 
   public static NewDatabase empty(String name) {
     return empty(name, "");

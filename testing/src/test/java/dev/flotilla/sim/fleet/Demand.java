@@ -101,16 +101,14 @@ final class Demand {
     Machine machine = any(edges);
     Claims.Api account = any(accounts);
     create(machine, account)
-        .thenAccept(it ->
-            at(machine, edge -> edge.management().databases().delete(account, it.getName(), "")));
+        .thenAccept(
+            it -> at(machine, edge -> NewDatabases.delete(edge, account, it.getName(), "")));
   }
 
   private CompletableFuture<Database> create(Machine machine, Claims.Api account) {
     String name = "app-" + names++;
     long start = world.nanos();
-    return at(
-            machine,
-            edge -> edge.management().databases().create(account, NewDatabases.empty(name)))
+    return at(machine, edge -> NewDatabases.create(edge, account, NewDatabases.empty(name)))
         .whenComplete((_, _) -> createMillis.recordValue((world.nanos() - start) / 1_000_000));
   }
 

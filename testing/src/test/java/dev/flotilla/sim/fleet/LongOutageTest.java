@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.runtime.Failure.Code;
@@ -37,11 +38,12 @@ class LongOutageTest {
     FeedInvariants.watch(world);
     Claims.Api account = newAccount("acme", OptionalLong.empty());
     Database doomed =
-        world.await(at("site-7-a").databases().create(account, NewDatabases.empty("doomed")));
+        world.await(NewDatabases.create(edge("site-7-a"), account, NewDatabases.empty("doomed")));
     Demand demand = new Demand(fleet, 1, 0);
     demand.avoid(THIRD_REGION);
     THIRD_REGION.forEach(node -> world.machine(node).crash());
-    assertThat(world.awaitFailure(at("site-1-a").databases().delete(account, "doomed", "")).code())
+    assertThat(
+            world.awaitFailure(NewDatabases.delete(edge("site-1-a"), account, "doomed", "")).code())
         .isEqualTo(Code.OUTCOME_UNKNOWN);
 
     demand.start(10, 0);
@@ -63,7 +65,7 @@ class LongOutageTest {
     Claims.Api account = accountWithLedgerOn("site-7-a");
     Demand.write(
         fleet.edge(world.machine("site-1-a")),
-        world.await(at("site-1-a").databases().create(account, NewDatabases.empty("app"))));
+        world.await(NewDatabases.create(edge("site-1-a"), account, NewDatabases.empty("app"))));
     world.runFor(ofSeconds(3));
     Usage before = world.await(at("site-1-a").accounts().usage(account));
     assertThat(before.getStorageBytes()).isGreaterThan(1);
@@ -81,7 +83,7 @@ class LongOutageTest {
     assertThat(
             world
                 .awaitFailure(
-                    at("site-2-a").databases().create(account, NewDatabases.empty("more")))
+                    NewDatabases.create(edge("site-2-a"), account, NewDatabases.empty("more")))
                 .code())
         .isEqualTo(Code.BLOCKED);
     world.await(
@@ -89,14 +91,14 @@ class LongOutageTest {
             .accounts()
             .update(UpdateAccount.newBuilder().setAccount(account.account()).build()));
     world.runFor(ofSeconds(3));
-    world.await(at("site-2-a").databases().create(account, NewDatabases.empty("more")));
+    world.await(NewDatabases.create(edge("site-2-a"), account, NewDatabases.empty("more")));
   }
 
   @Test
   void aLoneReplicaFindsAShardThatHasMovedOffEveryMemberItKnows() {
     Claims.Api account = newAccount("acme", OptionalLong.empty());
     Database database =
-        world.await(at("site-7-a").databases().create(account, NewDatabases.empty("app")));
+        world.await(NewDatabases.create(edge("site-7-a"), account, NewDatabases.empty("app")));
     world.runFor(ofSeconds(1));
     world.machine("site-1-a").crash();
     for (String node : THIRD_REGION) {
@@ -142,6 +144,10 @@ class LongOutageTest {
   }
 
   private Management at(String node) {
-    return fleet.edge(world.machine(node)).management();
+    return edge(node).management();
+  }
+
+  private Edge edge(String node) {
+    return fleet.edge(world.machine(node));
   }
 }

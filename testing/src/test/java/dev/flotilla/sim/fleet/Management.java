@@ -59,7 +59,7 @@ final class Management {
             edge,
             change.key + " of " + name.tenant.slug(),
             CHANGE_DEADLINE,
-            it -> it.management().databases().create(name.tenant.claims, wanted))
+            it -> NewDatabases.create(it, name.tenant.claims, wanted))
         .thenApply(reply -> {
           EXPECTED_ERRORS.require(
               (name.source != null || !reply.is(Code.NOT_FOUND))
@@ -87,7 +87,7 @@ final class Management {
             edge,
             change.key + " of " + name.tenant.slug(),
             CHANGE_DEADLINE,
-            it -> it.management().databases().delete(name.tenant.claims, name.text, change.key))
+            it -> NewDatabases.delete(it, name.tenant.claims, name.text, change.key))
         .thenApply(reply -> {
           name.onDelete(change, reply);
           return reply;

@@ -9,6 +9,7 @@ import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.sim.World;
@@ -66,7 +67,11 @@ class ProximityTest {
 
   @Test
   void pinnedSharedAndBrieflyVisitedDatabasesStay() {
-    world.await(edge(WEST).management().groups().create(account, "pinned", "site-1"));
+    world.await(
+        edge(WEST)
+            .management()
+            .groups()
+            .create(account, "pinned", "site-1", new Deadline(edge(WEST).context().loop())));
     query(create("pinned", "pinned", WEST), 2, () -> EAST);
     for (int i = 0; i < 20; i++) {
       query(
@@ -107,8 +112,7 @@ class ProximityTest {
   }
 
   private Database create(String name, String group, String at) {
-    return world.await(
-        edge(at).management().databases().create(account, NewDatabases.inGroup(name, group)));
+    return world.await(NewDatabases.create(edge(at), account, NewDatabases.inGroup(name, group)));
   }
 
   private void query(Database database, double perSecond, Supplier<String> at) {

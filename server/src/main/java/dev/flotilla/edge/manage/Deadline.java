@@ -1,0 +1,83 @@
+package dev.flotilla.edge.manage;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/**
+ * The 3 s in which a change is answered, from when it reached this machine. It travels with the
+ * call, and each step bounds its wait by it. The node's loop may stand still between those steps,
+ * so the connection's loop also keeps the time, and answers by itself if the node's loop has not.
+ * That answer calls the outcome unknown only if the change is with the sequencer at that moment.
+ */
+public final class Deadline {
+  /** A change that was sent later would probably end unknown. */
+  private static final Duration LAST_SEND = Duration.ofMillis(2_200);
+
+  /** The node's loop knows better what became of a message, so it gives up first. */
+  private static final Duration LAST_REPLY = Duration.ofMillis(2_500);
+
+  /** The rest is for a timer that is late, and for the way back. */
+  private static final Duration ANSWER = Duration.ofMillis(2_600);
+
+  private enum State {
+    UNSENT,
+    SENT,
+    ANSWERED
+  }
+
+  private final Loop loop;
+  private final AtomicReference<State> state = new AtomicReference<>(State.UNSENT);
+  private long arrivedNanos;
+
+  /** The time runs from now, unless {@link #keep} says otherwise. */
+  public Deadline(Loop loop) {
+    this.loop = loop;
+    this.arrivedNanos = loop.nanoTime();
+  }
+
+  /** Makes a call that arrived {@code age} ago. Use it on the connection's loop. */
+  public <T> CompletableFuture<T> keep(Duration age, Supplier<CompletableFuture<T>> call) {
+    arrivedNanos = loop.nanoTime() - age.toNanos();
+    CompletableFuture<T> answer = call.get();
+    Loop.Timer timer =
+        loop.schedule(
+            until(ANSWER),
+            () ->
+                answer.completeExceptionally(
+                    state.getAndSet(State.ANSWERED) == State.SENT ? unknown() : tooLate()));
+    return answer.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** What is left of the call's first {@code part}, or zero. */
+  Duration until(Duration part) {
+    return Duration.ofNanos(Math.max(0, arrivedNanos + part.toNanos() - loop.nanoTime()));
+  }
+
+  /** Whether the change may be sent now. If so, it counts as sent until {@link #onRefused}. */
+  boolean trySend() {
+    return until(LAST_SEND).isPositive() && state.compareAndSet(State.UNSENT, State.SENT);
+  }
+
+  /** How long to wait for the reply to a change that is sent now. */
+  Duration timeout() {
+    return until(LAST_REPLY);
+  }
+
+  /** What was sent is known to have changed nothing. */
+  void onRefused() {
+    state.compareAndSet(State.SENT, State.UNSENT);
+  }
+
+  static Failure tooLate() {
+    return Code.UNAVAILABLE.because("this edge is too far behind, so nothing was changed");
+  }
+
+  private static Failure unknown() {
+    return Code.OUTCOME_UNKNOWN.because("no answer came in time; the change may still be made");
+  }
+}
