@@ -79,8 +79,8 @@ class CentralFaultsTest {
     CompletableFuture<Database> delete = rig.send(rig.deleting("other"));
     CompletableFuture<Database> create = rig.send(rig.creating("app"));
 
-    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.NOT_READY);
-    assertThat(world.awaitFailure(create).code()).isEqualTo(Code.NOT_READY);
+    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(world.awaitFailure(create).code()).isEqualTo(Code.UNAVAILABLE);
   }
 
   @Test
