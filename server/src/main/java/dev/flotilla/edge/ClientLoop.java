@@ -72,6 +72,15 @@ public final class ClientLoop {
     return queries.authorize(token, address);
   }
 
+  /**
+   * Both loops that a query may need are asked. So reads and writes are refused alike, though most
+   * reads never reach the node's loop, and no query crosses to it only to be refused.
+   */
+  boolean admits(long account) {
+    return queries.deliveries.port.scheduler().admits(account)
+        && (reading == null || reading.scheduler().admits(account));
+  }
+
   /** For one request, before it is read. */
   public Intake intake(long account) {
     return new Intake(limiter, account);

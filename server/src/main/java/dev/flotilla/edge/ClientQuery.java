@@ -36,7 +36,12 @@ public final class ClientQuery {
    */
   public void start(Access access, String baton, Buffer requests, String idempotencyKey) {
     startNanos = clientLoop.context().loop().nanoTime();
-    clientLoop.limiter.onQuery(access.grant().getAccount(), startNanos);
+    long account = access.grant().getAccount();
+    if (baton.isEmpty() && !clientLoop.admits(account)) {
+      fail(QueryScheduler.OVERLOADED);
+      return;
+    }
+    clientLoop.limiter.onQuery(account, startNanos);
     routed.prepare(access, baton, requests, idempotencyKey);
     if (crossing == null) {
       routed.submit(startNanos);

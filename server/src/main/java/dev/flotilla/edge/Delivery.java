@@ -144,6 +144,11 @@ final class Delivery extends QueryCall implements Call {
   }
 
   private void sendTo(String node, long leftNanos) {
+    // It may have waited in line, for its route or for a leader.
+    if (baton.isEmpty() && !sender.isAwaited()) {
+      sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
+      return;
+    }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
     if (node.equals(edgeNode)) {
       holder = Holder.STACK;

@@ -21,8 +21,8 @@ public final class LargeMessageLimiter {
 
   public static final long BYTES_PER_CORE_SECOND = 16 << 20;
 
-  /** The debt that delays nothing. */
-  private static final long CREDIT_NANOS = SECONDS.toNanos(1);
+  /** The bytes of this long delay nothing. */
+  private static final Duration CREDIT = Duration.ofSeconds(1);
 
   /** How long an account counts as a neighbour after its last query. */
   private static final long PRESENT_NANOS = SECONDS.toNanos(5);
@@ -33,8 +33,8 @@ public final class LargeMessageLimiter {
   private final LongSupplier nanoClock;
   private final long bytesPerSecond;
 
-  /** When each account's debt will have been paid. Guarded by this. */
-  private final Map<Long, Long> paidNanos = new HashMap<>();
+  /** Of the accounts that have lately been charged. Guarded by this. */
+  private final Map<Long, TokenBucket> buckets = new HashMap<>();
 
   // The latest query, and the latest of any other account. A lost update only moves them a little.
   private volatile long lastAccount;
@@ -61,16 +61,17 @@ public final class LargeMessageLimiter {
 
   /** How long a large message of this account's must wait if it comes now. */
   public synchronized Duration delay(long account) {
-    long now = nanoClock.getAsLong();
-    return Duration.ofNanos(Math.max(0, paidNanos.getOrDefault(account, now) - now - CREDIT_NANOS));
+    TokenBucket bucket = buckets.get(account);
+    return Duration.ofNanos(bucket == null ? 0 : bucket.debtNanos(nanoClock.getAsLong()));
   }
 
   public synchronized void charge(long account, long bytes) {
     long now = nanoClock.getAsLong();
     if (now - (account == lastAccount ? otherNanos : lastNanos) < PRESENT_NANOS) {
-      paidNanos.values().removeIf(paid -> paid - now < 0);
-      long costNanos = SECONDS.toNanos(bytes) / bytesPerSecond;
-      paidNanos.put(account, paidNanos.getOrDefault(account, now) + costNanos);
+      buckets.values().removeIf(bucket -> bucket.isFull(now));
+      buckets
+          .computeIfAbsent(account, _ -> new TokenBucket(bytesPerSecond, CREDIT, now))
+          .take(bytes, now);
     }
   }
 }

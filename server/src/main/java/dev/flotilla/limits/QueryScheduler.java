@@ -7,23 +7,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.NumberedTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Shares a loop among the accounts whose queries start on it. Use it on the loop only.
+ * Shares a loop among the accounts whose queries start on it. Use it on the loop only, but for
+ * {@link #admits}.
  *
  * <p>A query starts at once, unless this turn of the loop has had its slice of them. It then waits
  * in its account's line, and later turns serve the lines in rotation, each for the same time. So
  * turns stay short, and an account waits for its own backlog alone.
  *
- * <p>A query is refused only if many are waiting, that has lasted, and its account has its share of
- * them. A pause, a burst or a new JVM is so waited for, and so is a closed loop of few clients.
+ * <p><b>Admission.</b> The loop is overloaded while {@link #CROWD} queries wait, and more keep
+ * joining them than its {@link #patience} allows. An account that has its share of the waiting
+ * queries is then refused where its queries enter the node, before any work is spent on them.
  */
 public final class QueryScheduler {
-  /** A query that has not started. It is either run or refused, once. */
+  /** A query that has been admitted. It is either run or refused, once. */
   public interface Entry extends Runnable {
     long account();
 
@@ -32,6 +35,10 @@ public final class QueryScheduler {
 
     void refuse(Failure overloaded);
   }
+
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A failure has no stack trace.
+  public static final Failure OVERLOADED =
+      Code.OVERLOADED.because("the account has its share of an overloaded node");
 
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
@@ -44,36 +51,35 @@ public final class QueryScheduler {
   /** An account's time in each rotation. What it overdraws, up to a slice, it pays back. */
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
-  /** With fewer waiting, nothing is refused. */
+  /** With fewer waiting, nothing is refused. So a closed loop of fewer clients never is. */
   private static final int CROWD = 512;
 
-  /** With more, refusals no longer wait for their signs or their time. */
-  private static final int CAPACITY = 32 << 10;
+  /**
+   * No query keeps the loop for a millisecond, so fewer than this a second are no overload. If they
+   * pile up, the node is new or is catching up, and will soon work them off.
+   */
+  private static final int PATIENT_PER_SECOND = 1_000;
 
-  /** The waiting of a crowd that is borne, summed over queries: a large one bears it briefly. */
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(1_500);
+  /** The joins of this long may come at once, as they do after a pause or a failover. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-  /** After this long with no crowd, the overload is over. */
+  /** After this long with no crowd, the next one is met with all of the patience. */
   private static final long CALM_NANOS = MILLISECONDS.toNanos(500);
 
-  /**
-   * Where the loop also serves the sockets, a refusal costs half as much as an answer, and refusing
-   * all of a flood would leave no time to answer. So refusals get this share of the answers' time,
-   * and the rest of the flood waits at its clients.
-   */
-  private static final int REFUSAL_DIVISOR = 24;
+  /** A query that has waited this long in a crowd has probably been given up, and is not run. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(5);
 
-  private static final long MAX_REFUSING_NANOS = MILLISECONDS.toNanos(20);
-
-  private final Failure overloaded =
-      Code.OVERLOADED.because("the account has its share of an overloaded node");
+  private record Waiting(Entry entry, long sinceNanos) {}
 
   private static final class Line {
-    final long account;
-    final Deque<Entry> entries = new ArrayDeque<>();
+    final Long account;
+    final Deque<Waiting> queries = new ArrayDeque<>();
     long creditNanos = QUANTUM_NANOS;
 
-    Line(long account) {
+    /** The size of {@link #queries}, for other threads. */
+    volatile int length;
+
+    Line(Long account) {
       this.account = account;
     }
   }
@@ -81,23 +87,40 @@ public final class QueryScheduler {
   private final Loop loop;
   private final Runnable endTurn = this::endTurn;
   private final Runnable serve = this::serve;
-  private final NumberedTable<Line> lines = new NumberedTable<>();
+
+  private final Map<Long, Line> lines = new ConcurrentHashMap<>();
   private final Deque<Line> rotation = new ArrayDeque<>();
   private int waiting;
-
   private boolean inTurn;
   private long turnStartNanos;
   private long yieldedNanos;
-
   private long crowdedNanos;
-  private long waitedNanos;
 
-  /** The time that refusals may take. */
-  private long refusingNanos = MAX_REFUSING_NANOS;
+  /** Each query that joins a crowd takes a token. */
+  private TokenBucket patience;
+
+  /** The length of line at which an account is refused. Zero unless the loop is overloaded. */
+  private volatile int share;
 
   public QueryScheduler(Loop loop) {
     this.loop = loop;
-    this.crowdedNanos = loop.nanoTime() - CALM_NANOS;
+    this.crowdedNanos = loop.nanoTime();
+    this.patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, crowdedNanos);
+  }
+
+  /** Whether a client's query that opens a stream may be submitted. Any thread may ask. */
+  public boolean admits(long account) {
+    int limit = share;
+    Line line = limit == 0 ? null : lines.get(account);
+    return line == null || line.length < limit;
+  }
+
+  /**
+   * The same for one from another edge. Work has been spent on it, so it is refused only if
+   * refusing this node's own clients has not been enough.
+   */
+  public boolean admitsForwarded(long account) {
+    return waiting < 2 * CROWD || admits(account);
   }
 
   /** Never call it from within an entry. */
@@ -109,30 +132,12 @@ public final class QueryScheduler {
     }
     if (waiting == 0 && nowNanos - turnStartNanos < SLICE_NANOS) {
       loop.runOrHalt(entry);
-    } else if (waiting >= CROWD && isRefused(entry, nowNanos)) {
-      entry.refuse(overloaded);
-      refusingNanos -= Math.min(loop.nanoTime() - nowNanos, QUANTUM_NANOS);
     } else {
-      enqueue(entry);
+      enqueue(entry, nowNanos);
     }
   }
 
-  private boolean isRefused(Entry entry, long nowNanos) {
-    long sinceNanos = nowNanos - crowdedNanos;
-    crowdedNanos = nowNanos;
-    waitedNanos =
-        sinceNanos >= CALM_NANOS ? 0 : Math.min(PATIENCE_NANOS, waitedNanos + sinceNanos * waiting);
-    boolean isDue = waiting >= CAPACITY || (waitedNanos >= PATIENCE_NANOS && refusingNanos > 0);
-    return isDue && !entry.continuesStream() && !isModest(entry.account());
-  }
-
-  /** It has clearly less than the mean account. Were the mean allowed, a crowd need not shrink. */
-  private boolean isModest(long account) {
-    Line line = lines.get(account);
-    return line == null || line.entries.size() < 0.9 * waiting / rotation.size();
-  }
-
-  private void enqueue(Entry entry) {
+  private void enqueue(Entry entry, long nowNanos) {
     Line line = lines.get(entry.account());
     if (line == null) {
       line = new Line(entry.account());
@@ -140,11 +145,32 @@ public final class QueryScheduler {
       rotation.add(line);
     }
     if (entry.continuesStream()) {
-      line.entries.addFirst(entry);
+      line.queries.addFirst(new Waiting(entry, nowNanos));
     } else {
-      line.entries.addLast(entry);
+      line.queries.addLast(new Waiting(entry, nowNanos));
     }
-    waiting++;
+    line.length = line.queries.size();
+    if (++waiting >= CROWD) {
+      joinCrowd(nowNanos);
+    }
+  }
+
+  private void joinCrowd(long nowNanos) {
+    if (nowNanos - crowdedNanos >= CALM_NANOS) {
+      patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, nowNanos);
+    }
+    crowdedNanos = nowNanos;
+    patience.take(1, nowNanos);
+    updateShare(nowNanos);
+  }
+
+  /** It is a little under the mean line. Were the mean allowed, a crowd need not shrink. */
+  private void updateShare(long nowNanos) {
+    if (waiting >= CROWD && patience.debtNanos(nowNanos) > 0) {
+      share = Math.ceilDiv(9 * waiting, 10 * rotation.size());
+    } else if (share != 0) {
+      share = 0;
+    }
   }
 
   private void endTurn() {
@@ -164,21 +190,30 @@ public final class QueryScheduler {
     while (waiting > 0 && nowNanos - startNanos < sliceNanos) {
       Line line = rotation.element();
       if (line.creditNanos > 0) {
-        waiting--;
-        line.entries.remove().run();
+        startNext(line, nowNanos);
         long tookNanos = loop.nanoTime() - nowNanos;
         nowNanos += tookNanos;
         line.creditNanos -= Math.min(tookNanos, SLICE_NANOS);
       }
-      if (line.entries.isEmpty()) {
+      if (line.queries.isEmpty()) {
         lines.remove(rotation.remove().account);
       } else if (line.creditNanos <= 0) {
         line.creditNanos += QUANTUM_NANOS;
         rotation.add(rotation.remove());
       }
     }
-    refusingNanos =
-        Math.min(MAX_REFUSING_NANOS, refusingNanos + (nowNanos - startNanos) / REFUSAL_DIVISOR);
+    updateShare(nowNanos);
     endTurn();
+  }
+
+  private void startNext(Line line, long nowNanos) {
+    Waiting next = line.queries.remove();
+    line.length = line.queries.size();
+    boolean isStale = waiting-- >= CROWD && nowNanos - next.sinceNanos >= MAX_WAIT_NANOS;
+    if (isStale && !next.entry.continuesStream()) {
+      next.entry.refuse(OVERLOADED);
+    } else {
+      next.entry.run();
+    }
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
-import dev.flotilla.limits.FairShares;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.object.Workers;
 import dev.flotilla.runtime.NettyLoop;
@@ -181,10 +181,12 @@ final class SqlWorkers implements Workers {
     }
   }
 
-  /** The rule of {@link FairShares}, counted only when it could bind. */
+  /** The account's threads are counted only when its share could bind. */
   private boolean hasRoomFor(long account) {
     int free = maxThreads - busy;
-    return busy < free || workers.stream().filter(it -> it.runsFor(account)).count() < free;
+    return FairShare.HALF.allows(busy + 1, free)
+        || FairShare.HALF.allows(
+            workers.stream().filter(it -> it.runsFor(account)).count() + 1, free);
   }
 
   /** Gives each account that waits for its share another try. */

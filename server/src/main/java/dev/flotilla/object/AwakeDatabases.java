@@ -1,7 +1,8 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.limits.FairShares;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.session.Session;
@@ -39,7 +40,7 @@ public final class AwakeDatabases {
 
   public AwakeDatabases(
       NodeContext context, Session.Factory sessions, Workers workers, long memoryBytes) {
-    FairShares requests = new FairShares();
+    FairPool requests = new FairPool(DatabaseObject.MAX_NODE_REQUESTS, FairShare.HALF);
     StreamShares streams =
         new StreamShares(context.loop(), ObjectMemory.IDLE_STREAMS.of(memoryBytes));
     this.node =
@@ -53,7 +54,7 @@ public final class AwakeDatabases {
     MeterRegistry metrics = context.metrics();
     this.woken = metrics.counter("flotilla.objects.woken");
     metrics.gauge("flotilla.objects.awake", awake, SequencedSet::size);
-    metrics.gauge("flotilla.objects.requests", requests, FairShares::total);
+    metrics.gauge("flotilla.objects.requests", requests, FairPool::totalDrawn);
     metrics.gauge("flotilla.objects.idle.streams", streams, StreamShares::size);
     metrics.gauge(
         "flotilla.objects.memory.bytes",

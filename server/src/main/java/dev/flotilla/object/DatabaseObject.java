@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.limits.FairShares;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
@@ -39,7 +39,7 @@ public final class DatabaseObject {
   /** What all of a node's objects share. */
   record Node(
       Resources resources,
-      FairShares requests,
+      FairPool requests,
       StreamShares streams,
       Watchdog watchdog,
       Consumer<DatabaseObject> onStopped) {}
@@ -47,7 +47,7 @@ public final class DatabaseObject {
   private static final int MAX_REQUESTS = 1_024;
 
   /** A large request counts as several, so this bounds their bytes too. */
-  private static final int MAX_NODE_REQUESTS = 8_192;
+  static final int MAX_NODE_REQUESTS = 8_192;
 
   private static final int BYTES_PER_WEIGHT = 32 << 10;
 
@@ -217,7 +217,7 @@ public final class DatabaseObject {
     if (requestCount >= MAX_REQUESTS) {
       return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
     }
-    return node.requests.hasRoomFor(database.account, MAX_NODE_REQUESTS)
+    return node.requests.hasRoomFor(database.account)
         ? null
         : Code.OVERLOADED.because("the account has its share of requests on the database's host");
   }
@@ -240,7 +240,7 @@ public final class DatabaseObject {
     request.weight = 1 + request.requests.size() / BYTES_PER_WEIGHT;
     requests.add(request);
     requestCount++;
-    node.requests.add(database.account, request.weight);
+    node.requests.overdraw(database.account, request.weight);
     if (stopped != null) {
       fail(request, orUnknown(request, stopped));
     } else if (request.state != State.HELD) {
@@ -314,7 +314,7 @@ public final class DatabaseObject {
     if (request.weight > 0) {
       requests.remove(request);
       requestCount--;
-      node.requests.add(database.account, -request.weight);
+      node.requests.giveBack(database.account, request.weight);
     }
   }
 

@@ -78,7 +78,11 @@ public final class QueryPort {
     codec.read(from, request, call);
     call.replies = replies;
     call.tag = tag;
-    scheduler.submit(call, context.loop().nanoTime());
+    if (call.continuesStream() || scheduler.admitsForwarded(call.account())) {
+      scheduler.submit(call, context.loop().nanoTime());
+    } else {
+      call.fail(QueryScheduler.OVERLOADED);
+    }
   }
 
   private final class Remote extends QueryCall implements QueryScheduler.Entry {

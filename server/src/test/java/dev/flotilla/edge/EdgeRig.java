@@ -14,7 +14,9 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.hrana.Typed;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
@@ -50,6 +52,8 @@ public final class EdgeRig {
 
   private final NodeContext context = world.context("edge");
   private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
+  private final QueryPort port = new QueryPort(context);
+  private final ClientLoop ownLoop;
   private final Api routes;
   private final HttpServer server;
 
@@ -64,10 +68,11 @@ public final class EdgeRig {
             new EdgeSettings(ADMIN_TOKEN, SECRETS, "", domain),
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
-            new QueryPort(context),
+            port,
             _ -> false);
     routes = new Api(edge);
-    api = routes.at(ClientLoop.open(edge, List.of(context)).getFirst());
+    ownLoop = ClientLoop.open(edge, List.of(context)).getFirst();
+    api = routes.at(ownLoop);
     server = new HttpServer(context, api, new ConnectionLimit(context.metrics()));
   }
 
@@ -101,6 +106,33 @@ public final class EdgeRig {
     assertThat(api.budget().heldBytes()).isZero();
   }
 
+  /** Has the node's loop start its next turn with this many of an account's queries in line. */
+  public void flood(long account, int queries) {
+    QueryScheduler.Entry nothing =
+        new QueryScheduler.Entry() {
+          @Override
+          public long account() {
+            return account;
+          }
+
+          @Override
+          public boolean continuesStream() {
+            return false;
+          }
+
+          @Override
+          public void run() {}
+
+          @Override
+          public void refuse(Failure overloaded) {}
+        };
+    long nowNanos = context.loop().nanoTime();
+    port.scheduler().submit(nothing, nowNanos - Duration.ofSeconds(1).toNanos());
+    for (int i = 0; i < queries; i++) {
+      port.scheduler().submit(nothing, nowNanos);
+    }
+  }
+
   public String apiToken() {
     return tokens.mint(ORG, Optional.empty());
   }
@@ -115,10 +147,9 @@ public final class EdgeRig {
 
   /** Gives the id of the database that answered. */
   public CompletableFuture<String> query(String token, String name) {
-    Queries queries = edge.queries();
-    return queries
+    return ownLoop
         .run(
-            queries.authorize(token, new Address(ORG.slug(), name)),
+            ownLoop.authorize(token, new Address(ORG.slug(), name)),
             "",
             Typed.encode(List.of()),
             new Queries.Caller("", () -> true))

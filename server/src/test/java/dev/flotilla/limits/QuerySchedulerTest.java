@@ -17,12 +17,12 @@ import org.junit.jupiter.api.Test;
  */
 class QuerySchedulerTest implements Loop {
   private static final long MILLI = 1_000_000;
-  private static final long READ_NANOS = 20_000;
+  private static final long READ_NANOS = 5_000;
 
   /** A client whose requests wait in its own queue once its connections are all busy. */
   private final class Account {
     final long id;
-    long serveNanos = 80_000;
+    long serveNanos = 95_000;
     int connections = 2_500;
     boolean hasStream;
     int unsent;
@@ -36,9 +36,14 @@ class QuerySchedulerTest implements Loop {
     }
 
     void send() {
-      for (; unsent > 0 && open < connections; unsent--, open++) {
+      for (int free = connections - open; unsent > 0 && free > 0; free--, unsent--, open++) {
         now += readNanos;
-        scheduler.submit(new Query(this, turnStart), now);
+        Query query = new Query(this, turnStart);
+        if (hasStream || scheduler.admits(id)) {
+          scheduler.submit(query, now);
+        } else {
+          query.refuse(QueryScheduler.OVERLOADED);
+        }
       }
     }
   }
@@ -84,7 +89,7 @@ class QuerySchedulerTest implements Loop {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> timers = new ArrayList<>();
   private long readNanos = READ_NANOS;
-  private long refuseNanos = 30_000;
+  private long refuseNanos = 4_000;
   private long otherWorkNanos;
   private long now;
   private long turnStart;
@@ -92,12 +97,13 @@ class QuerySchedulerTest implements Loop {
   private long longestTurn;
 
   @Test
-  void twiceTheLoadLeavesNineTenthsAnsweredAndTheModestAccountUnharmed() {
+  void atTwiceTheLoadAllTheExcessIsRefusedAndTheModestAccountUnharmed() {
     offer(19, Duration.ofSeconds(5));
     offer(19, Duration.ofSeconds(10));
 
     assertThat(greedy.answered + modest.answered).isGreaterThan(90_000);
-    assertThat(greedy.refused).isGreaterThan(5_000);
+    assertThat(greedy.unsent).isZero();
+    assertThat(greedy.longestWait).isLessThan(100 * MILLI);
     assertThat(modest.refused).isZero();
     assertThat(modest.longestWait).isLessThan(5 * MILLI);
     assertThat(longestTurn).isLessThan(5 * MILLI);
@@ -109,17 +115,36 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
-  void withTheSocketsOnOtherLoopsAllTheExcessIsRefused() {
-    readNanos = 0;
-    refuseNanos = 1_000;
-    greedy.serveNanos = modest.serveNanos = 100_000;
-    offer(19, Duration.ofSeconds(10));
-    offer(19, Duration.ofSeconds(10));
+  void aFloodThatCostsMoreToRefuseThanTheLoopHasLeavesItAThirdForAnswers() {
+    refuseNanos = 30_000;
+    greedy.connections = 1_000;
+    offer(200, Duration.ofSeconds(10));
+    offer(200, Duration.ofSeconds(10));
 
-    assertThat(greedy.answered + modest.answered).isGreaterThan(95_000);
-    assertThat(greedy.unsent).isZero();
-    assertThat(greedy.longestWait).isLessThan(100 * MILLI);
+    assertThat(greedy.answered + modest.answered).isGreaterThan(30_000);
     assertThat(modest.refused).isZero();
+  }
+
+  @Test
+  void aSlowNodeThatCatchesUpOnALightLoadRefusesNothing() {
+    modest.serveNanos = 2 * MILLI;
+    offer(0, Duration.ofSeconds(4));
+    assertThat(modest.open).isGreaterThan(1_900);
+    assertThat(modest.refused).isZero();
+
+    modest.serveNanos = 200_000;
+    offer(0, Duration.ofSeconds(2));
+    assertThat(modest.open).isLessThan(10);
+    assertThat(modest.refused).isZero();
+  }
+
+  @Test
+  void aNodeThatStaysSlowRunsNoQueryThatHasWaitedForLong() {
+    modest.serveNanos = 5 * MILLI;
+    offer(0, Duration.ofSeconds(60));
+
+    assertThat(modest.answered).isGreaterThan(11_000);
+    assertThat(modest.longestWait).isLessThan(5_100 * MILLI);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.flotilla.control.sequencer;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.flotilla.control.store.CatalogStore;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import io.micrometer.core.instrument.Counter;
@@ -13,10 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Lets in as many management calls as the store's budget can finish in time, and answers each by
- * its deadline.
- *
- * <p>An account may have as many calls open as there are free places. So one greedy account gets
- * half of the places, n of them get an equal share each, and room always remains for a quiet one.
+ * its deadline. Accounts share the places fairly.
  */
 public final class Admission {
   /** With one sweep, this keeps every answer within 2.1 s. */
@@ -38,8 +35,7 @@ public final class Admission {
 
   private final Epoch epoch;
   private final Sequencer sequencer;
-  private final long places;
-  private final Multiset<Long> openByAccount = HashMultiset.create();
+  private final FairPool places;
   private final ArrayDeque<Open> byDeadline = new ArrayDeque<>();
   private final Counter shed;
   private boolean closed;
@@ -47,7 +43,8 @@ public final class Admission {
   public Admission(Epoch epoch, Sequencer sequencer, int operationsPerSecond) {
     this.epoch = epoch;
     this.sequencer = sequencer;
-    this.places = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
+    long count = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
+    this.places = new FairPool(count, FairShare.HALF);
     this.shed = epoch.context.metrics().counter("flotilla.catalog.shed");
 
     epoch.onEnd(_ -> abandonAll());
@@ -58,13 +55,13 @@ public final class Admission {
       throw Code.NOT_LEADER.because("this sequencer is ending its term");
     }
     sequencer.checkAvailable();
-    if (openByAccount.count(account) >= places - openByAccount.size()) {
+    if (!places.hasRoomFor(account)) {
       shed.increment();
       throw Code.OVERLOADED.because("the organization has too many changes under way");
     }
     Request<A> request = new Request<>(epoch, sequencer);
-    openByAccount.add(account);
-    request.answer().whenComplete((_, _) -> openByAccount.remove(account));
+    places.overdraw(account, 1);
+    request.answer().whenComplete((_, _) -> places.giveBack(account, 1));
     if (byDeadline.isEmpty()) {
       epoch.after(SWEEP_PERIOD, this::sweep);
     }
@@ -76,7 +73,8 @@ public final class Admission {
   /** Refuses new calls, and completes once the open ones are answered or have had their time. */
   public CompletableFuture<?> close() {
     closed = true;
-    return Futures.poll(epoch.context.loop(), CLOSING_POLL, CLOSING, openByAccount::isEmpty);
+    return Futures.poll(
+        epoch.context.loop(), CLOSING_POLL, CLOSING, () -> places.totalDrawn() == 0);
   }
 
   private void sweep() {

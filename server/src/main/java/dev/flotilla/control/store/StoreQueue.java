@@ -3,6 +3,7 @@ package dev.flotilla.control.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.TokenBucket;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -34,11 +35,10 @@ public final class StoreQueue {
 
   private final Loop loop;
   private final CatalogStore store;
-  private final long nanosPerOperation;
+  private final TokenBucket budget;
   private final Counter operations;
   private final ArrayDeque<Call<?>> waiting = new ArrayDeque<>();
   private boolean busy;
-  private long paidUntilNanos;
 
   /** The call that the store has now. It may have timed out. */
   private @Nullable Call<?> running;
@@ -49,11 +49,10 @@ public final class StoreQueue {
     checkArgument(operationsPerSecond > 0, "the catalog's budget of operations must be above 0");
     this.loop = context.loop();
     this.store = store;
-    this.nanosPerOperation = Math.ceilDiv(Duration.ofSeconds(1).toNanos(), operationsPerSecond);
+    this.budget = new TokenBucket(operationsPerSecond, BURST, loop.nanoTime());
     this.operations = context.metrics().counter("flotilla.catalog.store.operations");
     Gauge.builder("flotilla.catalog.store.budget", () -> operationsPerSecond)
         .register(context.metrics());
-    this.paidUntilNanos = loop.nanoTime();
   }
 
   public <T> CompletableFuture<T> call(
@@ -76,18 +75,17 @@ public final class StoreQueue {
   private void next() {
     busy = !waiting.isEmpty();
     if (busy) {
-      long debtNanos = paidUntilNanos - loop.nanoTime();
-      if (debtNanos > BURST.toNanos()) {
-        loop.schedule(Duration.ofNanos(debtNanos), this::next);
+      long debtNanos = budget.debtNanos(loop.nanoTime());
+      if (debtNanos > 0) {
+        loop.schedule(BURST.plusNanos(debtNanos), this::next);
       } else {
-        paidUntilNanos -= Math.min(0, debtNanos);
         run(waiting.remove());
       }
     }
   }
 
   private <T> void run(Call<T> call) {
-    paidUntilNanos += call.operations() * nanosPerOperation;
+    budget.take(call.operations(), loop.nanoTime());
     operations.increment(call.operations());
     running = call;
     runningSinceNanos = loop.nanoTime();

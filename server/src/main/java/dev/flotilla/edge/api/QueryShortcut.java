@@ -100,7 +100,7 @@ final class QueryShortcut implements Shortcut {
         spelled.clear();
         to.format().write(requests, answer, output);
       } catch (RuntimeException e) {
-        way.send(Response.of(Failure.of(e)));
+        way.send(Failure.of(e));
         return;
       }
       putAscii(fields.clear().put(CONTENT_TYPE), to.format().contentType());
@@ -110,7 +110,7 @@ final class QueryShortcut implements Shortcut {
 
     @Override
     public void onFailure(Failure failure) {
-      requireNonNull(responder).send(Response.of(failure));
+      requireNonNull(responder).send(failure);
       end();
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -160,7 +161,7 @@ public final class Budget {
   private boolean fitsShare(long account, int sizeBytes, int heldBytes) {
     long earlier = pool.accountAnswerBytes.getOrDefault(account, 0L) - heldBytes;
     long free = pool.capacityBytes - heldBytes() + heldBytes - sizeBytes;
-    return free >= 0 && (earlier == 0 || earlier + sizeBytes <= 2 * free);
+    return free >= 0 && (earlier == 0 || FairShare.TWO_THIRDS.allows(earlier + sizeBytes, free));
   }
 
   /** Encodes an answer, or throws if it has no room. */

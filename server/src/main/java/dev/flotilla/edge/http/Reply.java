@@ -49,10 +49,15 @@ final class Reply {
   }
 
   private static byte[] encode(HttpResponse head) {
+    return (encodeLines(head) + "\r\n").getBytes(ISO_8859_1);
+  }
+
+  /** All of a head but the empty line that ends it. */
+  static String encodeLines(HttpResponse head) {
     StringBuilder text = new StringBuilder("HTTP/1.1 ").append(head.status()).append("\r\n");
     head.headers()
         .forEach(it -> text.append(it.getKey()).append(": ").append(it.getValue()).append("\r\n"));
-    return text.append("\r\n").toString().getBytes(ISO_8859_1);
+    return text.toString();
   }
 
   private void write(Blocks blocks, long account) {

@@ -1,6 +1,9 @@
 package dev.flotilla.edge.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Buffer;
 import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -26,6 +29,9 @@ public final class RequestLog {
 
   private final NodeContext context;
   private int lines;
+
+  /** This second's errors that get no line have their ids counted up from it. */
+  private long firstSkippedId;
 
   RequestLog(NodeContext context) {
     this.context = context;
@@ -54,6 +60,7 @@ public final class RequestLog {
       return;
     }
     if (lines == 0) {
+      firstSkippedId = context.random().nextLong();
       context.loop().schedule(Duration.ofSeconds(1), this::endSecond);
     }
     if (++lines <= LINES_A_SECOND) {
@@ -65,6 +72,17 @@ public final class RequestLog {
           .addKeyValue("error", level == Level.WARN ? response.errorMessage() : "")
           .log("A request failed");
     }
+  }
+
+  /** Whether an error would get no line now, and this request needs no id of its own choosing. */
+  boolean isSkipping(Head request) {
+    return lines >= LINES_A_SECOND && !request.hasField("x-request-id");
+  }
+
+  /** Counts such an error, and adds the field with its id to the response's head. */
+  void skip(Buffer head) {
+    String id = HexFormat.of().toHexDigits(firstSkippedId + ++lines);
+    head.put((REQUEST_ID + ": " + id + "\r\n").getBytes(US_ASCII));
   }
 
   private void endSecond() {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import io.netty.buffer.ByteBuf;
@@ -17,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * unusual about an answer makes it an ordinary {@link Exchange}'s.
  */
 final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
-  private static final byte[] START = "HTTP/1.1 200 OK\r\ncontent-length: ".getBytes(US_ASCII);
+  private static final byte[] OK = "HTTP/1.1 200 OK\r\n".getBytes(US_ASCII);
+  private static final byte[] CONTENT_LENGTH = "content-length: ".getBytes(US_ASCII);
   private static final byte[] END_OF_LINE = {'\r', '\n'};
+
+  // An overloaded node refuses as many queries as it answers, so that must cost it less.
+  private static final Response REFUSAL = Response.of(QueryScheduler.OVERLOADED);
+  private static final byte[] REFUSAL_HEAD = Reply.encodeLines(REFUSAL.head()).getBytes(US_ASCII);
+  private static final Buffer REFUSAL_BODY = Buffer.wrap(REFUSAL.body());
 
   private final HttpServer server;
   private final Connection connection;
@@ -64,7 +71,7 @@ final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
     try {
       shortcut.serve(head, body, this);
     } catch (Failure failure) {
-      send(Response.of(failure));
+      send(failure);
     }
     parsed = null;
     if (awaitsAnswer) {
@@ -84,11 +91,28 @@ final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
 
   @Override
   public void send(Buffer fields, Buffer body) {
+    send(200, server.responseHead().clear().put(OK).put(fields.array(), 0, fields.size()), body);
+  }
+
+  @Override
+  public void send(Failure failure) {
+    if (failure.equals(QueryScheduler.OVERLOADED)
+        && parsed != null
+        && server.log().isSkipping(parsed)) {
+      Buffer head = server.responseHead().clear().put(REFUSAL_HEAD);
+      server.log().skip(head);
+      send(REFUSAL.status(), head, REFUSAL_BODY);
+    } else {
+      send(Response.of(failure));
+    }
+  }
+
+  /** Adds the last fields to {@code head}. */
+  private void send(int status, Buffer head, Buffer body) {
     onAnswer();
-    server.countResponse(200);
-    Buffer head = server.responseHead().clear().put(START);
-    putDecimal(head, body.size());
-    head.put(END_OF_LINE).put(fields.array(), 0, fields.size());
+    server.countResponse(status);
+    putDecimal(head.put(CONTENT_LENGTH), body.size());
+    head.put(END_OF_LINE);
     if (hasOrigin) {
       head.put(Cors.ALLOWING_FIELDS);
     }

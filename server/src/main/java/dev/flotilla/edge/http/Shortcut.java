@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
 
 /**
  * Answers a small request that has arrived whole, with no {@link Request}, handler or future made
@@ -23,6 +24,8 @@ public interface Shortcut {
     void send(Buffer fields, Buffer body);
 
     void send(Response response);
+
+    void send(Failure failure);
   }
 
   /**

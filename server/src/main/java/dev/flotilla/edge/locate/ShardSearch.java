@@ -3,6 +3,7 @@ package dev.flotilla.edge.locate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.limits.TokenBucket;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -24,24 +25,23 @@ final class ShardSearch {
    * An edge makes a thousand of these calls a second, after a first thousand at once. So a flood of
    * bad names is not multiplied, however many shards and edges there are.
    */
-  private static final long NANOS_PER_CALL = 1_000_000;
+  private static final int CALLS_PER_SECOND = 1_000;
 
   private static final Duration BURST = Duration.ofSeconds(1);
 
   private final Loop loop;
   private final Reads reads;
-  private long paidUntilNanos;
+  private final TokenBucket allowance;
 
   ShardSearch(Loop loop, Reads reads) {
     this.loop = loop;
     this.reads = reads;
-    this.paidUntilNanos = loop.nanoTime();
+    this.allowance = new TokenBucket(CALLS_PER_SECOND, BURST, loop.nanoTime());
   }
 
   /** The first answer that names a database, or empty. It does not fail. */
   CompletableFuture<Optional<Route>> find(DatabaseName name) {
-    paidUntilNanos -= Math.min(0, paidUntilNanos - loop.nanoTime());
-    if (paidUntilNanos - loop.nanoTime() > BURST.toNanos()) {
+    if (allowance.debtNanos(loop.nanoTime()) > 0) {
       return completedFuture(Optional.empty());
     }
     CompletableFuture<Optional<Route>> found = new CompletableFuture<>();
@@ -62,7 +62,7 @@ final class ShardSearch {
             .setAccount(name.account())
             .setName(name.name())
             .build();
-    paidUntilNanos += NANOS_PER_CALL;
+    allowance.take(1, loop.nanoTime());
     return reads
         .fromShardOnce(shard, ShardCalls.FIND_BY_NAME, request, TIMEOUT)
         .thenApply(object -> object.getDatabase().getRoute());

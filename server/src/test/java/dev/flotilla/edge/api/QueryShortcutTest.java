@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.wire.catalog.Database;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -103,6 +104,49 @@ class QueryShortcutTest {
   }
 
   @Test
+  void aRefusalThatGetsNoLineInTheLogIsLikeOneThatDoes() {
+    warm(token);
+    List<Wire> wires = Stream.generate(rig::connect).limit(40).toList();
+    Wire named = rig.connect();
+    rig.flood(FakePeers.ACCOUNT, 10_000);
+    wires.forEach(it -> it.send(Wire.request("POST", PIPELINE, token, body("x"), "Origin: null")));
+    named.send(Wire.request("POST", PIPELINE, token, body("x"), "X-Request-Id: mine"));
+    List<Wire.Received> refusals = wires.stream().map(Wire::receive).toList();
+
+    Wire.Received logged = refusals.getFirst();
+    assertThat(logged.head()).contains("429", "retry-after: 1", "X-Request-Id: ");
+    assertThat(refusals).extracting(Wire.Received::head).doesNotHaveDuplicates();
+    for (Wire.Received refusal : refusals) {
+      assertThat(refusal.body()).isEqualTo(logged.body());
+      assertThat(linesButForId(refusal)).containsExactlyInAnyOrderElementsOf(linesButForId(logged));
+    }
+    assertThat(named.receive().head()).contains("429", "X-Request-Id: mine");
+    assertThat(rig.peers.queries).hasSize(3);
+    wire.runFor(Duration.ofMillis(10));
+    assertThat(wires.getLast().call("POST", PIPELINE, token, body("x")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientLoopRefusesWithoutWaitingForTheNodesLoop() {
+    Wire near = rig.connectToClientLoop();
+    rig.flood(FakePeers.ACCOUNT, 10_000);
+    near.send(Wire.request("POST", PIPELINE, token, body("x")));
+
+    assertThat(near.receive().status()).isEqualTo(429);
+    assertThat(rig.peers.lookups).isEmpty();
+  }
+
+  @Test
+  void aQueryIsNotSentOnceItsClientHasHungUp() {
+    warm(token);
+    rig.flood(FakePeers.ACCOUNT, 10);
+    wire.send(Wire.request("POST", PIPELINE, token, body("x")));
+    rig.hangUp(wire);
+
+    assertThat(rig.peers.queries).hasSize(3);
+  }
+
+  @Test
   void queriesThatWaitTogetherKeepTheirOwnBytes() {
     warm(token);
     rig.peers.queryTime = Duration.ofMillis(50);
@@ -148,6 +192,10 @@ class QueryShortcutTest {
     wire.send("HEAD /health HTTP/1.1\r\n\r\n");
     assertThat(wire.takeThrough("\r\n\r\n")).contains("200 OK", "content-length: 11");
     assertThat(query(token).head()).startsWith("HTTP/1.1 200 OK");
+  }
+
+  private static List<String> linesButForId(Wire.Received response) {
+    return response.head().replaceFirst("(X-Request-Id: )\\p{XDigit}{16}", "$1").lines().toList();
   }
 
   private void warm(String bearer) {
