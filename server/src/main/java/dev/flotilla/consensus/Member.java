@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class Member implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
 
+  /** A backlog is read in pieces of this size, since what a slice leaves is read again. */
+  private static final int READ_BYTES = 16 << 10;
+
   final Raft raft;
 
   /**
@@ -134,23 +137,14 @@ final class Member implements Replica {
    * Applies committed entries, for about {@code maxBytes} or {@code maxNanos}, and spills as many
    * if they are in the way. The log must have been written.
    */
-  void apply(int maxBytes, long maxNanos) {
+  void apply(int sliceBytes, long sliceNanos, int slices) {
     align();
     Log log = raft.log;
     if (hasBacklog()) {
-      long deadline = driver.now() + maxNanos;
-      for (Entry entry : log.read(log.applied() + 1, log.commit(), maxBytes)) {
-        if (machine == null || !isStateUsable()) {
-          break;
-        }
-        apply(machine, log.applied() + 1, entry);
-        if (log.applied() < log.commit() && driver.now() > deadline) {
-          break;
-        }
-      }
+      applyBacklog(slices * sliceBytes, driver.now() + slices * sliceNanos);
     }
     if (log.shouldSpill()) {
-      log.spill(maxBytes);
+      log.spill(sliceBytes);
     }
     if (waiters == null
         && machine != null
@@ -161,6 +155,21 @@ final class Member implements Replica {
       waiters = new LeaderWaiters(leader, raft.term(), driver.rounds);
       leader.handover().prepareWith((successor, proceed) -> prepare(leader, successor, proceed));
       machine.onLeading();
+    }
+  }
+
+  private void applyBacklog(int maxBytes, long deadline) {
+    Log log = raft.log;
+    for (int left = maxBytes; left > 0 && hasBacklog(); left -= READ_BYTES) {
+      for (Entry entry : log.read(log.applied() + 1, log.commit(), Math.min(left, READ_BYTES))) {
+        if (machine == null || !isStateUsable()) {
+          return;
+        }
+        apply(machine, log.applied() + 1, entry);
+        if (log.applied() < log.commit() && driver.now() > deadline) {
+          return;
+        }
+      }
     }
   }
 

@@ -20,6 +20,12 @@ final class RaftDriver {
   /** Queries wait for a slice of applying, spilling or checkpointing, so it ends after this. */
   static final long SLICE_NANOS = Duration.ofNanos(500_000).toNanos();
 
+  /**
+   * A backlog gets as many slices in a turn as the loop's other work took, up to this. After a
+   * restart that work is mostly queries which wait for the backlog, and it would starve it.
+   */
+  private static final int MAX_SLICES = 200;
+
   private record Written(Member member, long term, long index) {}
 
   final Rounds rounds = new Rounds();
@@ -34,6 +40,8 @@ final class RaftDriver {
 
   private final List<Member> nextRound = new ArrayList<>();
   private boolean isTurnComing;
+  private int slicesInNextTurn = 1;
+  private long yieldedNanos;
   private Loop.@Nullable Timer roundTimer;
 
   /** Members with work left over. They wait until the loop has looked at its sockets. */
@@ -183,7 +191,7 @@ final class RaftDriver {
     int bytes = Math.max(1, applyBytes / shares);
     for (Member member : members) {
       boolean hadBacklog = member.hasBacklog();
-      member.apply(bytes, SLICE_NANOS / shares);
+      member.apply(bytes, SLICE_NANOS / shares, slicesInNextTurn);
       if (member.hasBacklog()
           || member.raft.log.shouldSpill()
           || (member.raft.role() instanceof Leader leader
@@ -191,6 +199,8 @@ final class RaftDriver {
         continueLater(member);
       }
     }
+    slicesInNextTurn = 1;
+    yieldedNanos = now();
   }
 
   private void continueLater(Member member) {
@@ -200,6 +210,7 @@ final class RaftDriver {
           .schedule(
               Duration.ZERO,
               () -> {
+                slicesInNextTurn = Math.clamp((now() - yieldedNanos) / SLICE_NANOS, 1, MAX_SLICES);
                 unfinished.forEach(this::wake);
                 unfinished.clear();
               });
