@@ -23,5 +23,16 @@ would have put an expiry off for ever. A checkpoint now notes the clock each min
 | The running sum at the end of each hour | Two reads answer any period, but after a clock's jump ahead all later usage would stay in that hour. |
 | The change in each hour, by the time at which the ledger counts it | Chosen. A period is one scan of at most 10,000 keys. |
 
-Periods for a database or a group, and the top databases, need hosts to report by database. They report by account, which is what keeps
-the ledger's load apart from the number of databases. Those calls refuse `from` and `to` until that is designed.
+## Periods for a database, and the top databases
+
+| Option | Verdict |
+|---|---|
+| Hosts report by database, and the ledger keeps the hours | The ledger would store a record for each active database five times a second: about one more replicated put for each write of a fleet of small databases. |
+| Each shard stores a database's change in each hour | A month of 80,000 busy databases is 58 million records to read. |
+| Each shard stores a database's usage so far, at its first change in an hour | Chosen. A commit pays one comparison, a database one put for each hour in which it is used, and any period is two seeks. |
+
+A running sum cannot survive a clock's jump ahead, so the hour is a command in the shard's log, which two members' clocks must agree on.
+**The first plan** took the hour from each commit's time. Deletes, moves and reads have none, and following a clock back would have meant
+erasing hours. The price of the agreed clock is that it follows a true jump slowly: after a laptop's sleep, the hours lag until a restart.
+
+A shard can rank only the databases that have never moved. It sends the others whole, and the edge adds up their parts.

@@ -7,6 +7,12 @@ import { cluster } from "./cluster.js";
 
 const HOUR_MS = 3_600_000;
 
+interface Listed {
+  usage: Usage;
+  databases: { name: string; deleted: boolean; usage: Usage }[];
+  next_cursor: string | null;
+}
+
 function iso(millis: number): string {
   return new Date(millis).toISOString();
 }
@@ -35,10 +41,64 @@ describe("usage by period", () => {
     assert.match(await flotilla("usage", "--to", now.from, ...args), /Writes +0\n/);
   });
 
-  it("is refused if it is no period, or is a database's", async () => {
+  it("is broken down by group and by database, deleted ones included", async () => {
+    const from = iso(Date.now() - HOUR_MS);
+    const { account } = await cluster.newDatabase("CREATE TABLE t (a); INSERT INTO t VALUES (1)");
+    await account.create("gone", "CREATE TABLE a (a); CREATE TABLE b (b); CREATE TABLE c (c)");
+    ok(await account.tryDelete("gone"));
+    await account.create("idle");
+    await account.assertUsage({ writes: 5, databases: 2 });
+    const list = async (query: string) =>
+      ok(await account.call<Listed>(`/usage/databases?from=${from}&${query}`));
+
+    const top = await list("order=writes&limit=2");
+    assert.deepEqual(
+      top.databases.map((it) => [it.name, it.deleted, it.usage.writes]),
+      [
+        ["gone", true, 3],
+        ["app", false, 2],
+      ],
+    );
+    assert.deepEqual([top.usage.writes, top.usage.databases], [5, 2]);
+    const rest = await list(`cursor=${String((await list("limit=2")).next_cursor)}`);
+    assert.deepEqual([rest.databases.map((it) => it.name), rest.next_cursor], [["idle"], null]);
+    assert.deepEqual((await list("group=other")).databases, []);
+
+    const gone = await account.api().databases.usage("gone", { from: new Date(from) });
+    assert.equal(gone.usage.rows_written, 0);
+    const args = ["--dir", cluster.dir, "--org", account.slug, "--from", from];
+    assert.match(await flotilla("usage", "gone", ...args), /Writes +3\n/);
+    assert.match(await flotilla("usage", "--group", "default", ...args), /Writes +5\n/);
+    assert.match(await flotilla("usage", "--top", "writes", ...args), /\ngone \(deleted\) /);
+    assertError(await account.call(`/databases/never/usage?from=${from}`), 404, /never/);
+    assertError(await account.call("/groups/never/usage"), 404, /never/);
+  });
+
+  it("is refused if it is no period", async () => {
     const { account } = await cluster.newDatabase();
     assertError(await account.call("/usage?from=yesterday"), 400, /from must be a time/);
     assertError(await account.call(`/usage?from=${iso(9)}&to=${iso(1)}`), 400, /after/);
-    await assert.rejects(account.api().databases.usage("app", { from: new Date() }), /"from"/);
+    assertError(await account.call("/usage/databases?order=size"), 400, /order must be/);
+  });
+});
+
+describe("the slowest statements", () => {
+  it("are listed without their data", async () => {
+    const count = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1000000)";
+    const { account } = await cluster.newDatabase(
+      `CREATE TABLE t (a); ${count} INSERT INTO t SELECT max(i) || 'secret' FROM n`,
+    );
+    await account.assertUsage({ writes: 2 });
+
+    const listed = await flotilla(
+      "usage",
+      "--slowest",
+      "--dir",
+      cluster.dir,
+      "--org",
+      account.slug,
+    );
+    assert.match(listed, / app +WITH .* LIMIT \?\) INSERT INTO t SELECT max\(i\) \|\| \? FROM n/);
+    assert.doesNotMatch(listed, /secret/);
   });
 });

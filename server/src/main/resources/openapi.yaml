@@ -656,11 +656,8 @@ paths:
       security: [{ api: [] }]
       parameters:
         - { $ref: "#/components/parameters/org" }
-        - name: from
-          in: query
-          schema: { type: string, format: date-time }
-          example: "2027-01-01T00:00:00Z"
-        - { name: to, in: query, schema: { type: string, format: date-time } }
+        - { $ref: "#/components/parameters/from" }
+        - { $ref: "#/components/parameters/to" }
       responses:
         "200":
           description: Done.
@@ -679,6 +676,125 @@ paths:
                       to: { type: string, format: date-time }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/usage/databases:
+    get:
+      operationId: listUsage
+      summary: Its databases' usage, deleted ones included, by name or the highest first
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/from" }
+        - { $ref: "#/components/parameters/to" }
+        - { name: group, in: query, schema: { type: string } }
+        - name: order
+          in: query
+          schema:
+            type: string
+            enum: [name, writes, rows_written, rows_read, storage_bytes, history_bytes]
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000 } }
+        - { name: cursor, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [usage, databases, next_cursor]
+                properties:
+                  usage: { $ref: "#/components/schemas/Usage" }
+                  from: { type: string, format: date-time }
+                  to: { type: string, format: date-time }
+                  next_cursor: { type: [string, "null"] }
+                  databases:
+                    type: array
+                    items:
+                      type: object
+                      required: [uuid, name, group, created_at, deleted, usage]
+                      properties:
+                        uuid: { type: string }
+                        name: { type: string }
+                        group: { type: string }
+                        created_at: { type: string, format: date-time }
+                        deleted: { type: boolean }
+                        usage: { $ref: "#/components/schemas/Usage" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/usage/statements:
+    get:
+      operationId: listSlowStatements
+      summary: Its slowest statements of the last day, without their arguments
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { name: database, in: query, schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200 } }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statements]
+                properties:
+                  statements:
+                    type: array
+                    items:
+                      type: object
+                      required: [database, sql, runs, longest_ms, total_ms, rows_read, last_at]
+                      properties:
+                        database: { type: string }
+                        sql: { type: string }
+                        runs: { type: integer }
+                        longest_ms: { type: number }
+                        total_ms: { type: number }
+                        rows_read: { type: integer }
+                        last_at: { type: string, format: date-time }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/groups/{group}/usage:
+    get:
+      operationId: getGroupUsage
+      summary: A group's usage, its deleted databases included
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/group" }
+        - { $ref: "#/components/parameters/from" }
+        - { $ref: "#/components/parameters/to" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [group]
+                properties:
+                  group:
+                    type: object
+                    required: [name, usage]
+                    properties:
+                      name: { type: string }
+                      usage: { $ref: "#/components/schemas/Usage" }
+                      from: { type: string, format: date-time }
+                      to: { type: string, format: date-time }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/organizations/{org}/groups:
@@ -1024,12 +1140,14 @@ paths:
   /v1/organizations/{org}/databases/{name}/usage:
     get:
       operationId: getDatabaseUsage
-      summary: Its usage
+      summary: Its usage, in all or in a period, which a deleted one has too
       tags: [Organization]
       security: [{ api: [] }]
       parameters:
         - { $ref: "#/components/parameters/org" }
         - { $ref: "#/components/parameters/name" }
+        - { $ref: "#/components/parameters/from" }
+        - { $ref: "#/components/parameters/to" }
       responses:
         "200":
           description: Done.
@@ -1047,6 +1165,8 @@ paths:
                       usage: { $ref: "#/components/schemas/Usage" }
                       total: { $ref: "#/components/schemas/Usage" }
                       instances: { type: array, maxItems: 0 }
+                      from: { type: string, format: date-time }
+                      to: { type: string, format: date-time }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
@@ -1436,6 +1556,12 @@ components:
       description: An organization's API token. The admin token will do too, with the parameter organization if the path has none.
     query: { type: http, scheme: bearer, description: A database or group token. }
   parameters:
+    from:
+      name: from
+      in: query
+      schema: { type: string, format: date-time }
+      example: "2027-01-01T00:00:00Z"
+    to: { name: to, in: query, schema: { type: string, format: date-time } }
     org:
       name: org
       in: path

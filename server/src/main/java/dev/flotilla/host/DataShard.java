@@ -191,6 +191,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onLeading() {
     super.onLeading();
     leadership = new Leadership(services, this);
+    leadership.billing.keepTime();
     leadership.adoptStreams(handed);
     handed = HandedStreams.getDefaultInstance();
     reportTotals();

@@ -2,12 +2,10 @@ package dev.flotilla.host;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
-import dev.flotilla.host.state.ShardState;
-import dev.flotilla.pages.History;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.shard.ObjectInfo;
-import dev.flotilla.wire.shard.Usage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 
@@ -25,14 +23,9 @@ record Descriptions(String leader, DataShard shard, LongUnaryOperator unloggedRo
     return ObjectInfo.newBuilder()
         .setDatabase(record.getDatabase())
         .setUsage(
-            Usage.newBuilder()
-                .setWrites(record.getWrites())
-                .setRowsWritten(record.getRowsWritten())
+            ObjectRecords.usage(record).toBuilder()
                 .setRowsRead(
-                    record.getRowsRead() + unloggedRowsRead.applyAsLong(sequenceOf(record)))
-                .setStorageBytes(ShardState.storageBytes(record.getVolume()))
-                .setHistoryBytes(History.bytes(record.getVolume()))
-                .setDatabases(1))
+                    record.getRowsRead() + unloggedRowsRead.applyAsLong(sequenceOf(record))))
         .setLeader(leader)
         .addAllReplicas(shard.replica().members())
         .setHistoryFromMillis(record.getVolume().getFloor().getTimeMillis())

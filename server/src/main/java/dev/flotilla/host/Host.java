@@ -175,6 +175,11 @@ public final class Host {
         ShardCalls.FIND_BY_NAME,
         (_, find) -> leader(find.getShard()).descriptions.named(find.getAccount(), find.getName()));
     network.serve(
+        ShardCalls.BREAKDOWN, (_, query) -> leader(query.getShard()).billing.breakdown(query));
+    network.serve(
+        ShardCalls.SLOWEST,
+        (_, query) -> completedFuture(leader(query.getShard()).slowStatements.list(query)));
+    network.serve(
         CopyCalls.SNAPSHOT,
         (_, take) -> atRest(take.getRoute(), leader -> leader.snapshots.take(take)));
     network.serve(

@@ -38,9 +38,7 @@ import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,16 +62,16 @@ final class Leadership implements ShardPort, ShardLeader {
   final Moves moves;
   final LoadMeter load;
   final StreamHandoff handoff;
+  final Billing billing;
+  final SlowStatements slowStatements;
 
   private final Services services;
-  private final ReadTally reads;
   private final DataShard shard;
   private final SharedRun<Long> catchUp;
 
   /** By the sequence number of the create. */
   private final LongObjectMap<DatabaseObject> awake = new LongObjectHashMap<>();
 
-  private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
   private String outdated = "";
   private boolean ended;
 
@@ -86,11 +84,12 @@ final class Leadership implements ShardPort, ShardLeader {
     this.templates = new Templates(services.context(), services.shards(), this);
     this.deduplicator = new Deduplicator(services.context().loop(), shard, this);
     this.uploads = new Uploads(services.context(), services.shards(), this, snapshots, gate);
-    this.reads = new ReadTally(shard::propose);
     this.descriptions = new Descriptions(services.context().name(), shard, this::unloggedRowsRead);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);
     this.load = new LoadMeter(services.context(), shard.state);
+    this.billing = new Billing(services, this, this::replicas, load);
+    this.slowStatements = new SlowStatements(services.context().loop());
     this.reclaimer = new Reclaimer(services, shard, this);
     this.totals = new TotalReports(services.context().loop(), services.meter(), reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
@@ -169,8 +168,7 @@ final class Leadership implements ShardPort, ShardLeader {
 
   /** Does the leader's periodic work. */
   void tick() {
-    gatherActivity();
-    reads.flush();
+    billing.tick();
     restrictions.tick();
     reclaimer.tick();
     snapshots.tick();
@@ -210,6 +208,7 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   void onDeleted(ObjectRecord last) {
+    billing.onDeleted(last);
     DatabaseObject object = awake.remove(sequenceOf(last));
     if (object != null) {
       object.stop(ObjectRecords.notFound(), last.getVolume().getHead().getVersion());
@@ -301,24 +300,17 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public void onActive(Activity activity) {
-    active.add(activity);
+    billing.onActive(activity);
+  }
+
+  @Override
+  public void onSlow(Database database, String sql, long nanos, long rowsRead) {
+    slowStatements.add(database, sql, nanos, rowsRead);
   }
 
   @Override
   public long unloggedRowsRead(long sequence) {
-    gatherActivity();
-    return reads.unflushed(sequence);
-  }
-
-  private void gatherActivity() {
-    for (int left = active.size(); left > 0; left--) {
-      active.remove().moveTo(this::count);
-    }
-  }
-
-  private void count(Database database, long requests, long rowsRead) {
-    load.onRequests(database.getRoute().getSequence(), requests);
-    reads.add(database, rowsRead);
+    return billing.unloggedRowsRead(sequence);
   }
 
   @Override

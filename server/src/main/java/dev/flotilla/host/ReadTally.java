@@ -1,8 +1,11 @@
 package dev.flotilla.host;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.RowsRead;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -18,6 +21,9 @@ import java.util.function.Consumer;
 final class ReadTally {
   private static final int ACCOUNTS_PER_FLUSH = 64;
   private static final int DATABASES_PER_FLUSH = 8;
+
+  /** More databases take their turn if some would otherwise wait for more flushes than this. */
+  private static final int FLUSHES_PER_ROUND = 300;
 
   /** Past this many accounts or databases, flushes come early. */
   private static final int MAX_WAITING = 65_536;
@@ -52,6 +58,15 @@ final class ReadTally {
     return databases.getOrDefault(sequence, 0L);
   }
 
+  Map<Long, Long> unflushed() {
+    return new HashMap<>(databases);
+  }
+
+  /** Gives a database's unflushed rows, which its account's count still has. */
+  long take(long sequence) {
+    return requireNonNullElse(databases.remove(sequence), 0L);
+  }
+
   void flush() {
     if (accounts.isEmpty() && databases.isEmpty()) {
       return;
@@ -60,7 +75,8 @@ final class ReadTally {
     while (!accounts.isEmpty() && read.getAccountsCount() < ACCOUNTS_PER_FLUSH) {
       read.addAccounts(accounts.pollFirstEntry().getValue());
     }
-    while (!databases.isEmpty() && read.getDatabasesCount() < DATABASES_PER_FLUSH) {
+    int turns = Math.max(DATABASES_PER_FLUSH, databases.size() / FLUSHES_PER_ROUND);
+    while (!databases.isEmpty() && read.getDatabasesCount() < turns) {
       Map.Entry<Long, Long> database = databases.pollFirstEntry();
       read.putDatabases(database.getKey(), database.getValue());
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,6 +200,11 @@ final class Connection implements Backing {
   @Override
   public void endWrite() {
     writing = false;
+  }
+
+  @Override
+  public void onSlow(String sql, long nanos, long rowsRead) {
+    database.shard.onSlow(database.record, sql, nanos, rowsRead);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
+import dev.flotilla.wire.catalog.Database;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public interface ShardPort {
 
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);
+
+  /** See {@link dev.flotilla.session.Backing#onSlow}. For any thread. */
+  void onSlow(Database database, String sql, long nanos, long rowsRead);
 
   /** Gives the failure for the requests that the damage keeps from being answered here. */
   Failure reportDamage(DamagedPageException damage);

@@ -19,6 +19,10 @@ import dev.flotilla.wire.shard.ObjectPage;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.SlowList;
+import dev.flotilla.wire.usage.SlowQuery;
 
 /**
  * What a host serves. But for the two calls that found a shard, only its leader answers; another
@@ -71,6 +75,12 @@ public final class ShardCalls {
   /** The same, to a ledger shard. */
   public static final Method<Recall, Recalled> RECALL_ACCOUNTS =
       new Method<>(312, "shard.recall_accounts", Lane.BULK, Recall.parser(), Recalled.parser());
+
+  public static final Method<BreakdownQuery, Breakdown> BREAKDOWN =
+      new Method<>(683, "shard.breakdown", Lane.BULK, BreakdownQuery.parser(), Breakdown.parser());
+
+  public static final Method<SlowQuery, SlowList> SLOWEST =
+      new Method<>(684, "shard.slowest", Lane.REQUEST, SlowQuery.parser(), SlowList.parser());
 
   private ShardCalls() {}
 }

@@ -98,6 +98,9 @@ public interface Backing {
   /** The database's account, whose other databases may use its connections. */
   long account();
 
+  /** A statement has run for long, whether or not it succeeded. Its text has no literals. */
+  default void onSlow(String sql, long nanos, long rowsRead) {}
+
   /** Called every few microseconds while SQLite works. It may wait, to give others the core. */
   default void onProgress() {}
 

@@ -123,7 +123,7 @@ final class Execution {
     Buffer out = answer.out().put(current.columns());
     long rows = 0;
     for (; step == Step.ROW; step = statement.step()) {
-      rows++;
+      rows += current.countsTable() ? statement.getLong(0) : 1;
       if (wantRows) {
         writeRow(current, answer);
       }
@@ -140,6 +140,7 @@ final class Execution {
     writeCount(out, StmtResult.ROWS_WRITTEN_FIELD_NUMBER, rowsWritten());
     long nanos = terms.nowNanos() - startNanos;
     current.onFinished(nanos);
+    terms.onRan(current, nanos, rowsRead);
     if (nanos != 0) {
       WireWriter.real(out, StmtResult.QUERY_DURATION_MS_FIELD_NUMBER, nanos / NANOS_PER_MILLI);
     }

@@ -22,6 +22,7 @@ final class Prepared {
   private final boolean readOnly;
   private final boolean beginsReadOnly;
   private final boolean plainQuery;
+  private final boolean countsTable;
   private final int parameterCount;
 
   /** The {@code cols} fields of its result, as of the last compilation. */
@@ -41,6 +42,7 @@ final class Prepared {
     this.traits = explain ? new Traits() : traits;
     this.beginsReadOnly = kind() == Kind.BEGIN && saysReadOnly(statement.sql());
     this.plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
+    this.countsTable = plainQuery && this.traits.callsCount() && isBareCount(statement.sql());
     this.parameterCount = statement.parameterCount();
     refreshColumns();
   }
@@ -52,6 +54,28 @@ final class Prepared {
       tokens.next();
     }
     return tokens.isAt("READONLY");
+  }
+
+  private static boolean isBareCount(String select) {
+    SqlTokens tokens = new SqlTokens(select);
+    if (!tokens.skip("SELECT", "count", "(", "*", ")")) {
+      return false;
+    }
+    if (tokens.skip("AS") || !tokens.isAt("FROM")) {
+      tokens.next();
+    }
+    if (!tokens.skip("FROM")) {
+      return false;
+    }
+    do {
+      tokens.next();
+    } while (tokens.skip("."));
+    return tokens.isAt("") || tokens.isAt(";");
+  }
+
+  /** Whether its one value is a table's number of rows, which SQLite counts with no loop. */
+  boolean countsTable() {
+    return countsTable;
   }
 
   boolean beginsReadOnly() {

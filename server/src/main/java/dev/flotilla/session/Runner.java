@@ -346,6 +346,8 @@ final class Runner {
 
   private SqlFailure fail(SqlFailure failure, int code, boolean wasInTransaction) {
     sandbox.relax();
+    Terms terms = sandbox.terms();
+    terms.onRan(execution.prepared(), terms.nowNanos() - terms.checkedNanos(), 0);
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
     boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
     execution.prepared().statement().reset();

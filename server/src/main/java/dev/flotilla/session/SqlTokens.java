@@ -4,7 +4,10 @@ import com.google.common.base.Ascii;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Steps through the tokens of SQL text, for the little of libSQL's syntax that SQLite lacks. */
+/**
+ * Steps through the tokens of SQL text: for the little of libSQL's syntax that SQLite lacks, and to
+ * show a statement without its data.
+ */
 final class SqlTokens {
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -15,6 +18,20 @@ final class SqlTokens {
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
 
+  /**
+   * A string, which may have been cut short, a blob or a number. Names and comments may hold those.
+   */
+  private static final Pattern LITERAL =
+      Pattern.compile(
+          """
+          (?<skipped> (?: [\\s\\uFEFF]++ | --[^\\n]*+ | /\\*.*?(?:\\*/|\\z) )++ )
+          | [xX]?(?:'[^']*+'?)++ | \\.?\\d(?:[eE][-+]|[\\w.])*+
+          | (?<kept> "[^"]*+"? | `[^`]*+`? | \\[[^]]*+]? | [?\\w$\\P{ASCII}]++ )\
+          """,
+          Pattern.COMMENTS | Pattern.DOTALL);
+
+  private static final int SHOWN_CHARS = 500;
+
   private final Matcher matcher;
   private String token = "";
   private int start;
@@ -24,6 +41,18 @@ final class SqlTokens {
   SqlTokens(String sql) {
     this.matcher = TOKEN.matcher(sql);
     next();
+  }
+
+  /**
+   * The start of a statement, on one line, with no comment and a question mark for each literal.
+   */
+  static String withoutLiterals(String sql) {
+    boolean cut = sql.length() > SHOWN_CHARS;
+    String shown =
+        LITERAL
+            .matcher(cut ? sql.substring(0, SHOWN_CHARS) : sql)
+            .replaceAll(it -> it.start("skipped") >= 0 ? " " : it.start("kept") >= 0 ? "$0" : "?");
+    return shown.strip() + (cut ? "..." : "");
   }
 
   /** Moves on, and gives the token that it leaves. Past the last, tokens are empty. */

@@ -10,6 +10,9 @@ final class Terms {
   /** Reading this many pages takes about as long as SQLite runs between its own checks. */
   private static final int PAGES_PER_CHECK = 8;
 
+  /** Noting a slow statement costs about a hundredth of this. */
+  private static final long SLOW_NANOS = 2_000_000;
+
   private final long requestMillis;
   private final LongSupplier nanoClock;
   private final Backing backing;
@@ -151,6 +154,13 @@ final class Terms {
                 .formatted(requestMillis));
       }
       checkInterrupt();
+    }
+  }
+
+  /** For a statement that has ended, well or badly. */
+  void onRan(Prepared statement, long nanos, long rows) {
+    if (nanos >= SLOW_NANOS && !upkeep) {
+      backing.onSlow(SqlTokens.withoutLiterals(statement.statement().sql()), nanos, rows);
     }
   }
 

@@ -44,6 +44,7 @@ final class Traits {
   private String savepoint = "";
   private boolean hasPragma;
   private boolean readsTable;
+  private boolean callsCount;
   private boolean writesMain;
   private boolean writesTemporary;
   private boolean analyzes;
@@ -59,6 +60,10 @@ final class Traits {
 
   void useVirtualTable() {
     usesVirtualTable = true;
+  }
+
+  boolean callsCount() {
+    return callsCount;
   }
 
   boolean usesVirtualTable() {
@@ -103,7 +108,8 @@ final class Traits {
             });
       }
       case TRIGGERED_WRITE -> hasTriggeredWrites = true;
-      case ATTACH, FUNCTION, OTHER -> {}
+      case FUNCTION -> callsCount |= detail.equals("count");
+      case ATTACH, OTHER -> {}
     }
   }
 

@@ -24,9 +24,9 @@ import java.util.function.BooleanSupplier;
  * was billed, the hours add up to the account's total, and a wrong clock can misplace usage but
  * neither lose nor repeat it.
  */
-final class Hours {
+public final class Hours {
   /** Over a year of them. The oldest goes by this count, so no clock can make it go early. */
-  static final int KEPT_HOURS = 10_000;
+  public static final int KEPT_HOURS = 10_000;
 
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -49,6 +49,11 @@ final class Hours {
     this.hasUsage = hasUsage;
   }
 
+  /** The hour that a time is in. */
+  public static int of(long timeMillis) {
+    return (int) (timeMillis / HOUR_MILLIS);
+  }
+
   /** A ledger that is founded anew hears all past usage at once. */
   void startAnew(Batch batch) {
     batch.put(Space.STATE, wholeFromKey(), Longs.toByteArray(UNDATED));
@@ -66,7 +71,7 @@ final class Hours {
    * Files the change from {@code before} to the balance's usage, once for an account in a batch.
    */
   void file(long account, long timeMillis, Usage before, Balance.Builder balance, Batch batch) {
-    byte[] key = hourKey(account, timeMillis / HOUR_MILLIS);
+    byte[] key = hourKey(account, of(timeMillis));
     Usage sofar = Records.get(store, Space.STATE, key, Usage.parser());
     if (sofar == null && balance.getHoursKept() < KEPT_HOURS) {
       balance.setHoursKept(balance.getHoursKept() + 1);
@@ -88,8 +93,8 @@ final class Hours {
   }
 
   /** Throws {@code BAD_REQUEST} if the record does not reach back to the period. */
-  void checkReach(PeriodQuery period, Balance balance, long nowMillis) {
-    long first = Math.max(wholeFrom(nowMillis), balance.getHoursFrom());
+  void checkReach(PeriodQuery period, long keptFromHour, long nowMillis) {
+    long first = Math.max(wholeFrom(nowMillis), keptFromHour);
     if ((period.hasFromHour() ? period.getFromHour() : period.getToHour()) < first) {
       throw Code.BAD_REQUEST.because(
           "usage by the hour is known only from " + Instant.ofEpochMilli(first * HOUR_MILLIS));
@@ -105,19 +110,13 @@ final class Hours {
       while (scan.next()) {
         Usage change = Records.parse(Usage.parser(), scan.value());
         if (hourOf(scan.key()) < period.getToHour()) {
-          during = Usages.replace(during, Usages.NONE, change);
+          during = Usages.sum(during, change);
         } else {
           atEnd = Usages.replace(atEnd, change, Usages.NONE);
         }
       }
     }
-    return !period.hasFromHour()
-        ? atEnd
-        : atEnd.toBuilder()
-            .setWrites(during.getWrites())
-            .setRowsWritten(during.getRowsWritten())
-            .setRowsRead(during.getRowsRead())
-            .build();
+    return period.hasFromHour() ? Usages.withSizes(during, atEnd) : atEnd;
   }
 
   /** Undated usage, of format 1 or of a lost ledger, has a whole hour in which to arrive. */
@@ -125,7 +124,7 @@ final class Hours {
     byte[] stored = store.get(Space.STATE, wholeFromKey());
     long hour =
         stored != null ? Longs.fromByteArray(stored) : hasUsage.getAsBoolean() ? UNDATED : 0;
-    return hour == UNDATED ? nowMillis / HOUR_MILLIS + 2 : hour;
+    return hour == UNDATED ? of(nowMillis) + 2 : hour;
   }
 
   private View.Scan scanFrom(View view, long account, long hour) {

@@ -25,6 +25,8 @@ public final class Ledger {
     network.serve(
         LedgerCalls.PERIOD, (_, query) -> shards.apply(query.getLedgerShard()).usage(query));
     network.serve(
+        LedgerCalls.SOURCES, (_, query) -> shards.apply(query.getLedgerShard()).sources(query));
+    network.serve(
         LedgerCalls.FULLEST,
         (_, query) -> shards.apply(query.getLedgerShard()).fullest(query.getLimit()));
     network.serve(

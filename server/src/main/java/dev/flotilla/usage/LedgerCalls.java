@@ -10,6 +10,7 @@ import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
+import dev.flotilla.wire.usage.Sources;
 import dev.flotilla.wire.usage.UsageQuery;
 
 /** What a ledger shard's leader serves. Another member fails with {@code NOT_LEADER}. */
@@ -20,6 +21,10 @@ public final class LedgerCalls {
 
   public static final Method<PeriodQuery, Usage> PERIOD =
       new Method<>(681, "ledger.period", Lane.REQUEST, PeriodQuery.parser(), Usage.parser());
+
+  /** Fails with {@code BAD_REQUEST} if data shards no longer have the period, or never did. */
+  public static final Method<PeriodQuery, Sources> SOURCES =
+      new Method<>(682, "ledger.sources", Lane.REQUEST, PeriodQuery.parser(), Sources.parser());
 
   public static final Method<FullestQuery, Fullest> FULLEST =
       new Method<>(680, "ledger.fullest", Lane.REQUEST, FullestQuery.parser(), Fullest.parser());

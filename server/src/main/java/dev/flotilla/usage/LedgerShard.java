@@ -24,6 +24,7 @@ import dev.flotilla.wire.usage.Balance;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
+import dev.flotilla.wire.usage.Sources;
 import dev.flotilla.wire.usage.Total;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,7 +72,7 @@ public final class LedgerShard extends Shard {
     return readLatest(() -> period.getAccount())
         .thenCompose(account -> {
           Balance balance = balance(account);
-          hours.checkReach(period, balance, context.loop().wallMillis());
+          hours.checkReach(period, balance.getHoursFrom(), context.loop().wallMillis());
           Store.Snapshot snapshot = context.store().snapshot();
           return context.offload(() -> {
             try (snapshot) {
@@ -79,6 +80,22 @@ public final class LedgerShard extends Shard {
             }
           });
         });
+  }
+
+  /** Data shards give up their hours by age, and the ledger by number. */
+  CompletableFuture<Sources> sources(PeriodQuery period) {
+    byte[] totals = key(replica.shard(), TOTAL).int64(period.getAccount()).bytes();
+    return readLatest(() -> {
+      long now = context.loop().wallMillis();
+      hours.checkReach(period, Hours.of(now) - Hours.KEPT_HOURS, now);
+      Sources.Builder sources = Sources.newBuilder();
+      try (View.Scan scan = context.store().scanPrefix(Space.STATE, totals)) {
+        while (scan.next()) {
+          sources.addShards(Records.parse(Total.parser(), scan.value()).getShard());
+        }
+      }
+      return sources.build();
+    });
   }
 
   CompletableFuture<Fullest> fullest(int limit) {

@@ -3,13 +3,26 @@ package dev.flotilla.usage;
 import dev.flotilla.wire.shard.Usage;
 
 /** Arithmetic on usage. A difference can be below zero. */
-final class Usages {
-  static final Usage NONE = Usage.getDefaultInstance();
+public final class Usages {
+  public static final Usage NONE = Usage.getDefaultInstance();
 
   private Usages() {}
 
+  public static Usage sum(Usage one, Usage other) {
+    return replace(one, NONE, other);
+  }
+
+  /** The counts of one, with the sizes of the other. */
+  public static Usage withSizes(Usage counts, Usage sizes) {
+    return sizes.toBuilder()
+        .setWrites(counts.getWrites())
+        .setRowsWritten(counts.getRowsWritten())
+        .setRowsRead(counts.getRowsRead())
+        .build();
+  }
+
   /** {@code sum}, with one of its terms changed from {@code old} to {@code now}. */
-  static Usage replace(Usage sum, Usage old, Usage now) {
+  public static Usage replace(Usage sum, Usage old, Usage now) {
     return Usage.newBuilder()
         .setWrites(sum.getWrites() - old.getWrites() + now.getWrites())
         .setRowsWritten(sum.getRowsWritten() - old.getRowsWritten() + now.getRowsWritten())

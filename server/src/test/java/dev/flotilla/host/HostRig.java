@@ -217,12 +217,16 @@ final class HostRig {
 
   /** How many page records a host has of a shard. */
   int pageRecords(String host, int shard) {
+    return keys(host, shard, 'p');
+  }
+
+  int keys(String host, int shard, char tag) {
     int count = 0;
     try (View.Scan scan =
         world
             .context(host)
             .store()
-            .scanPrefix(Space.STATE, new Key().int32(shard).tag('p').bytes())) {
+            .scanPrefix(Space.STATE, new Key().int32(shard).tag(tag).bytes())) {
       while (scan.next()) {
         count++;
       }

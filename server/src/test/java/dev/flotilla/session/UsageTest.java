@@ -47,6 +47,8 @@ class UsageTest extends SessionFixture {
     assertThat(client.execute("SELECT sum(b) FROM t").getRowsRead()).isEqualTo(1000);
     assertThat(client.execute("SELECT * FROM t ORDER BY b").getRowsRead()).isEqualTo(1000);
     assertThat(client.execute("SELECT b FROM t WHERE id = 7").getRowsRead()).isEqualTo(1);
+    assertThat(client.execute("select COUNT(*) n from main.t;").getRowsRead()).isEqualTo(1000);
+    assertThat(client.execute("SELECT count(*) * 9 FROM t WHERE id = 7").getRowsRead()).isOne();
 
     String failsLate = "SELECT max(abs(iif(id = 999, ?, 0))) FROM t";
     assertThat(client.error(failsLate, Long.MIN_VALUE)).contains("overflow");

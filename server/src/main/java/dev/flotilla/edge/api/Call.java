@@ -44,9 +44,13 @@ record Call(
 
   /** The size of a page of an operator's list. */
   int limit() {
+    return limit(MAX_LIMIT);
+  }
+
+  int limit(int most) {
     Integer limit = Ints.tryParse(parameter("limit", "50"));
-    if (limit == null || limit < 1 || limit > MAX_LIMIT) {
-      throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_LIMIT);
+    if (limit == null || limit < 1 || limit > most) {
+      throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + most);
     }
     return limit;
   }

@@ -1,7 +1,5 @@
 package dev.flotilla.edge.manage;
 
-import static java.time.temporal.ChronoUnit.HOURS;
-
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
@@ -15,10 +13,7 @@ import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.shard.Usage;
-import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.UsageQuery;
-import java.time.Instant;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,17 +61,6 @@ public final class Accounts {
             .setAccount(account.account())
             .build();
     return reads.fromShard(account.ledgerShard(), LedgerCalls.USAGE, query);
-  }
-
-  /** The counts between two whole hours, or since the account began, and the sizes at the end. */
-  public CompletableFuture<Usage> usage(Claims.Api account, Optional<Instant> from, Instant to) {
-    PeriodQuery.Builder query =
-        PeriodQuery.newBuilder()
-            .setLedgerShard(account.ledgerShard())
-            .setAccount(account.account())
-            .setToHour(HOURS.between(Instant.EPOCH, to));
-    from.ifPresent(time -> query.setFromHour(HOURS.between(Instant.EPOCH, time)));
-    return reads.fromShard(account.ledgerShard(), LedgerCalls.PERIOD, query.build());
   }
 
   private CompletableFuture<Account> find(String slug, boolean afterRound) {

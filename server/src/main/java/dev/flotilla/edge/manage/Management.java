@@ -24,6 +24,7 @@ public final class Management {
   private final Restores restores;
   private final Fleet fleet;
   private final Finder finder;
+  private final Bills bills;
 
   public Management(
       NodeContext context,
@@ -37,6 +38,7 @@ public final class Management {
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.fleet = new Fleet(context, reads, sequencer);
+    this.bills = new Bills(reads);
     this.finder = new Finder(reads);
     this.accounts = new Accounts(sequencer, reads);
     this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
@@ -87,6 +89,10 @@ public final class Management {
 
   public Databases databases() {
     return databases;
+  }
+
+  public Bills bills() {
+    return bills;
   }
 
   public Finder finder() {

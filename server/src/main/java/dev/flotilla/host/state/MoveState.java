@@ -3,6 +3,7 @@ package dev.flotilla.host.state;
 import static dev.flotilla.host.state.ObjectRecords.isFrozen;
 import static dev.flotilla.host.state.ShardState.storageBytes;
 import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.pages.History;
@@ -10,6 +11,7 @@ import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.MoveEnded;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -82,6 +84,7 @@ public record MoveState(View store, int shard, ShardState state) {
           .setRowsWritten(handover.getRowsWritten())
           .setRowsRead(handover.getRowsRead());
       count(index, before.getDatabase(), handover.getVolume(), 1);
+      beginStay(index, after);
     } else {
       after.getArrivalBuilder().setProgress(parcel.getNext());
     }
@@ -95,7 +98,7 @@ public record MoveState(View store, int shard, ShardState state) {
       return;
     }
     ObjectRecord after =
-        before.toBuilder()
+        requireNonNull(state.marked(depart.getSource().getSequence(), batch)).toBuilder()
             .setDeparture(depart.getDeparture())
             .setRowsRead(before.getRowsRead() + depart.getRowsRead())
             .build();
@@ -116,6 +119,15 @@ public record MoveState(View store, int shard, ShardState state) {
   /** On the target, with its next entry about the database after the move's start. */
   public void close(long sequence, Batch batch) {
     batch.delete(STATE, openKey(sequence));
+  }
+
+  /** The total may not have changed, but it tells the ledger that the account has usage here. */
+  private void beginStay(long index, ObjectRecord.Builder arrived) {
+    if (state.summary().getHour() != 0) {
+      state.stays.begin(arrived);
+      arrived.setInherited(Usages.withSizes(ObjectRecords.usage(arrived.build()), Usages.NONE));
+      state.charge(index, arrived.getDatabase(), 0, 0, 0);
+    }
   }
 
   private void count(long index, Database database, Volume volume, int sign) {

@@ -2,7 +2,9 @@ package dev.flotilla.host.state;
 
 import static dev.flotilla.storage.Space.STATE;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import dev.flotilla.pages.History;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;
@@ -12,6 +14,8 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.shard.Usage;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -71,6 +75,15 @@ public final class ObjectRecords {
         .changed()
         .filter(it -> it.volume != null && it.volume.historyBytes() >= leastBytes)
         .map(ObjectState::toRecord);
+  }
+
+  /** Those of {@link StoredRecords#sequences} that the store does not have as they are. */
+  Map<Long, ObjectRecord> changed(long account, String name) {
+    Stream<ObjectRecord> records =
+        name.isEmpty()
+            ? cache.changed().filter(it -> it.account == account).map(ObjectState::toRecord)
+            : stored.sequences(account, name).stream().flatMap(it -> get(it).stream());
+    return Maps.uniqueIndex(records.iterator(), ObjectRecords::sequenceOf);
   }
 
   /** See {@link WriteBackCache#store}. */
@@ -142,6 +155,17 @@ public final class ObjectRecords {
     cache.remove(sequenceOf(record));
   }
 
+  public static Usage usage(ObjectRecord record) {
+    return Usage.newBuilder()
+        .setWrites(record.getWrites())
+        .setRowsWritten(record.getRowsWritten())
+        .setRowsRead(record.getRowsRead())
+        .setStorageBytes(ShardState.storageBytes(record.getVolume()))
+        .setHistoryBytes(History.bytes(record.getVolume()))
+        .setDatabases(1)
+        .build();
+  }
+
   public static Failure notFound() {
     return Failure.Code.NOT_FOUND.because("the database does not exist");
   }
@@ -181,6 +205,6 @@ public final class ObjectRecords {
   }
 
   private byte[] nameKey(long account, String name) {
-    return Shard.key(shard, 'n').int64(account).text(name).bytes();
+    return StoredRecords.nameKey(shard, account, name);
   }
 }

@@ -25,6 +25,11 @@ final class ObjectState extends WriteBackCache.Value {
   long rowsWritten;
   long rowsRead;
 
+  /** See {@link Stays}. */
+  int lastHour;
+
+  private final int firstHour;
+
   private final int shard;
 
   /** A record that has only its first field. */
@@ -42,6 +47,8 @@ final class ObjectState extends WriteBackCache.Value {
     this.writes = record.getWrites();
     this.rowsWritten = record.getRowsWritten();
     this.rowsRead = record.getRowsRead();
+    this.firstHour = record.getFirstHour();
+    this.lastHour = record.getLastHour();
     this.database =
         ObjectRecord.newBuilder().setDatabase(record.getDatabase()).build().toByteArray();
     ObjectRecord others =
@@ -51,6 +58,8 @@ final class ObjectState extends WriteBackCache.Value {
             .clearWrites()
             .clearRowsWritten()
             .clearRowsRead()
+            .clearFirstHour()
+            .clearLastHour()
             .build();
     this.rest = others.getSerializedSize() == 0 ? ObjectRecord.getDefaultInstance() : others;
   }
@@ -74,6 +83,7 @@ final class ObjectState extends WriteBackCache.Value {
   private ObjectRecord.Builder withoutDatabase() {
     ObjectRecord.Builder record =
         rest.toBuilder().setWrites(writes).setRowsWritten(rowsWritten).setRowsRead(rowsRead);
+    record.setFirstHour(firstHour).setLastHour(lastHour);
     return volume == null ? record : record.setVolume(volume.toVolume());
   }
 }

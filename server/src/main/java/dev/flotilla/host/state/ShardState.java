@@ -20,6 +20,7 @@ import dev.flotilla.wire.pages.Volume;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a data shard replicates, and how each log entry changes it. Nothing here depends on which
@@ -51,6 +52,7 @@ public final class ShardState {
   public final Volumes volumes;
   public final Totals totals;
   final ShardSums sums;
+  final Stays stays;
   public final Receipts receipts;
   public final MoveState moves;
   private final Listener listener;
@@ -61,6 +63,7 @@ public final class ShardState {
     this.volumes = new Volumes(store, shard);
     this.totals = new Totals(store, shard, capacity);
     this.sums = new ShardSums(store, shard);
+    this.stays = new Stays(store, shard, records, sums.get());
     this.receipts = new Receipts(store, shard);
     this.moves = new MoveState(store, shard, this);
     this.listener = listener;
@@ -96,6 +99,7 @@ public final class ShardState {
     if (!record.hasVolume()) {
       sums.addUnborn(database);
     }
+    stays.begin(record);
     add(index, record.build(), batch);
   }
 
@@ -119,10 +123,11 @@ public final class ShardState {
   }
 
   public void delete(long index, Database database, Batch batch) {
-    ObjectRecord record = records.get(database.getRoute().getSequence()).orElse(null);
+    ObjectRecord record = marked(database.getRoute().getSequence(), batch);
     if (record == null) {
       return;
     }
+    stays.end(record, batch);
     if (record.getLost()) {
       sums.addLost(-1);
     } else if (!record.hasVolume()) {
@@ -144,6 +149,7 @@ public final class ShardState {
       listener.onRejected(commit);
       return;
     }
+    stays.mark(object, batch);
     long storageBefore = volume.storageBytes();
     long historyBefore = volume.historyBytes();
     volumes.commit(volume, commit, batch);
@@ -168,7 +174,9 @@ public final class ShardState {
       case COMMIT -> commit(index, convert(command), batch);
       case FENCE -> receipts.fence(command.getFence(), batch);
       case OLDER -> receipts.growOlder(batch);
-      case ROWS_READ -> addRowsRead(index, command.getRowsRead());
+      case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
+      case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
+      case HOUR -> sums.advanceHour(command.getHour());
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
@@ -186,6 +194,16 @@ public final class ShardState {
     return format1.hasReceipt()
         ? new CommitEntry(Receipts.attach(format1.getReceipt(), commit))
         : commit;
+  }
+
+  /** A record whose usage the caller may change. */
+  @Nullable ObjectRecord marked(long sequence, Batch batch) {
+    ObjectState object = records.state(sequence);
+    if (object == null) {
+      return null;
+    }
+    stays.mark(object, batch);
+    return object.toRecord();
   }
 
   private void add(long index, ObjectRecord record, Batch batch) {
@@ -220,7 +238,7 @@ public final class ShardState {
     listener.onGarbage();
   }
 
-  private void addRowsRead(long index, RowsRead read) {
+  private void addRowsRead(long index, RowsRead read, Batch batch) {
     for (RowsRead.OfAccount account : read.getAccountsList()) {
       Totals.Running total = totals.change(index, account.getAccount(), account.getLedgerShard());
       total.rowsRead += account.getRows();
@@ -228,7 +246,9 @@ public final class ShardState {
     }
     for (Map.Entry<Long, Long> rows : read.getDatabasesMap().entrySet()) {
       ObjectState object = records.state(rows.getKey());
-      if (object != null) {
+      // A freeze has taken along the rows that were not logged.
+      if (object != null && !object.isFrozen()) {
+        stays.mark(object, batch);
         object.rowsRead += rows.getValue();
         records.markChanged(object);
       }
@@ -237,7 +257,7 @@ public final class ShardState {
 
   private void expire(long index, Expiry expiry, Batch batch) {
     for (Map.Entry<Long, Revision> floor : expiry.getFloorsMap().entrySet()) {
-      ObjectRecord record = records.get(floor.getKey()).orElse(null);
+      ObjectRecord record = marked(floor.getKey(), batch);
       if (record != null && !ObjectRecords.isLeaving(record)) {
         Volume before = record.getVolume();
         Volume after = volumes.expire(index, floor.getKey(), before, floor.getValue(), batch);
@@ -255,8 +275,7 @@ public final class ShardState {
   }
 
   /** Counts a database, or some of its bytes, in or out of its account's usage. */
-  private void charge(
-      long index, Database database, int databases, long storageBytes, long historyBytes) {
+  void charge(long index, Database database, int databases, long storageBytes, long historyBytes) {
     Totals.Running total = totals.change(index, database.getAccount(), database.getLedgerShard());
     total.databases += databases;
     grow(total, storageBytes, historyBytes);

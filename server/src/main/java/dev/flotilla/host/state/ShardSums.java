@@ -48,6 +48,12 @@ final class ShardSums {
     changed = true;
   }
 
+  /** The hour never goes back. */
+  void advanceHour(int hour) {
+    sums.setHour(Math.max(hour, sums.getHour()));
+    changed = true;
+  }
+
   void setLostThrough(long sequence) {
     sums.setLostThrough(sequence);
     changed = true;

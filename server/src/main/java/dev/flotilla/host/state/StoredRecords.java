@@ -2,6 +2,7 @@ package dev.flotilla.host.state;
 
 import static dev.flotilla.storage.Space.STATE;
 
+import com.google.common.primitives.Longs;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -20,6 +21,23 @@ import java.util.function.Consumer;
 public record StoredRecords(View view, int shard) {
   static byte[] key(int shard, long sequence) {
     return Shard.key(shard, 'd').int64(sequence).bytes();
+  }
+
+  static byte[] nameKey(int shard, long account, String name) {
+    return Shard.key(shard, 'n').int64(account).text(name).bytes();
+  }
+
+  /** Of the account's database of that name, or with an empty name of all its databases. */
+  List<Long> sequences(long account, String name) {
+    byte[] first = nameKey(shard, account, name);
+    List<Long> sequences = new ArrayList<>();
+    try (View.Scan scan =
+        view.scan(STATE, first, name.isEmpty() ? Key.after(first) : Key.next(first))) {
+      while (scan.next()) {
+        sequences.add(Longs.fromByteArray(scan.value()));
+      }
+    }
+    return sequences;
   }
 
   public Optional<ObjectRecord> get(long sequence) {

@@ -18,6 +18,9 @@ import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.LinkedHashSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -147,6 +150,21 @@ final class Management {
           }
           return reply;
         });
+  }
+
+  /** The sum over the tenant's databases, deleted ones included, as the data shards have it. */
+  CompletableFuture<Reply<Usage>> usageByDatabase(Machine edge, Tenant tenant) {
+    PeriodQuery.Builder always =
+        PeriodQuery.newBuilder()
+            .setLedgerShard(tenant.claims.ledgerShard())
+            .setAccount(tenant.claims.account())
+            .setToHour(Integer.MAX_VALUE);
+    BreakdownQuery query = BreakdownQuery.newBuilder().setPeriod(always).build();
+    return client.call(
+        edge,
+        "usage by database of " + tenant.slug(),
+        OTHER_DEADLINE,
+        it -> it.management().bills().breakdown(query, Set.of()).thenApply(Breakdown::getSum));
   }
 
   CompletableFuture<Reply<Usage>> usage(Machine edge, Tenant tenant) {

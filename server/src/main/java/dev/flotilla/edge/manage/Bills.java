@@ -1,0 +1,79 @@
+package dev.flotilla.edge.manage;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.usage.LedgerCalls;
+import dev.flotilla.usage.Ranking;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.PeriodQuery;
+import dev.flotilla.wire.usage.SlowQuery;
+import dev.flotilla.wire.usage.SlowStatement;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * An account's usage by database, and its slowest statements. The ledger knows which data shards to
+ * ask, and each of those answers for its own databases, so the central region has no part.
+ */
+public final class Bills {
+  private final Reads reads;
+
+  Bills(Reads reads) {
+    this.reads = reads;
+  }
+
+  /** The counts in a period, and the sizes at its end. */
+  public CompletableFuture<Usage> ofAccount(PeriodQuery period) {
+    return reads.fromShard(period.getLedgerShard(), LedgerCalls.PERIOD, period);
+  }
+
+  /** {@code alsoAsked} are shards that the ledger may not have heard from yet. */
+  public CompletableFuture<Breakdown> breakdown(BreakdownQuery query, Set<Integer> alsoAsked) {
+    return askShards(
+            query.getPeriod(),
+            alsoAsked,
+            shard ->
+                reads.fromShard(
+                    shard, ShardCalls.BREAKDOWN, query.toBuilder().setShard(shard).build()))
+        .thenApply(parts -> Ranking.join(query, parts));
+  }
+
+  /** With an empty name, those of every database. */
+  public CompletableFuture<List<SlowStatement>> slowest(
+      PeriodQuery always, String database, int limit) {
+    SlowQuery.Builder query =
+        SlowQuery.newBuilder().setAccount(always.getAccount()).setDatabase(database);
+    return askShards(
+            always,
+            Set.of(),
+            shard -> reads.fromShard(shard, ShardCalls.SLOWEST, query.setShard(shard).build()))
+        .thenApply(lists ->
+            lists.stream()
+                .flatMap(list -> list.getStatementsList().stream())
+                .collect(
+                    Comparators.greatest(limit, comparingLong(SlowStatement::getLongestNanos))));
+  }
+
+  /** It fails if any shard does, since a part of a bill would pass for the whole. */
+  private <A> CompletableFuture<List<A>> askShards(
+      PeriodQuery period, Set<Integer> alsoAsked, Function<Integer, CompletableFuture<A>> ask) {
+    return reads
+        .fromShard(period.getLedgerShard(), LedgerCalls.SOURCES, period)
+        .thenCompose(sources -> {
+          Set<Integer> shards = new TreeSet<>(alsoAsked);
+          shards.addAll(sources.getShardsList());
+          List<CompletableFuture<A>> answers = shards.stream().map(ask).toList();
+          return Futures.all(answers)
+              .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+        });
+  }
+}

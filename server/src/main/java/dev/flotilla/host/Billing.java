@@ -1,0 +1,160 @@
+package dev.flotilla.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.StayScan;
+import dev.flotilla.host.state.StaySweep;
+import dev.flotilla.object.Activity;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.usage.Hours;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.LastReads;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.PeriodQuery;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's part in usage by database. It gathers what the objects have read, logs each new hour,
+ * answers for periods, and gives up those that are too old.
+ */
+final class Billing {
+  /** Scans share their threads with reads of pages. */
+  private static final int MAX_SCANS = 8;
+
+  private static final int HOURS_BETWEEN_SWEEPS = 24;
+
+  private final NodeContext context;
+  private final HistoryClock clock;
+  private final ShardLeader leader;
+  private final Supplier<List<String>> members;
+  private final LoadMeter load;
+  private final ReadTally reads;
+  private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
+  private int scans;
+  private boolean askingTime;
+  private @Nullable StaySweep sweep;
+  private int nextSweepHour;
+  private boolean sweeping;
+
+  Billing(Services services, ShardLeader leader, Supplier<List<String>> members, LoadMeter load) {
+    this.context = services.context();
+    this.clock = services.historyClock();
+    this.leader = leader;
+    this.members = members;
+    this.load = load;
+    this.reads = new ReadTally(leader::propose);
+  }
+
+  /** For any thread. */
+  void onActive(Activity activity) {
+    active.add(activity);
+  }
+
+  long unloggedRowsRead(long sequence) {
+    gatherActivity();
+    return reads.unflushed(sequence);
+  }
+
+  /** Reads are logged late, so a database's last ones follow its delete. */
+  void onDeleted(ObjectRecord last) {
+    gatherActivity();
+    long rows = reads.take(ObjectRecords.sequenceOf(last));
+    if (rows > 0 && !ObjectRecords.isFrozen(last)) {
+      var command = LastReads.newBuilder().setDatabase(last.getDatabase()).setRows(rows);
+      context.loop().execute(() -> leader.propose(DataCommand.newBuilder().setLastReads(command)));
+    }
+  }
+
+  void tick() {
+    gatherActivity();
+    reads.flush();
+    keepTime();
+    sweepSome();
+  }
+
+  /** The hour never goes back, so it must not follow one wrong clock ahead. */
+  void keepTime() {
+    if (askingTime || Hours.of(context.loop().wallMillis()) == hour()) {
+      return;
+    }
+    askingTime = true;
+    clock
+        .agreedMillis(members.get())
+        .thenAccept(millis -> {
+          askingTime = false;
+          if (Hours.of(millis) > hour()) {
+            leader.propose(DataCommand.newBuilder().setHour(Hours.of(millis)));
+          }
+        });
+  }
+
+  CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
+    return leader.confirmLeadership().thenCompose(_ -> scan(query));
+  }
+
+  private CompletableFuture<Breakdown> scan(BreakdownQuery query) {
+    int weight = query.getName().isEmpty() ? 1 : 0;
+    if (scans + weight > MAX_SCANS) {
+      throw Code.OVERLOADED.because("a shard is already summing usage for " + MAX_SCANS + " calls");
+    }
+    StayScan scan = new StayScan(query, context.store(), leader.state().records, unlogged(query));
+    scans += weight;
+    return context.offload(scan::run).whenComplete((_, _) -> scans -= weight);
+  }
+
+  private Map<Long, Long> unlogged(BreakdownQuery query) {
+    gatherActivity();
+    PeriodQuery period = query.getPeriod();
+    boolean open = period.getFromHour() <= hour() && hour() < period.getToHour();
+    return open ? reads.unflushed() : Map.of();
+  }
+
+  private void sweepSome() {
+    if (sweep == null && hour() >= nextSweepHour) {
+      nextSweepHour = hour() + HOURS_BETWEEN_SWEEPS;
+      sweep = new StaySweep(context.store(), leader.shard(), hour());
+    }
+    StaySweep pass = sweep;
+    if (pass == null || sweeping) {
+      return;
+    }
+    sweeping = true;
+    context
+        .offload(pass::step)
+        .thenCompose(garbage ->
+            garbage.getKeysCount() == 0
+                ? completedFuture(null)
+                : leader.propose(DataCommand.newBuilder().setGarbage(garbage)))
+        .whenComplete((_, _) -> {
+          sweeping = false;
+          sweep = pass.isOver() ? null : pass;
+        });
+  }
+
+  private int hour() {
+    return leader.state().summary().getHour();
+  }
+
+  private void gatherActivity() {
+    for (int left = active.size(); left > 0; left--) {
+      active.remove().moveTo(this::count);
+    }
+  }
+
+  private void count(Database database, long requests, long rowsRead) {
+    load.onRequests(database.getRoute().getSequence(), requests);
+    reads.add(database, rowsRead);
+  }
+}

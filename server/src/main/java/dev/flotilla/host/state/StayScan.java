@@ -1,0 +1,116 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
+import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.Ranking;
+import dev.flotilla.usage.Usages;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.Stay;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.DatabaseUsage;
+import dev.flotilla.wire.usage.PeriodQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Answers one query from a data shard's {@link Stays}. Make it on the loop, and run it off it. */
+public final class StayScan {
+  private final BreakdownQuery query;
+  private final PeriodQuery period;
+  private final Store.Snapshot snapshot;
+  private final StoredRecords stored;
+
+  /** The records that are newer than the snapshot's, by sequence number. */
+  private final Map<Long, ObjectRecord> unstored;
+
+  private final Map<Long, Long> unloggedReads;
+  private final Ranking ranking;
+  private final List<DatabaseUsage> moved = new ArrayList<>();
+
+  /** {@code unloggedReads} are rows that belong to the period, by sequence number. */
+  public StayScan(
+      BreakdownQuery query, Store store, ObjectRecords records, Map<Long, Long> unloggedReads) {
+    this.query = query;
+    this.period = query.getPeriod();
+    this.unstored = records.changed(period.getAccount(), query.getName());
+    this.unloggedReads = unloggedReads;
+    this.ranking = new Ranking(query);
+    this.snapshot = store.snapshot();
+    this.stored = new StoredRecords(snapshot, query.getShard());
+  }
+
+  public Breakdown run() {
+    long account = period.getAccount();
+    byte[] marksOfAccount = Shard.key(query.getShard(), Stays.MARK).int64(account).bytes();
+    byte[] endedOfAccount = Stays.ended(query.getShard(), account, query.getName()).bytes();
+    try (snapshot;
+        View.Scan marks = snapshot.scanPrefix(STATE, marksOfAccount);
+        View.Scan ended = snapshot.scanPrefix(STATE, endedOfAccount)) {
+      for (long sequence : stored.sequences(account, query.getName())) {
+        Optional.ofNullable(unstored.get(sequence))
+            .or(() -> stored.get(sequence))
+            .filter(record -> !record.hasArrival())
+            .ifPresent(record -> add(Stays.of(record), marks));
+      }
+      while (ended.next()) {
+        Stay stay = Records.parse(Stay.parser(), ended.value());
+        if (stay.getLastHour() >= period.getFromHour()) {
+          add(stay, marks);
+        }
+      }
+    }
+    return ranking.result().addAllMoved(moved).build();
+  }
+
+  private void add(Stay stay, View.Scan marks) {
+    DatabaseUsage database = stay.getDatabase();
+    boolean inGroup = query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup());
+    // A later stay adds nothing to the period, but may know that the database has been deleted.
+    boolean deletedLater =
+        stay.getMoved()
+            && database.getDeleted()
+            && Hours.of(database.getCreatedAtMillis()) < period.getToHour();
+    if (!inGroup || (stay.getFirstHour() >= period.getToHour() && !deletedLater)) {
+      return;
+    }
+    Usage atEnd = usageBefore(period.getToHour(), stay, marks);
+    Usage during =
+        Usages.replace(atEnd, usageBefore(period.getFromHour(), stay, marks), Usages.NONE);
+    Usage.Builder usage = Usages.withSizes(during, atEnd).toBuilder();
+    if (atEnd.getDatabases() > 0) {
+      usage.setRowsRead(usage.getRowsRead() + unloggedReads.getOrDefault(stay.getSequence(), 0L));
+    }
+    DatabaseUsage inPeriod = database.toBuilder().setUsage(usage).build();
+    if (stay.getMoved()) {
+      moved.add(inPeriod);
+    } else {
+      ranking.add(inPeriod);
+    }
+  }
+
+  private Usage usageBefore(long hour, Stay stay, View.Scan marks) {
+    if (hour <= stay.getFirstHour()) {
+      return Usages.NONE;
+    }
+    if (hour > stay.getLastHour()) {
+      return stay.getDatabase().getUsage();
+    }
+    byte[] key = Stays.markKey(query.getShard(), period.getAccount(), stay.getSequence(), hour);
+    // The last hour has a mark, which only a ledger's wrong clock asks for after it was given up.
+    int prefix = key.length - Long.BYTES;
+    if (!marks.seek(key) || !Arrays.equals(key, 0, prefix, marks.key(), 0, prefix)) {
+      throw Code.BAD_REQUEST.because("usage by the hour is no longer kept for that period");
+    }
+    return Records.parse(Usage.parser(), marks.value());
+  }
+}

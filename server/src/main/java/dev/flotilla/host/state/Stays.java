@@ -1,0 +1,121 @@
+package dev.flotilla.host.state;
+
+import static dev.flotilla.storage.Space.STATE;
+
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.Usages;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.LastReads;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.Stay;
+import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.DatabaseUsage;
+
+/**
+ * What each database has used during its stay in a data shard, hour by hour. The first change in an
+ * hour stores a <em>mark</em>: the usage so far. So a database costs one put for each hour in which
+ * it is used, and its usage at the start of any hour is its next mark, or else its present usage.
+ *
+ * <pre>
+ * u account sequence hour   Usage: a mark
+ * f account name/ sequence  Stay: the database has been deleted, or has moved away
+ * </pre>
+ *
+ * Nothing is stored until the shard has an hour, so entries of format 1 apply as they always did.
+ */
+public final class Stays {
+  static final char MARK = 'u';
+  static final char ENDED = 'f';
+
+  private final View store;
+  private final int shard;
+  private final ObjectRecords records;
+  private final SummaryOrBuilder summary;
+
+  Stays(View store, int shard, ObjectRecords records, SummaryOrBuilder summary) {
+    this.store = store;
+    this.shard = shard;
+    this.records = records;
+    this.summary = summary;
+  }
+
+  /** For a database that is born or arrives now. */
+  void begin(ObjectRecord.Builder record) {
+    record.setFirstHour(summary.getHour()).setLastHour(summary.getHour());
+  }
+
+  /** Call it before anything changes the database's usage. */
+  void mark(ObjectState object, Batch batch) {
+    int hour = summary.getHour();
+    if (object.lastHour < hour && !ObjectRecords.isTemplate(object.sequence)) {
+      Usage sofar = of(object.toRecord()).getDatabase().getUsage();
+      batch.put(STATE, markKey(shard, object.account, object.sequence, hour), sofar.toByteArray());
+      object.lastHour = hour;
+      records.markChanged(object);
+    }
+  }
+
+  /** For a record that has been marked, and is about to be removed. */
+  void end(ObjectRecord last, Batch batch) {
+    if (summary.getHour() != 0 && !last.hasArrival()) {
+      Stay.Builder stay = of(last).toBuilder();
+      DatabaseUsage.Builder database = stay.getDatabaseBuilder();
+      database.setDeleted(!ObjectRecords.isFrozen(last));
+      database.setUsage(Usages.withSizes(database.getUsage(), Usages.NONE));
+      batch.put(STATE, endedKey(last.getDatabase()), stay.build().toByteArray());
+    }
+  }
+
+  void addLastReads(LastReads reads, Batch batch) {
+    byte[] key = endedKey(reads.getDatabase());
+    Stay stored = Records.get(store, STATE, key, Stay.parser());
+    if (stored != null) {
+      Stay.Builder stay = stored.toBuilder();
+      Usage.Builder usage = stay.getDatabaseBuilder().getUsageBuilder();
+      usage.setRowsRead(usage.getRowsRead() + reads.getRows());
+      batch.put(STATE, key, stay.build().toByteArray());
+    }
+  }
+
+  /** The stay so far. A database that is frozen for a move has its size counted by the target. */
+  static Stay of(ObjectRecord record) {
+    Database database = record.getDatabase();
+    boolean frozen = ObjectRecords.isFrozen(record);
+    Usage own = Usages.replace(ObjectRecords.usage(record), record.getInherited(), Usages.NONE);
+    int firstHour = record.getFirstHour();
+    return Stay.newBuilder()
+        .setDatabase(
+            DatabaseUsage.newBuilder()
+                .setId(database.getRoute().getId())
+                .setName(database.getName())
+                .setGroup(database.getGroup())
+                .setCreatedAtMillis(database.getCreatedAtMillis())
+                .setUsage(frozen ? Usages.withSizes(own, Usages.NONE) : own))
+        .setSequence(database.getRoute().getSequence())
+        .setFirstHour(firstHour != 0 ? firstHour : Hours.of(database.getCreatedAtMillis()))
+        .setLastHour(record.getLastHour())
+        .setMoved(frozen || record.hasInherited())
+        .build();
+  }
+
+  static byte[] markKey(int shard, long account, long sequence, long hour) {
+    return Shard.key(shard, MARK).int64(account).int64(sequence).int64(hour).bytes();
+  }
+
+  /** The prefix of the account's ended stays: all, or those of one name. */
+  static Key ended(int shard, long account, String name) {
+    return Shard.key(shard, ENDED).int64(account).text(name.isEmpty() ? "" : name + "/");
+  }
+
+  private byte[] endedKey(Database database) {
+    return ended(shard, database.getAccount(), database.getName())
+        .int64(database.getRoute().getSequence())
+        .bytes();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.flotilla.usage;
+
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.BreakdownQuery.Order;
+import dev.flotilla.wire.usage.DatabaseUsage;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+
+/**
+ * Sums databases' usage, and keeps the first few in a query's order. Shards and edges both rank.
+ */
+public final class Ranking {
+  private final BreakdownQuery query;
+  private final Comparator<DatabaseUsage> order;
+
+  /** The last in the order is at the head. */
+  private final PriorityQueue<DatabaseUsage> first;
+
+  private Usage sum = Usages.NONE;
+
+  public Ranking(BreakdownQuery query) {
+    this.query = query;
+    this.order =
+        Comparator.<DatabaseUsage>comparingLong(it -> -count(it.getUsage(), query.getOrder()))
+            .thenComparing(DatabaseUsage::getName)
+            .thenComparing(DatabaseUsage::getId);
+    this.first = new PriorityQueue<>(order.reversed());
+  }
+
+  /** Joins the shards' answers to a query. The result has no moved databases apart. */
+  public static Breakdown join(BreakdownQuery query, List<Breakdown> ofShards) {
+    Ranking all = new Ranking(query);
+    Map<String, DatabaseUsage> moved = new HashMap<>();
+    for (Breakdown part : ofShards) {
+      all.sum = Usages.sum(all.sum, part.getSum());
+      part.getFirstList().forEach(all::rank);
+      part.getMovedList().forEach(stay -> moved.merge(stay.getId(), stay, Ranking::joinStays));
+    }
+    moved.values().forEach(all::add);
+    return all.result().build();
+  }
+
+  public void add(DatabaseUsage database) {
+    sum = Usages.sum(sum, database.getUsage());
+    rank(database);
+  }
+
+  public Breakdown.Builder result() {
+    return Breakdown.newBuilder().setSum(sum).addAllFirst(first.stream().sorted(order).toList());
+  }
+
+  private void rank(DatabaseUsage database) {
+    if (!query.hasAfter() || order.compare(database, query.getAfter()) > 0) {
+      first.add(database);
+      if (first.size() > query.getLimit()) {
+        first.remove();
+      }
+    }
+  }
+
+  /** Shards answer at different moments, so both ends of a move may claim the database's size. */
+  private static DatabaseUsage joinStays(DatabaseUsage one, DatabaseUsage other) {
+    Usage sizes = (one.getUsage().getDatabases() > 0 ? one : other).getUsage();
+    return one.toBuilder()
+        .setDeleted(one.getDeleted() || other.getDeleted())
+        .setUsage(Usages.withSizes(Usages.sum(one.getUsage(), other.getUsage()), sizes))
+        .build();
+  }
+
+  private static long count(Usage usage, Order order) {
+    return switch (order) {
+      case NAME, UNRECOGNIZED -> 0;
+      case WRITES -> usage.getWrites();
+      case ROWS_WRITTEN -> usage.getRowsWritten();
+      case ROWS_READ -> usage.getRowsRead();
+      case STORAGE_BYTES -> usage.getStorageBytes();
+      case HISTORY_BYTES -> usage.getHistoryBytes();
+    };
+  }
+}
