@@ -45,3 +45,18 @@ at worst doubles the data shards that it leads, until the replicas are made anew
 
 On 40 hosts, shards of 1 and 7 GiB took 39 changes to narrow the hosts' disks from 12 to 84 GiB to 33 to 77 GiB. Six minutes of
 sizes that wobbled by 5% then moved nothing. `ReliefTest` holds the moves of databases to the same rest, on a model of one site.
+
+## Two members in one site
+
+Soak seed 132 had three sites of two hosts. One site was away for longer than `host_lost_after_seconds`, so its replicas were made again in the other two, and its own were dropped
+when it returned. Moving them back counted as balance: two shards at a time for the whole fleet, with a clean status meanwhile. Two minutes later the next site's loss stopped 16 shards.
+
+| Option | Verdict |
+|---|---|
+| Never put two members in one site | A destroyed site would leave two copies until an operator drained it. |
+| Repair at once, and only move back faster | Every outage of five minutes would copy a third of the region's bytes twice, and leave it exposed for the second copy. |
+| Keep the absent member as a learner beside its stand-in | The best of both, but a placement would need a fourth member that never settles. Only reasoned about. |
+| Wait twelve times as long for a third site, and then move back at a repair's pace | Chosen. A site that is back within the hour catches up from the log. Until then, a node's loss in the other two stops its shards while it lasts. |
+
+The same wait covers a host whose neighbour in its own site is only restarting. Reading also showed that a lost leader's successor was taken from the home site
+even if a follower was already there.

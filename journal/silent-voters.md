@@ -37,3 +37,32 @@ If a second member fails while the first has no vote, and the first returns, the
 they would have gone on, unless the first had rebooted. Nothing is lost, and the shard waits for the second, with its disk or without.
 
 A power cut within 15 s of the loss still waits for the lost site, or an operator.
+
+## When taking the vote is worse than leaving it
+
+Soak seed 61 had three sites, one of them with two nodes. A site was away for 66 s and lost its vote in the catalog. An entry must span two sites,
+so the three that remained were all needed. One was destroyed 2.5 s after the site's return, and nothing could be published again, not even the returned site's vote.
+With that vote left alone, three of four would have gone on.
+
+We wanted both: that the two who remain recover from a power cut alone, and that either can go on with the one that returns. In a group of three, no rule gives both.
+
+1. C is away, and A and B note that.
+2. A stops. C returns, and B and C commit a write.
+3. C is cut off, B's disk is replaced by a copy from step 1, and A starts.
+
+A and B now see just what they would after a power cut at step 1. If they may go on there, they lose the write here, with only one disk lost. So one of the two must wait, and we
+still let it be step 2: a reboot during a long outage is far likelier than a machine's destruction, and starting that machine empty ends the wait with nothing at risk.
+
+With more voters the choice is not forced, and we had made it needlessly.
+
+| Change | Why |
+|---|---|
+| A recovery may do without `(W - 1) / 2` voters, where it was `W / 2 - 1`. | An entry is on W. With W of 3, one may be absent and one lost, and the third has it. |
+| A vote is taken only if the rest have a spare, or could not recover from a power cut otherwise. | Seed 61's four voters stay four. |
+| A replica that loses its vote stays nominated, and gets it back as soon as it answers. | One entry and at most 1 s, where it was two entries and 2 to 3 s. |
+| The status judges by the old voters too, until a change is published. | It was clean while the vote's return could still be lost. |
+
+| Set aside, on paper | Why |
+|---|---|
+| Let any two of the three that remain publish | Both could be in one site, whose loss would then take published entries. |
+| Let the central store vouch for the absent replica | The store may be old too, and shards have no such witness. |

@@ -70,6 +70,19 @@ public record Quorums(List<Quorum> all) {
     return Math.max(read(quorum), quorum.getWrite());
   }
 
+  /** Whether the voters can go on without any one of them. */
+  public static boolean hasSpare(Quorum quorum) {
+    return quorum.getVotersCount() > fence(quorum);
+  }
+
+  /**
+   * How many voters a recovery may do without when all others are in doubt, as after a power cut.
+   * That is under half of the copies of an entry, so one of the others may have lost its disk.
+   */
+  public static int mayBeAbsent(Quorum quorum) {
+    return (quorum.getWrite() - 1) / 2;
+  }
+
   public static long count(Quorum quorum, Predicate<String> takesPart) {
     return quorum.getVotersList().stream().filter(takesPart).count();
   }

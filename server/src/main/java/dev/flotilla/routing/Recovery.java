@@ -7,7 +7,6 @@ import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.feed.Inquiry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +30,9 @@ import java.util.function.Predicate;
  * those calls, and begins that epoch itself.
  *
  * <p>When too few peers count, as in a new fleet or after a power cut everywhere, it waits for all
- * of them. That is safe while fewer than W sites have really lost data. In a large fleet some
- * replica is always away, so after a while it goes on without a few. They then count among the
- * lost, and never take up half of that margin.
+ * of them. That is safe while fewer than W sites have really lost data. A replica may have been
+ * destroyed, so after a while it goes on without a few. They then count among the lost, and never
+ * take up half of that margin.
  *
  * <p>A newcomer fences nobody. A replica is nominated in one published entry before another makes
  * it a voter, so if the best log has not nominated it, nothing that it said before can ever count.
@@ -112,11 +111,8 @@ final class Recovery {
     return log.map().fleet().quorums().all().stream()
         .allMatch(quorum ->
             Quorums.count(quorum, poll::counts) >= Quorums.read(quorum)
-                || Quorums.count(quorum, heard.negate()) <= (overdue ? mayBeAbsent(quorum) : 0));
-  }
-
-  private static int mayBeAbsent(Quorum quorum) {
-    return Math.max(0, quorum.getWrite() / 2 - 1);
+                || Quorums.count(quorum, heard.negate())
+                    <= (overdue ? Quorums.mayBeAbsent(quorum) : 0));
   }
 
   private void retry() {

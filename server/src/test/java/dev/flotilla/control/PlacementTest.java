@@ -9,6 +9,7 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
+import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.routing.Heartbeat;
 import dev.flotilla.wire.routing.HeartbeatReply;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Founding shards, and replacing their lost members. */
 class PlacementTest {
+  private static final List<String> SITE_TWO = List.of("site-2-a", "site-2-b");
+
   @Test
   void everyHostLeadsFourDataShardsThatSpanThreeSitesOfItsRegion() {
     List<Node> nodes = new ArrayList<>(Topologies.fleet(0, 0, 1).nodes());
@@ -107,6 +110,54 @@ class PlacementTest {
   }
 
   @Test
+  void aShardWaitsForItsThirdSiteBeforeItPutsTwoMembersInOne() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 2, 1), 3_000).withAccount();
+    List<Placement> before = rig.placements();
+
+    SITE_TWO.forEach(host -> rig.world.machine(host).crash());
+    rig.world.runFor(CatalogRig.LOST_AFTER.multipliedBy(11));
+
+    assertThat(rig.placements()).isEqualTo(before);
+  }
+
+  @Test
+  void shardsThatGaveUpOnASiteSpreadAgainAsFastAsARepairAndSaySo() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 2, 1), 3_000).withAccount();
+    SITE_TWO.forEach(host -> rig.world.machine(host).crash());
+    rig.world.runFor(CatalogRig.LOST_AFTER.multipliedBy(12));
+    rig.await(() -> rig.placements().stream().allMatch(it -> sites(rig, it) == 2));
+
+    SITE_TWO.forEach(host -> rig.world.machine(host).restart());
+    rig.runSeconds(6);
+    assertThat(rig.stuck()).anyMatch(line -> line.startsWith("27 shards have two members in one"));
+    rig.shards.neverSettles = _ -> true;
+    rig.runSeconds(30);
+    assertThat(changing(rig)).as("two copies into each host").isEqualTo(4);
+    rig.shards.neverSettles = _ -> false;
+    rig.awaitHealth();
+
+    assertThat(rig.placements()).allMatch(it -> sites(rig, it) == 3);
+  }
+
+  @Test
+  void aMoveThatWaitsForALostHostIsRedirectedThoughAllTurnsToCopyAreTaken() {
+    Node first = ElasticRig.site("new-1", "region-1");
+    Node second = ElasticRig.site("new-2", "region-1");
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(first, second));
+    CatalogRig rig = fleet.rig;
+    rig.shards.neverSettles = change -> change.getMembersList().contains("site-2-a");
+    fleet.add(List.of(first, second));
+    fleet.put("site-3-a", State.DRAINING);
+    rig.await(() -> changing(rig) >= 4);
+
+    rig.world.machine("site-2-a").uninstall();
+
+    fleet.drain(List.of("site-2-a", "site-3-a"));
+    assertThat(rig.shards.shards.values())
+        .allMatch(it -> !it.members.contains("site-2-a") && !it.members.contains("site-3-a"));
+  }
+
+  @Test
   void aLostHostWithNoSpareIsReported() {
     CatalogRig rig = CatalogRig.started();
     rig.world.machine("site-2-a").powerLoss();
@@ -127,6 +178,13 @@ class PlacementTest {
     assertThat(rig.placements()).isEmpty();
     assertThat(rig.stuck()).singleElement().asString().contains("not founded yet");
     return rig;
+  }
+
+  private static long sites(CatalogRig rig, Placement placement) {
+    return placement.getMembersList().stream()
+        .map(member -> rig.world.topology().node(member).site())
+        .distinct()
+        .count();
   }
 
   private static long changing(CatalogRig rig) {

@@ -26,12 +26,14 @@ class VotersTest {
           .toList();
   private static final Node CONTROL =
       new Node("central-new", "central", "central", Set.of(Role.CONTROL));
+  private static final Node SECOND =
+      new Node("site-2-b", "site-2", "region-1", Set.of(Role.ROUTING));
   private static final List<String> FOUNDERS = List.of("site-1-a", "site-2-a", "site-3-a");
 
   private final ElasticRig fleet =
       new ElasticRig(
           Topologies.fleet(3, 1, 1),
-          Stream.concat(NEWCOMERS.stream(), Stream.of(CONTROL)).toList());
+          Stream.concat(NEWCOMERS.stream(), Stream.of(CONTROL, SECOND)).toList());
   private final CatalogRig rig = fleet.rig;
   private final World world = fleet.world;
 
@@ -174,6 +176,58 @@ class VotersTest {
     NodeRecord active = NodeRecord.newBuilder().setName("site-3-a").build();
     assertThatThrownBy(() -> rig.manage(FleetCalls.REMOVE_NODE, active))
         .hasMessageContaining("not drained");
+  }
+
+  @Test
+  void aVoterMayBeLostWhileASiteIsAwayWithoutWhichNoneCouldBeSpared() {
+    addSecondNodeToSiteTwo();
+    world.machine("site-3-a").crash();
+    rig.runSeconds(60);
+
+    world.machine(SECOND.name()).uninstall();
+    world.machine("site-3-a").restart();
+    rig.runSeconds(5);
+
+    assertThat(rig.findSequencer()).isPresent();
+    assertThat(rig.list("site-3-a")).isEmpty();
+    fleet.drain(List.of(SECOND.name()));
+  }
+
+  @Test
+  void aPowerCutDoesNotWaitForASiteThatHasKeptItsVote() {
+    addSecondNodeToSiteTwo();
+    Database created = rig.create("app");
+    world.machine("site-3-a").uninstall();
+    rig.runSeconds(60);
+
+    world.machines().forEach(Machine::powerLoss);
+    world.machines().forEach(Machine::restart);
+    rig.runSeconds(15);
+
+    assertThat(rig.findSequencer()).isPresent();
+    assertThat(rig.list("site-1-a")).containsExactly(created);
+  }
+
+  @Test
+  void oneEntryGivesAVoteBackAndTheStatusIsNotCleanBeforeItIsPublished() {
+    world.machine("site-3-a").crash();
+    world.runUntil(() -> lastStored().getVoters().getCurrent().getVotersCount() == 2);
+    long taken = lastStored().getSequence();
+    rig.runSeconds(1);
+
+    world.machine("site-3-a").restart();
+    world.runUntil(() -> lastStored().hasVoters() && lastStored().getSequence() > taken);
+
+    assertThat(lastStored().getVoters().getCurrent().getVotersList()).isEqualTo(FOUNDERS);
+    assertThat(rig.stuck()).anyMatch(line -> line.startsWith("site-3-a has no vote"));
+    rig.awaitHealth();
+    world.machine("site-1-a").uninstall();
+    assertThat(rig.shards.holds(rig.create("app"))).isTrue();
+  }
+
+  private void addSecondNodeToSiteTwo() {
+    fleet.add(List.of(SECOND));
+    fleet.awaitRest();
   }
 
   /** Adds the newcomers, and gives the entry that makes all four voters as it enters the store. */

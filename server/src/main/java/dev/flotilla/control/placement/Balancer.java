@@ -31,8 +31,12 @@ final class Balancer {
     this.slack = slack;
   }
 
-  /** Replaces the first member that must go. Any candidate is better than none. */
-  Optional<List<Node>> repair(List<Node> members, String home, Predicate<Node> mustGo) {
+  /**
+   * Replaces the first member that must go. It puts two members in one site only if none of the
+   * {@code expected} hosts, which are silent, would avoid that.
+   */
+  Optional<List<Node>> repair(
+      List<Node> members, String home, Predicate<Node> mustGo, List<Node> expected) {
     Node leaver = members.stream().filter(mustGo).findFirst().orElse(null);
     if (leaver == null) {
       return Optional.empty();
@@ -43,13 +47,16 @@ final class Balancer {
     List<Node> rest = without(members, leaver);
     List<Node> staying = rest.stream().filter(mustGo.negate()).toList();
     String region = (staying.isEmpty() ? leaver : staying.getFirst()).region();
+    boolean mayShareSite = expected.stream().noneMatch(it -> Spread.cost(region, staying, it) == 0);
+    Optional<Node> follower =
+        spread.follower(region, staying).filter(it -> mayShareSite || addsSite(staying, it));
     if (!leaver.equals(members.getFirst())) {
-      return spread.follower(region, staying).map(newcomer -> with(rest, newcomer));
+      return follower.map(newcomer -> with(rest, newcomer));
     }
     return spread
         .leader(home)
-        .filter(host -> !rest.contains(host))
-        .or(() -> spread.follower(region, staying))
+        .filter(host -> !rest.contains(host) && addsSite(staying, host))
+        .or(() -> follower)
         .map(newcomer -> {
           Comparator<Node> order =
               comparing((Node it) -> !it.site().equals(home)).thenComparingInt(spread::leaders);
@@ -61,7 +68,15 @@ final class Balancer {
   Optional<List<Node>> improve(List<Node> members, String home, long weight) {
     return grow(members)
         .or(() -> moveLeader(members, home))
-        .or(() -> moveFollower(members, weight));
+        .or(() -> followerMoves(members, weight).findFirst());
+  }
+
+  /** A step that puts the members in more sites, if there is one. */
+  Optional<List<Node>> widen(List<Node> members, String home, long weight) {
+    Predicate<List<Node>> isWider = next -> Spread.sites(next) > Spread.sites(members);
+    return moveLeader(members, home)
+        .filter(isWider)
+        .or(() -> followerMoves(members, weight).filter(isWider).findFirst());
   }
 
   /** A shard that was founded in a fleet of one or two hosts has too few members. */
@@ -90,23 +105,27 @@ final class Balancer {
         });
   }
 
-  private Optional<List<Node>> moveFollower(List<Node> members, long weight) {
+  private Stream<List<Node>> followerMoves(List<Node> members, long weight) {
+    return members.stream().skip(1).flatMap(it -> moveFollower(members, it, weight).stream());
+  }
+
+  private Optional<List<Node>> moveFollower(List<Node> members, Node follower, long weight) {
     String region = members.getFirst().region();
-    for (Node follower : members.subList(1, members.size())) {
-      List<Node> rest = without(members, follower);
-      int cost = Spread.cost(region, rest, follower);
-      long heavy = spread.weight(follower);
-      long lightEnough = heavy - weight - Math.max(slack, heavy / 10);
-      if (cost == 0 && spread.leastWeight(region) >= lightEnough) {
-        continue; // Nearly always, which keeps a look at the whole fleet short.
-      }
-      Node best = spread.follower(region, rest).orElse(follower);
-      int gain = cost - Spread.cost(region, rest, best);
-      if (gain > 0 || (gain == 0 && spread.weight(best) < lightEnough)) {
-        return Optional.of(with(rest, best));
-      }
+    List<Node> rest = without(members, follower);
+    int cost = Spread.cost(region, rest, follower);
+    long heavy = spread.weight(follower);
+    long lightEnough = heavy - weight - Math.max(slack, heavy / 10);
+    if (cost == 0 && spread.leastWeight(region) >= lightEnough) {
+      return Optional.empty(); // Nearly always, which keeps a look at the whole fleet short.
     }
-    return Optional.empty();
+    Node best = spread.follower(region, rest).orElse(follower);
+    int gain = cost - Spread.cost(region, rest, best);
+    boolean isBetter = gain > 0 || (gain == 0 && spread.weight(best) < lightEnough);
+    return isBetter ? Optional.of(with(rest, best)) : Optional.empty();
+  }
+
+  private static boolean addsSite(List<Node> members, Node newcomer) {
+    return members.stream().noneMatch(it -> it.site().equals(newcomer.site()));
   }
 
   private static List<Node> ledBy(Node leader, List<Node> members) {

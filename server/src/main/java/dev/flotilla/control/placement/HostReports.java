@@ -72,6 +72,11 @@ public final class HostReports {
     return hasBeen(host, /* present= */ false, policy.lostAfter());
   }
 
+  /** Whether it is silent, but still worth waiting for where no other host is as well placed. */
+  boolean isExpectedBack(String host) {
+    return !isPresent(host) && !hasBeen(host, /* present= */ false, policy.siteLostAfter());
+  }
+
   /** Then the fault is more likely in the central region's own links. */
   boolean tooManyAreSilent() {
     List<Node> hosts = epoch.context.topology().active(Role.HOST);

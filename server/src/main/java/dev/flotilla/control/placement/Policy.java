@@ -24,6 +24,14 @@ public record Policy(
     return new Policy(lostAfter, bytes, hotRequestsPerSecond, patience);
   }
 
+  /**
+   * A shard waits this long for a host that would keep its members in different sites. If that
+   * returns, it has only the log to catch up with, and the next site's loss is borne in seconds.
+   */
+  Duration siteLostAfter() {
+    return lostAfter.multipliedBy(12);
+  }
+
   /** A site keeps one shard for each host below this size. */
   long roomyBytes() {
     return shardBytes / 2;

@@ -1,11 +1,14 @@
 package dev.flotilla.control.placement;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.ShardFeeder;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
@@ -21,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves replicas off the hosts that are lost or draining, and then evens out the others. The {@link
- * Balancer} says where to. This class says when, and how many at a time.
+ * Moves replicas off the hosts that are lost or draining, then out of the sites that hold two of a
+ * shard, and then evens out the hosts. The {@link Balancer} says where to. This class says when,
+ * and how many at a time.
  */
 final class ReplicaRebalancer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRebalancer.class);
@@ -67,7 +71,11 @@ final class ReplicaRebalancer {
                     : host
                         + " is lost; each of its shards needs a leader and a spare host"
                         + whereFor(host)
-                        + " to replace it"));
+                        + " to replace it, and in a third site while one may return"));
+    int crowded = crowded(placements, hostReports::hasRoom).size();
+    if (crowded > 0) {
+      status.addStuck(crowded + " shards have two members in one site, whose loss would stop them");
+    }
     for (Placement placement : placements) {
       List<String> astray = pins.forbidden(placement, Spread.target(placement));
       if (!astray.isEmpty()) {
@@ -84,6 +92,23 @@ final class ReplicaRebalancer {
     }
   }
 
+  /** The shards that have two members in one site, though the candidates offer a further site. */
+  private List<Placement> crowded(List<Placement> placements, Predicate<String> isCandidate) {
+    Topology topology = epoch.context.topology();
+    SetMultimap<String, String> offered = HashMultimap.create();
+    topology.active(Role.HOST).stream()
+        .filter(host -> isCandidate.test(host.name()))
+        .forEach(host -> offered.put(host.region(), host.site()));
+    return placements.stream()
+        .filter(placement -> {
+          List<Node> members = placement.getMembersList().stream().map(topology::node).toList();
+          List<String> sites = members.stream().map(Node::site).distinct().toList();
+          return sites.size() < Math.min(members.size(), Shards.MEMBERS)
+              && !sites.containsAll(offered.get(members.getFirst().region()));
+        })
+        .toList();
+  }
+
   private String whereFor(String lostHost) {
     String region = epoch.context.topology().node(lostHost).region();
     return pins.confine(region) ? " in " + region + ", to which groups are pinned," : "";
@@ -94,6 +119,9 @@ final class ReplicaRebalancer {
     Review review = new Review();
     if (!review.leaving.isEmpty()) {
       review.repair();
+    }
+    if (review.begun.isEmpty()) {
+      review.widen();
     }
     if (review.begun.isEmpty() && epoch.nanoTime() - nextBalanceNanos >= 0) {
       review.improve();
@@ -132,13 +160,35 @@ final class ReplicaRebalancer {
       Spread spread = spread(hostReports::isPresent);
       Balancer balancer = new Balancer(spread, policy.replicaBytes());
       Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
+      List<Node> expected =
+          topology.active(Role.HOST).stream()
+              .filter(host -> hostReports.isExpectedBack(host.name()))
+              .toList();
       for (Placement placement : placements) {
         String home = placement.getHomeSite();
         balancer
-            .repair(members(placement), home, node -> leaving.contains(node.name()))
+            .repair(members(placement), home, node -> leaving.contains(node.name()), expected)
             .ifPresent(next ->
                 begin(
                     placement, next, homes.contains(home) ? home : next.getFirst().site(), spread));
+      }
+    }
+
+    /** Like a repair, it waits for nothing but its turn at the host that receives the copy. */
+    void widen() {
+      List<Placement> crowded = crowded(placements, hostReports::isSteady);
+      if (crowded.isEmpty()) {
+        return;
+      }
+      Spread spread = spread(hostReports::isSteady);
+      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      for (Placement placement : crowded) {
+        if (isCalm(placement)) {
+          String home = placement.getHomeSite();
+          balancer
+              .widen(members(placement), home, weight(placement))
+              .ifPresent(next -> begin(placement, next, home, spread));
+        }
       }
     }
 

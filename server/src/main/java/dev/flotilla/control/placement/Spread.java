@@ -71,6 +71,10 @@ final class Spread {
     return cost;
   }
 
+  static long sites(List<Node> nodes) {
+    return nodes.stream().map(Node::site).distinct().count();
+  }
+
   /** Lets a host be chosen. It is quickest after the shards have been counted. */
   void offer(Node candidate) {
     Site site = sites.get(candidate.site());

@@ -1,5 +1,6 @@
 package dev.flotilla.control.placement;
 
+import static dev.flotilla.control.placement.Spread.sites;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.catalog.Quorums;
@@ -7,7 +8,6 @@ import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Publisher;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Role;
-import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Quorum;
@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the voters equal to the active routing replicas that are not long away. A newcomer is
- * nominated once it has caught up, and votes from the next entry on. See {@link Quorums} for why a
- * change is safe.
+ * nominated once it has caught up, and votes from the next entry on. One that loses its vote stays
+ * a nominee, so a single entry gives it back. See {@link Quorums} for why a change is safe.
  */
 final class VoterChanges {
   private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
@@ -64,11 +64,12 @@ final class VoterChanges {
   }
 
   void describe(NodeStatus.Builder status) {
-    Quorum voters = epoch.log.map().fleet().quorums().all().getLast();
-    boolean hasSpare = voters.getVotersCount() > Quorums.fence(voters);
+    // Until a change is published, the old voters are still needed.
+    List<Quorum> quorums = epoch.log.map().fleet().quorums().all();
+    boolean hasSpare = quorums.stream().allMatch(Quorums::hasSpare);
     for (Node replica : epoch.context.topology().active(Role.ROUTING)) {
       String name = replica.name();
-      if (voters.getVotersList().contains(name)) {
+      if (quorums.stream().allMatch(voters -> voters.getVotersList().contains(name))) {
         continue;
       }
       if (!hasSpare) {
@@ -93,7 +94,8 @@ final class VoterChanges {
     List<String> nominees =
         epoch.context.topology().active(Role.ROUTING).stream()
             .map(Node::name)
-            .filter(ready.and(it -> !next.getVotersList().contains(it)))
+            .filter(it -> ready.test(it) || isVoter(now, it) || isNominee(now, it))
+            .filter(it -> !next.getVotersList().contains(it))
             .sorted()
             .toList();
     if (next.equals(now.getCurrent()) && nominees.equals(now.getNomineesList())) {
@@ -110,14 +112,12 @@ final class VoterChanges {
   }
 
   private Quorum next(Voters now, Predicate<String> ready) {
-    Topology topology = epoch.context.topology();
-    List<String> voters = now.getCurrent().getVotersList();
-    List<Node> active = topology.active(Role.ROUTING);
+    List<Node> active = epoch.context.topology().active(Role.ROUTING);
     List<Node> wanted =
         active.stream()
             .filter(node ->
-                voters.contains(node.name())
-                    || (now.getNomineesList().contains(node.name()) && ready.test(node.name())))
+                isVoter(now, node.name())
+                    || (isNominee(now, node.name()) && publisher.isAnswering(node.name())))
             .toList();
     if (sites(wanted) < Math.min(ENOUGH, sites(active))) {
       return now.getCurrent();
@@ -126,8 +126,25 @@ final class VoterChanges {
     List<Node> present = wanted.stream().filter(node -> !isAway(node.name())).toList();
     boolean fewAway = present.size() >= Quorums.fence(Quorums.among(active)) && sites(present) > 1;
     // An unpublished change binds every later sequencer, so the new voters must be able to act.
-    Quorum next = Quorums.among(fewAway ? present : wanted);
+    Quorum next = Quorums.among(fewAway && isBetterWithout(wanted, present) ? present : wanted);
     return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
+  }
+
+  /**
+   * Voters that have no spare stop for good if one of them is destroyed, even once the absent ones
+   * are back. That risk is taken only if a power cut would otherwise stop them for good.
+   */
+  private static boolean isBetterWithout(List<Node> all, List<Node> present) {
+    return Quorums.hasSpare(Quorums.among(present))
+        || all.size() - present.size() > Quorums.mayBeAbsent(Quorums.among(all));
+  }
+
+  private static boolean isVoter(Voters voters, String replica) {
+    return voters.getCurrent().getVotersList().contains(replica);
+  }
+
+  private static boolean isNominee(Voters voters, String replica) {
+    return voters.getNomineesList().contains(replica);
   }
 
   private void noteSilence() {
@@ -143,10 +160,6 @@ final class VoterChanges {
   private boolean isAway(String replica) {
     return epoch.nanoTime() - silentSinceNanos.getOrDefault(replica, epoch.nanoTime())
         > AWAY.toNanos();
-  }
-
-  private static long sites(List<Node> nodes) {
-    return nodes.stream().map(Node::site).distinct().count();
   }
 
   private void publish(@Nullable Entry earlier, Voters.Builder voters) {
