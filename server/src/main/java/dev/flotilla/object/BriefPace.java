@@ -10,10 +10,17 @@ final class BriefPace implements Workers.Pace {
   /** Most turns make fewer reports of progress than this, and so never read the clock. */
   private static final int STEPS_PER_LOOK = 4;
 
+  /**
+   * For a turn that other writers wait for. They would all wait for its trip to a worker and back,
+   * so a short transaction is not sent there just because the node is cold, or lost its core.
+   */
+  private static final int STEPS_PER_LOOK_IF_AWAITED = 16;
+
   private final Loop clock;
   private final Workers workers;
   private int steps;
   private int maxSteps;
+  private int firstLookStep;
   private long firstLookNanos;
 
   BriefPace(Loop clock, Workers workers) {
@@ -22,6 +29,11 @@ final class BriefPace implements Workers.Pace {
   }
 
   BriefPace start() {
+    return start(/* isAwaited= */ false);
+  }
+
+  BriefPace start(boolean isAwaited) {
+    firstLookStep = isAwaited ? STEPS_PER_LOOK_IF_AWAITED : STEPS_PER_LOOK;
     steps = 0;
     maxSteps = workers.stepsOnLoop();
     return this;
@@ -32,9 +44,9 @@ final class BriefPace implements Workers.Pace {
     if (++steps > maxSteps) {
       throw NeedsWorker.INSTANCE;
     }
-    if (steps == STEPS_PER_LOOK) {
+    if (steps == firstLookStep) {
       firstLookNanos = clock.nanoTime();
-    } else if (steps > STEPS_PER_LOOK && clock.nanoTime() - firstLookNanos > BUDGET_NANOS) {
+    } else if (steps > firstLookStep && clock.nanoTime() - firstLookNanos > BUDGET_NANOS) {
       throw NeedsWorker.INSTANCE;
     }
   }

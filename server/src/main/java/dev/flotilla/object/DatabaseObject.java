@@ -228,7 +228,9 @@ public final class DatabaseObject {
     long runningMillis = Math.min(node.resources.context.limits().requestMillis(), patience);
     long deadlineNanos = node.resources.loop.nanoTime() + MILLISECONDS.toNanos(runningMillis);
     if (stream != null && stream.connection != null) {
-      return new Request(call, stream.connection, deadlineNanos);
+      Request request = new Request(call, stream.connection, deadlineNanos);
+      request.dependOn(stream.unshownVersion);
+      return request;
     }
     Request request = new Request(call, node.resources.connections.take(database), deadlineNanos);
     request.restartable = true;

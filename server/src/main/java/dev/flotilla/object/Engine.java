@@ -39,6 +39,9 @@ final class Engine {
   /** A longer pipeline is not tried on the loop. */
   private static final int MAX_BRIEF_BYTES = 16 << 10;
 
+  /** How many waiting writers run in a row, before the loop reads its sockets again. */
+  private static final int MAX_GRANTS_IN_A_ROW = 32;
+
   /** This long before its deadline, a parked request runs up to the statement that will fail. */
   private static final long LAST_RUN_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -48,6 +51,11 @@ final class Engine {
   private final WriteLock lock;
   private final Listener listener;
   private final LockQueue parked = new LockQueue();
+
+  /** Has been given the lock, and has not had its turn yet. */
+  private @Nullable Request grantee;
+
+  private boolean grantsDue;
   private boolean stopped;
 
   Engine(Resources node, OpenDatabase database, Listener listener) {
@@ -128,7 +136,8 @@ final class Engine {
 
   private void runOnLoop(Request request) {
     beginTurn(request);
-    request.connection.runUnder(node.briefPace.start(), /* mayWait= */ false);
+    request.connection.runUnder(
+        node.briefPace.start(/* isAwaited= */ request.granted), /* mayWait= */ false);
     Progress progress;
     try {
       progress = advance(request, node.loopThread(), /* brief= */ true);
@@ -231,11 +240,15 @@ final class Engine {
     Connection connection = request.connection;
     request.state = State.HELD;
     request.rowsRead = connection.session.rowsRead();
-    request.dependOn(connection.seenVersion());
     request.committedInLastTurn = !connection.commits.isEmpty();
     if (!connection.session.closedStream()) {
       StreamState state = connection.session.inTransaction() ? null : connection.session.pack();
       request.stream = state == null ? new Stream(connection) : new Stream(database.account, state);
+    }
+    if (request.stream != null && hasShownNothing(request)) {
+      request.stream.unshownVersion = connection.seenVersion();
+    } else {
+      request.dependOn(connection.seenVersion());
     }
     if (!request.keepsConnection()) {
       connection.session.reset();
@@ -243,6 +256,13 @@ final class Engine {
     listener.onTurnKept(request);
     endTurn(connection);
     listener.onOutcome(request);
+  }
+
+  /** The answer to a lone BEGIN travels while the commits before it are stored, not after. */
+  private boolean hasShownNothing(Request request) {
+    return request.connection.isWriting()
+        && request.connection.commits.isEmpty()
+        && node.peek.isLoneBegin(request.requests);
   }
 
   private void endTurn(Connection connection) {
@@ -289,12 +309,30 @@ final class Engine {
     lock.passTo(next.connection);
     next.granted = true;
     next.state = State.READY;
-    // In a task of its own, or a long queue would hold the loop.
-    node.loop.execute(() -> {
+    grantee = next;
+    if (!grantsDue) {
+      grantsDue = true;
+      node.loop.execute(this::runGrantees);
+    }
+  }
+
+  /**
+   * Brief writers pass the lock on within one task, and so share a round of the log. With a task
+   * each, the lock would lie unused between them for as long as a busy loop's other work takes.
+   */
+  private void runGrantees() {
+    for (int turns = 0; grantee != null && turns < MAX_GRANTS_IN_A_ROW; turns++) {
+      Request next = grantee;
+      grantee = null;
       if (next.dropped == null) {
         run(next);
       }
-    });
+    }
+    grantsDue = grantee != null;
+    if (grantsDue) {
+      // Unlike a task, a timer waits until the sockets have been read.
+      node.loop.schedule(Duration.ZERO, this::runGrantees);
+    }
   }
 
   /** Its failure waits for what it has committed, so that a repeat finds the receipts. */

@@ -13,6 +13,7 @@ import dev.flotilla.wire.hrana.StreamRequest;
 public final class PipelinePeek {
   private static final String[] QUERIES = {"select", "with", "values"};
   private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
+  private static final String[] BEGIN = {"begin"};
   private static final int LOWER_CASE = 0x20;
 
   private final WireReader pipeline = new WireReader();
@@ -39,6 +40,16 @@ public final class PipelinePeek {
       }
     }
     return true;
+  }
+
+  /** Whether its one request executes a BEGIN, whose result shows nothing of the database. */
+  boolean isLoneBegin(Buffer requests) {
+    return pipeline.open(requests).next()
+        && request.enter(pipeline).next(StreamRequest.EXECUTE_FIELD_NUMBER)
+        && request.enter(request).next(Execute.STMT_FIELD_NUMBER)
+        && request.enter(request).next(Stmt.SQL_FIELD_NUMBER)
+        && startsWithOneOf(request, BEGIN)
+        && !pipeline.next();
   }
 
   private boolean requestReads(boolean closes) {

@@ -21,6 +21,9 @@ final class Stream {
   final boolean inTransaction;
   final long memoryBytes;
 
+  /** A version that it reads, and that no answer has waited for yet. The next one must. */
+  long unshownVersion;
+
   // While it is idle.
   String baton = "";
   long issuedNanos;

@@ -11,8 +11,11 @@ import java.util.List;
 
 /** A compiled statement, with what is known about it. */
 final class Prepared {
-  /** Running this long is too much to do twice, on the loop and then on a worker. */
-  private static final long SLOW_NANOS = 50_000;
+  /**
+   * Running this long is too much to do twice, on the loop and then on a worker. It is well above
+   * what a new JVM takes for a small write, or one overrun would keep that off the loop for good.
+   */
+  private static final long SLOW_NANOS = 250_000;
 
   private static final byte[] NONE = {};
 
