@@ -61,9 +61,8 @@ enum PlantedBug {
       "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
   READS_PASS_THE_GATE(
       "object/Engine",
-      "request.dependOn(connection.seenVersion()); request.committedInLastTurn",
-      "request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"
-          + " request.committedInLastTurn"),
+      "else { request.dependOn(connection.seenVersion());",
+      "else { request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"),
   READ_SEES_AN_UNCOMMITTED_PAGE(
       "object/WorkingCopy",
       "Page page = version.unstored(number); if (page == null) { return cache.copy(",
