@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -69,6 +71,12 @@ final class CpuQueue {
   /** An account is this much more patient with its own requests, or their turns would overlap. */
   private static final int OWN_PATIENCE = 10;
 
+  /** Cores that are never spare, because the loops and short requests need them. */
+  private static final int RESERVED_CORES = 2;
+
+  private final Executor spareThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("spare-", 1).daemon().factory());
+
   private final Semaphore cores;
   private final Duration patience;
   private final LoadingCache<Long, Share> accounts;
@@ -85,6 +93,21 @@ final class CpuQueue {
     this.patience = patience;
     this.accounts =
         Caffeine.newBuilder().weakValues().executor(Runnable::run).build(_ -> new Share(cores));
+  }
+
+  /** Starts a short task on a core that no long request has or wants. False if there is none. */
+  boolean tryOnSpareCore(Runnable task) {
+    if (cores.availablePermits() <= RESERVED_CORES || !cores.tryAcquire()) {
+      return false;
+    }
+    spareThreads.execute(() -> {
+      try {
+        task.run();
+      } finally {
+        cores.release();
+      }
+    });
+    return true;
   }
 
   /** Waits until the caller may run. */

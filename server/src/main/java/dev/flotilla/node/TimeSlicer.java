@@ -104,6 +104,11 @@ final class TimeSlicer implements Workers.Pace {
     return hasRation;
   }
 
+  @Override
+  public boolean tryOnSpareCore(Runnable task) {
+    return cpuQueue.tryOnSpareCore(task);
+  }
+
   private void standAside() {
     close();
     onLong.run();

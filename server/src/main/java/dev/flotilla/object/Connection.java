@@ -260,7 +260,7 @@ final class Connection implements Backing {
     }
     Page spilled = snapshot.fetchUnstored(number);
     try {
-      return spilled != null ? spilled : loader.load(database.pages, snapshot, number);
+      return spilled != null ? spilled : loader.load(database.pages, snapshot, number, pace);
     } catch (DamagedPageException found) {
       damage = found;
       throw Failure.Code.UNAVAILABLE.because("a page is damaged");

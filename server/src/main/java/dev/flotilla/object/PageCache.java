@@ -55,6 +55,11 @@ final class PageCache {
     this.slabs = new MemorySegment[Math.ceilDiv(sets * WAYS, SLAB_SLOTS)];
   }
 
+  /** How many pages it can hold. */
+  int capacity() {
+    return sets * WAYS;
+  }
+
   /** A number that it has never given before. An owner that takes a new one has no pages. */
   long newName() {
     return names.incrementAndGet();

@@ -1,10 +1,11 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.Page;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the pages that one turn of a worker misses, and reads ahead: all of a small database at
- * once, and ever longer runs for a scan.
+ * once, and ever longer runs for a scan. A scan that goes on becomes a {@link LongScan}.
  */
 final class PageLoader {
   private static final int SMALL_DATABASE_PAGES = 16;
@@ -16,29 +17,37 @@ final class PageLoader {
 
   private int first;
   private long contentId;
+  private @Nullable LongScan scan;
 
   /** The page must not be among the version's unstored changes. */
-  Page load(WorkingCopy pages, Version version, int number) {
+  Page load(WorkingCopy pages, Version version, int number, Workers.Pace pace) {
+    if (contentId != version.contentId) {
+      clear();
+      contentId = version.contentId;
+    }
     int index = number - first;
-    boolean isOfVersion = run.length > 0 && contentId == version.contentId;
-    if (isOfVersion && index >= 0 && index < run.length) {
+    if (index >= 0 && index < run.length) {
       return run[index];
     }
-    int wanted = 1;
-    if (number == 1 && version.pageCount <= SMALL_DATABASE_PAGES) {
-      wanted = version.pageCount;
-    } else if (isOfVersion && index >= run.length && index <= 2 * run.length) {
-      wanted = Math.min(LONGEST_RUN, 2 * run.length);
+    boolean follows = run.length > 0 && index >= 0 && index <= 2 * run.length;
+    if (scan != null && scan.reaches(number)) {
+      return scan.read(number, pace);
     }
+    if (follows && run.length == LONGEST_RUN && pages.isStreamed(version)) {
+      scan = new LongScan(pages.reader, version, number);
+      return scan.read(number, pace);
+    }
+    boolean isWake = number == 1 && version.pageCount <= SMALL_DATABASE_PAGES;
+    int wanted = isWake ? version.pageCount : follows ? Math.min(LONGEST_RUN, 2 * run.length) : 1;
     run = pages.load(version, number, wanted);
     first = number;
-    contentId = version.contentId;
     return run[0];
   }
 
   void clear() {
     if (run.length > 0) {
       run = NONE;
+      scan = null;
     }
   }
 }

@@ -16,6 +16,11 @@ public interface Workers {
       return true;
     }
 
+    /** Starts a short task on another thread, but only if nothing else wants that core. */
+    default boolean tryOnSpareCore(Runnable task) {
+      return false;
+    }
+
     @Override
     default void close() {}
   }

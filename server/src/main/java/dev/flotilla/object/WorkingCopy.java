@@ -122,6 +122,11 @@ final class WorkingCopy {
     return pages;
   }
 
+  /** Whether a scan should pass the cache by, since it would only push other pages out. */
+  boolean isStreamed(Version version) {
+    return version.number <= stored.number && version.pageCount > cache.capacity() / 2;
+  }
+
   private synchronized void offer(Version readAt, int first, Page[] pages) {
     for (int i = 0; i < pages.length && readAt == stored; i++) {
       cache.put(cacheOwner, first + i, pages[i]);

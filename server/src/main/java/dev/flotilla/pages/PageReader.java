@@ -52,8 +52,17 @@ public final class PageReader {
 
   /** A run of pages, for about the cost of one and then of copying. See {@link #read}. */
   public Page[] read(int first, int count, long version) {
+    return read(first, count, version, /* cached= */ true);
+  }
+
+  /** The same, for pages that will not be read again soon. */
+  public Page[] stream(int first, int count, long version) {
+    return read(first, count, version, /* cached= */ false);
+  }
+
+  private Page[] read(int first, int count, long version, boolean cached) {
     Page[] pages = new Page[count];
-    try (Cursor cursor = new Cursor(first, count)) {
+    try (Cursor cursor = new Cursor(first, count, cached)) {
       for (int i = 0; i < count; i++) {
         Chain chain = cursor.chain(first + i, version);
         if (chain == null) {
@@ -73,7 +82,7 @@ public final class PageReader {
 
   /** False if the page is made of records of later layers than {@code ancestor} alone. */
   boolean restsOn(long ancestor, int number, long version) {
-    try (Cursor cursor = new Cursor(number, 1)) {
+    try (Cursor cursor = new Cursor(number, 1, /* cached= */ true)) {
       Chain chain = cursor.chain(number, version);
       return chain == null || PageKeys.layerOfRecord(chain.imageKey()) <= ancestor;
     }
@@ -86,10 +95,11 @@ public final class PageReader {
     /** Where the scan is. Null before the start and after the end. */
     private byte @Nullable [] key;
 
-    Cursor(int first, int count) {
-      long family = family();
+    Cursor(int first, int count, boolean cached) {
+      byte[] from = keys.records(family(), first);
+      byte[] until = keys.records(family(), first + count);
       this.scan =
-          store.scan(Space.STATE, keys.records(family, first), keys.records(family, first + count));
+          cached ? store.scan(Space.STATE, from, until) : store.stream(Space.STATE, from, until);
     }
 
     /** Call it for each page in turn, until one has none. */

@@ -138,6 +138,11 @@ public abstract class LoggedStore implements Store, EntryLog {
   }
 
   @Override
+  public Scan stream(Space space, byte[] from, byte[] until) {
+    return overlay.stream(space, from, until);
+  }
+
+  @Override
   public Snapshot snapshot() {
     return overlay.snapshot();
   }

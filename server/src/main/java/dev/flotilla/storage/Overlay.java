@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,15 +58,24 @@ final class Overlay implements View {
     return get(layers, sequence, tables, space, key);
   }
 
+  @Override
+  public Scan scan(Space space, byte[] from, byte[] until) {
+    return merge(() -> tables.scan(space, from, until), space, from, until);
+  }
+
+  @Override
+  public Scan stream(Space space, byte[] from, byte[] until) {
+    return merge(() -> tables.stream(space, from, until), space, from, until);
+  }
+
   // A scan or a snapshot of the tables must hold nothing newer than the layers that go with it. It
   // does not, if no layer was frozen while it was being opened.
 
-  @Override
-  public Scan scan(Space space, byte[] from, byte[] until) {
+  private Scan merge(Supplier<Scan> ofTables, Space space, byte[] from, byte[] until) {
     while (true) {
       List<Layer> seen = layers;
       long sequence = visible;
-      Scan base = tables.scan(space, from, until);
+      Scan base = ofTables.get();
       if (layers.getFirst() == seen.getFirst()) {
         return MergedScan.of(seen, sequence, base, space, from, until);
       }

@@ -4,37 +4,34 @@ import static dev.flotilla.storage.RocksOptions.PREFIX_BYTES;
 
 import java.util.Arrays;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
 
 /** A scan of RocksDB. One that stays within a prefix skips the files that lack the prefix. */
 final class RocksScan implements View.Scan {
   private final byte[] from;
   private final Slice upperBound;
-  private final ReadOptions options = new ReadOptions();
+  private final ReadOptions options;
   private final RocksIterator iterator;
   private final Function<RocksDBException, StoreFailure> onError;
   private boolean started;
   private boolean valid;
 
+  /** It takes over the options, and closes them. */
   RocksScan(
       Rocks rocks,
-      @Nullable Snapshot snapshot,
+      ReadOptions options,
       Space space,
       byte[] from,
       byte[] until,
       Function<RocksDBException, StoreFailure> onError) {
+    this.options = options;
     this.from = from;
     this.onError = onError;
     this.upperBound = new Slice(until);
     options.setIterateUpperBound(upperBound);
-    if (snapshot != null) {
-      options.setSnapshot(snapshot);
-    }
     if (space == Space.STATE && staysInOnePrefix(from, until)) {
       options.setPrefixSameAsStart(true);
     } else {

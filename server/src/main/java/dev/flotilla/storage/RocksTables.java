@@ -79,7 +79,13 @@ final class RocksTables implements Tables {
 
   @Override
   public Scan scan(Space space, byte[] from, byte[] until) {
-    return new RocksScan(rocks, null, space, from, until, this::failedRead);
+    return new RocksScan(rocks, new ReadOptions(), space, from, until, this::failedRead);
+  }
+
+  @Override
+  public Scan stream(Space space, byte[] from, byte[] until) {
+    ReadOptions uncached = new ReadOptions().setFillCache(false);
+    return new RocksScan(rocks, uncached, space, from, until, this::failedRead);
   }
 
   @Override
@@ -123,8 +129,8 @@ final class RocksTables implements Tables {
 
     @Override
     public Scan scan(Space space, byte[] from, byte[] until) {
-      openOptions();
-      return new RocksScan(rocks, snapshot, space, from, until, RocksTables.this::failedRead);
+      ReadOptions own = new ReadOptions(openOptions());
+      return new RocksScan(rocks, own, space, from, until, RocksTables.this::failedRead);
     }
 
     /** Native code would crash the process without a word. */

@@ -25,6 +25,11 @@ public interface View {
   /** Scans from {@code from} up to, and without, {@code until}. */
   Scan scan(Space space, byte[] from, byte[] until);
 
+  /** A scan of what will not be read again soon, and so should not take a place in any cache. */
+  default Scan stream(Space space, byte[] from, byte[] until) {
+    return scan(space, from, until);
+  }
+
   default Scan scanPrefix(Space space, byte[] prefix) {
     return scan(space, prefix, Key.after(prefix));
   }

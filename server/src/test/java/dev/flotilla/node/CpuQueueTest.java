@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,19 @@ class CpuQueueTest {
     first.close();
     request.join();
     assertThat(cpuQueue.await(1).hasCore()).isTrue();
+  }
+
+  @Test
+  void onlyCoresThatNobodyWantsAreSpare() {
+    Semaphore finish = new Semaphore(0);
+    CpuQueue cpuQueue = new CpuQueue(4, Duration.ofDays(1));
+    CpuQueue.Turn scan = cpuQueue.await(1);
+
+    assertThat(cpuQueue.tryOnSpareCore(finish::acquireUninterruptibly)).isTrue();
+    assertThat(cpuQueue.tryOnSpareCore(() -> {})).isFalse();
+    scan.close();
+    assertThat(cpuQueue.tryOnSpareCore(finish::release)).isTrue();
+    assertThat(new CpuQueue(2, Duration.ofDays(1)).tryOnSpareCore(() -> {})).isFalse();
   }
 
   @Test
