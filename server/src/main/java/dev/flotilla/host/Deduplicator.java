@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import com.google.common.math.LongMath;
+import dev.flotilla.fleet.Limits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -23,12 +25,20 @@ import java.util.concurrent.CompletableFuture;
  * How a leader keeps a request from being applied twice, when an edge or a client sends it again.
  */
 final class Deduplicator {
+  /** An account's receipts of one day may take this many times the limit {@code history_bytes}. */
+  private static final int TIMES_HISTORY = 4;
+
+  /** But at least this, which is about eight million keyed writes with short answers. */
+  private static final long LEAST_BYTES_A_DAY = 1 << 30;
+
+  private final long bytesADay;
   private final Loop clock;
   private final DataShard shard;
   private final Leadership leadership;
   private long agedNanos;
 
-  Deduplicator(Loop clock, DataShard shard, Leadership leadership) {
+  Deduplicator(Loop clock, Limits limits, DataShard shard, Leadership leadership) {
+    this.bytesADay = Math.max(LEAST_BYTES_A_DAY, LongMath.saturatedMultiply(TIMES_HISTORY, limits.historyBytes()));
     this.clock = clock;
     this.shard = shard;
     this.leadership = leadership;
@@ -38,6 +48,14 @@ final class Deduplicator {
   void checkNotFenced(QueryCall call) {
     if (shard.state.receipts.isFenced(call.edge, call.attempt)) {
       throw Code.FENCED.because("the request was overtaken during a failover");
+    }
+  }
+
+  /** A key must be remembered for a day, so the only way to bound them is to refuse new ones. */
+  void checkRoomForKey(QueryCall call, long account) {
+    if (!call.idempotencyKey.isEmpty() && shard.state.receipts.bytesToday(account) >= bytesADay) {
+      throw Code.OVERLOADED.because(
+          "the account has used up this shard's room for a day's idempotency keys; send the request without an Idempotency-Key, or wait");
     }
   }
 

@@ -73,14 +73,16 @@ final class QueryGates implements QueryCall.Handler {
       object = leader.objectAt(call.route);
       checkAccess(call.grant, object.database());
       leader.deduplicator.checkNotFenced(call);
+      if (leader.deduplicator.answerIfRepeat(call, object)) {
+        return;
+      }
+      leader.deduplicator.checkRoomForKey(call, object.database().getAccount());
     } catch (Failure refusal) {
       Futures.on(loop, leader.refuse(refusal), _ -> {}, call::fail);
       return;
     }
-    if (!leader.deduplicator.answerIfRepeat(call, object)) {
-      leader.load.origins.onQuery(sequence, call.edgeNode);
-      object.query(call);
-    }
+    leader.load.origins.onQuery(sequence, call.edgeNode);
+    object.query(call);
   }
 
   private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasCaughtUp) {

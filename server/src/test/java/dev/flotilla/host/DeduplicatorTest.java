@@ -1,5 +1,9 @@
 package dev.flotilla.host;
 
+import com.google.common.primitives.Longs;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.shard.Shard;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +86,22 @@ class DeduplicatorTest extends OneDatabase {
     assertThat(rig.run(rig.query(database, INSERT).setIdempotencyKey("key")))
         .isEqualTo(first.join());
     assertThat(rig.number(database, COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void pastADaysReceiptsOnlyNewKeysAreRefused() {
+    Answer first = rig.run(rig.query(database, INSERT).setIdempotencyKey("key"));
+    // The count of the shard's first day, as if a gigabyte of receipts had been written.
+    byte[] count = Shard.key(database.getRoute().getShard(), 'r').int64(1).tag('b').int64(database.getAccount()).bytes();
+    for (String host : HostRig.HOSTS) {
+      world.context(host).store().entryLog().stage(new Batch().put(Space.STATE, count, Longs.toByteArray(1 << 30)));
+    }
+
+    var refused = rig.send(rig.query(database, INSERT).setIdempotencyKey("another"));
+    assertThat(world.awaitFailure(refused).code()).isEqualTo(Code.OVERLOADED);
+    assertThat(rig.run(rig.query(database, INSERT).setIdempotencyKey("key"))).isEqualTo(first);
+    rig.run(database, INSERT);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import java.time.Duration;
 import static dev.flotilla.host.Format1Log.DATABASES;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,6 +92,24 @@ class ShardStateTest {
     assertThat(copy.state.receipts.find(1, "key-2048").orElseThrow().hasAnswer()).isTrue();
     assertThat(copy.state.receipts.find(1, "key-2049").orElseThrow().hasAnswer()).isFalse();
     assertThat(copy.state.receipts.find(2, receipt.getKey())).contains(receipt.build());
+  }
+
+  @Test
+  void everyReceiptCountsForItsAccountUntilTheDayEnds() {
+    Copy copy = new Copy(DATABASES, 1_000);
+    long account = Format1Log.database(1).getAccount();
+    Receipt small = Receipt.newBuilder().setKey("key").setAnswer(ByteString.copyFrom(new byte[100])).build();
+    copy.commit(1, 1, small);
+    copy.commit(1, 2, Receipt.newBuilder().setKey("cut").build());
+    copy.commit(1, 3);
+    assertThat(copy.state.receipts.bytesToday(account)).isBetween(112L, 130L);
+    assertThat(copy.state.receipts.bytesToday(Format1Log.database(2).getAccount())).isZero();
+
+    for (long period = Duration.ofDays(1).dividedBy(Receipts.PERIOD); period > 0; period--) {
+      copy.apply(DataCommand.newBuilder().setOlder(true).build());
+    }
+    assertThat(copy.state.receipts.bytesToday(account)).isZero();
+    assertThat(copy.state.receipts.find(1, "key")).contains(small);
   }
 
   private static final class Copy implements View, DeafListener {

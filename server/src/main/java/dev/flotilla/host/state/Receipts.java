@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * <pre>
  * e                      the shard's age, in periods
  * r day a account        the bytes of the account's large receipts
+ * r day b account        the bytes of all the account's receipts
  * r day f edge           the edge's attempts up to this number may no longer start
  * r day k sequence key   Receipt of the write that had this idempotency key
  * </pre>
@@ -108,15 +109,33 @@ public final class Receipts {
     Receipt receipt = of(commit);
     if (receipt.getAnswer().size() > SMALL_BYTES && !commit.isOfFormat1()) {
       byte[] key = day(today()).tag('a').int64(account).bytes();
-      byte[] stored = store.get(STATE, key);
-      long bytes = receipt.getAnswer().size() + (stored == null ? 0 : Longs.fromByteArray(stored));
+      long bytes = count(key) + receipt.getAnswer().size();
       if (bytes <= LARGE_BYTES_A_DAY) {
         batch.put(STATE, key, Longs.toByteArray(bytes));
       } else {
         receipt = receipt.toBuilder().clearAnswer().build();
       }
     }
+    if (!commit.isOfFormat1()) {
+      // The idempotency key is stored twice: in the record's key, and in its value.
+      long bytes = bytesToday(account) + receipt.getKey().length() + receipt.getSerializedSize();
+      batch.put(STATE, allBytes(account), Longs.toByteArray(bytes));
+    }
     keep(commit.layer(), receipt, batch);
+  }
+
+  /** The bytes of the receipts that the account's commits here have left today. */
+  public long bytesToday(long account) {
+    return count(allBytes(account));
+  }
+
+  private byte[] allBytes(long account) {
+    return day(today()).tag('b').int64(account).bytes();
+  }
+
+  private long count(byte[] key) {
+    byte[] stored = store.get(STATE, key);
+    return stored == null ? 0 : Longs.fromByteArray(stored);
   }
 
   void growOlder(Batch batch) {
