@@ -6,7 +6,7 @@ import { it } from "node:test";
 import { promisify } from "node:util";
 import type { Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
-import { assertError } from "./support/http.js";
+import { assertError, call, ok } from "./support/http.js";
 import type { Node } from "./support/node.js";
 import { eventually } from "./support/wait.js";
 
@@ -106,6 +106,29 @@ it("a crash on a worker is blamed too", async () => {
   assertError(await database.probe(edge), 403, /in quarantine/);
   await restartOnlyVictim(leader);
   await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
+});
+
+it("an import that crashes its edge kills no other", async () => {
+  const database = await cluster.newDatabase();
+  const { id } = await cluster.locate(database);
+  const victim = cluster.withRole("edge")[0];
+  assert.ok(victim);
+  const edge = cluster.edgeAt(victim);
+  const upload = (at: number) =>
+    call(`${database.url(at)}v1/upload`, {
+      token: database.token,
+      body: "CREATE TABLE t (x); INSERT INTO t VALUES (acosh(2));",
+    });
+
+  await assert.rejects(upload(edge));
+  await restartOnlyVictim(victim);
+  for (const retry of [edge, edge + 1, edge + 2]) {
+    assertError(await upload(retry), 403, /in quarantine/);
+  }
+  assertError(await call(`${database.url()}dump`, { token: database.token }), 403);
+  assert.match(await status(), new RegExp(`${id} \\(app\\) crashed ${victim.name}`));
+  await flotilla("release", id, "--dir", cluster.dir);
+  ok(await database.probe());
 });
 
 for (const signal of ["SIGKILL", "SIGSEGV"] as const) {

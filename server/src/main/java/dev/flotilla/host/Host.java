@@ -181,7 +181,12 @@ public final class Host {
         (_, query) -> completedFuture(leader(query.getShard()).slowStatements.list(query)));
     network.serve(
         CopyCalls.SNAPSHOT,
-        (_, take) -> atRest(take.getRoute(), leader -> leader.snapshots.take(take)));
+        (_, take) -> {
+if (take.getRunsSql()) {
+services.quarantine().check(take.getRoute().getId());
+}
+return atRest(take.getRoute(), leader -> leader.snapshots.take(take));
+});
     network.serve(
         CopyCalls.READ,
         (_, read) -> atRest(read.getSnapshot().getRoute(), leader -> leader.snapshots.read(read)));

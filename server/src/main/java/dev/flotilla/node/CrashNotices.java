@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.fleet.Role;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -29,9 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a database in quarantine when its SQL crashes this host. The thread that crashed may be the
+ * Puts a database in quarantine when its SQL crashes this node, as its host or as the edge that imports or dumps it. The thread that crashed may be the
  * loop, so the network is of no use: the other replicas each get a datagram, sealed with the node
- * secret, and this host's next start finds a file.
+ * secret, and a host's next start finds a file.
  */
 final class CrashNotices {
   private static final Logger LOG = LoggerFactory.getLogger(CrashNotices.class);
@@ -74,6 +75,9 @@ final class CrashNotices {
       if (node != null && !replica.equals(context.name())) {
         send(suspect, node);
       }
+    }
+    if (!context.self().has(Role.HOST)) {
+      return;
     }
     try {
       PrivateFiles.write(file, suspect);

@@ -1,5 +1,6 @@
 package dev.flotilla.transfer;
 
+import dev.flotilla.runtime.SqlThread;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -23,13 +24,15 @@ final class Job {
     T run(Scratch scratch) throws IOException;
   }
 
+  private final SqlThread.Subject database;
   private final Scratch scratch;
   private final Executor worker;
   private final Loop loop;
   private final Runnable onEnded;
   private boolean ended;
 
-  Job(Scratch scratch, Executor threads, Loop loop, Runnable onEnded) {
+  Job(SqlThread.Subject database, Scratch scratch, Executor threads, Loop loop, Runnable onEnded) {
+    this.database = database;
     this.scratch = scratch;
     this.worker = MoreExecutors.newSequentialExecutor(threads);
     this.loop = loop;
@@ -54,12 +57,16 @@ final class Job {
   }
 
   private <T> T runNow(Work<T> work) {
+    SqlThread thread = SqlThread.current();
+    thread.enter(database);
     try {
       return work.run(scratch);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("A transfer could not use its scratch files", e);
       throw Code.UNAVAILABLE.because("this edge's disk failed during the transfer");
-    }
+    } finally {
+ thread.leave();
+}
   }
 
   /** Frees the job's files, and then its place, once the work that it was given has run. */

@@ -1,5 +1,10 @@
 package dev.flotilla.transfer;
 
+import dev.flotilla.wire.catalog.Placement;
+import java.util.concurrent.Future;
+import java.util.List;
+import java.util.Collection;
+import dev.flotilla.runtime.SqlThread;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
@@ -35,7 +40,7 @@ public final class Transfers {
 
   /**
    * The threads run untrusted SQL, and so need a stack of {@link
-   * dev.flotilla.runtime.SqlThread#STACK_BYTES}.
+   * SqlThread#STACK_BYTES}.
    */
   public Transfers(
       NodeContext context,
@@ -52,14 +57,14 @@ public final class Transfers {
     this.tempDir = tempDir;
   }
 
-  /** A database as of now, with every acknowledged write. */
-  public CompletableFuture<Snapshot> snapshot(Route route, Grant grant) {
-    TakeSnapshot request = TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).build();
+  /** A database as of now, with every acknowledged write. An upload or a dump {@code runsSql}, so a database in quarantine refuses it. */
+  public CompletableFuture<Snapshot> snapshot(Route route, Grant grant, boolean runsSql) {
+    TakeSnapshot request = TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).setRunsSql(runsSql).build();
     return leaders.read(route, CopyCalls.SNAPSHOT, request);
   }
 
   /** Throws early what the shard would answer only after the whole upload. */
-  public Upload upload(Snapshot target, Grant grant, Whereabouts database) {
+  public Upload upload(Snapshot target, String name, Grant grant, Whereabouts database) {
     if (grant.getReadOnly()) {
       throw Code.FORBIDDEN.because("a read-only token cannot upload");
     }
@@ -67,7 +72,7 @@ public final class Transfers {
       throw Code.CONFLICT.because("the database has been written to; upload to a new one");
     }
     return new Upload(
-        startJob(grant), leaders, context.random(), target.getRoute().getId(), database, grant);
+        startJob(target.getRoute(), name, grant), leaders, context.random(), target.getRoute().getId(), database, grant);
   }
 
   public Pieces file(Snapshot snapshot, Whereabouts database) {
@@ -75,8 +80,8 @@ public final class Transfers {
   }
 
   /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
-  public CompletableFuture<Pieces> dump(Snapshot snapshot, Grant grant, Whereabouts database) {
-    Job job = startJob(grant);
+  public CompletableFuture<Pieces> dump(Snapshot snapshot, String name, Grant grant, Whereabouts database) {
+    Job job = startJob(snapshot.getRoute(), name, grant);
     Pieces pages = file(snapshot, database);
     return Futures.whileTrue(
             pages::hasNext,
@@ -90,7 +95,7 @@ public final class Transfers {
         });
   }
 
-  private Job startJob(Grant grant) {
+  private Job startJob(Route route, String name, Grant grant) {
     long account = grant.getAccount();
     if (jobsByAccount.size() >= MAX_JOBS || jobsByAccount.count(account) >= MAX_JOBS_PER_ACCOUNT) {
       throw Code.OVERLOADED.because(
@@ -100,7 +105,16 @@ public final class Transfers {
     jobsByAccount.add(account);
     Scratch scratch =
         new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
-    return new Job(scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
+    Subject subject = new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
+    return new Job(subject, scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
+  }
+
+  /** The shard has just been called, so its placement is known before any SQL runs. */
+  private record Subject(String id, String name, CompletableFuture<Placement> placement) implements SqlThread.Subject {
+    @Override
+    public Collection<String> replicas() {
+      return placement.state() == Future.State.SUCCESS ? placement.resultNow().getMembersList() : List.of();
+    }
   }
 
   private record Dump(Job job, DumpWriter writer) implements Pieces {

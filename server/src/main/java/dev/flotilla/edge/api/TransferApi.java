@@ -105,8 +105,8 @@ public final class TransferApi implements Service {
         });
   }
 
-  private CompletableFuture<Snapshot> snapshot(Access access) {
-    return queries.onObject(access, route -> transfers.snapshot(route, access.grant()));
+  private CompletableFuture<Snapshot> snapshot(Access access, boolean runsSql) {
+    return queries.onObject(access, route -> transfers.snapshot(route, access.grant(), runsSql));
   }
 
   /** Keeps to the database of the snapshot, even if its name passes to another. */
@@ -127,7 +127,7 @@ public final class TransferApi implements Service {
 
   private Handler exportFile(Access access) {
     return export(
-        access,
+        access, /* runsSql= */ false,
         snapshot -> {
           long bytes = (long) Math.max(1, snapshot.getRevision().getPageCount()) * PAGE_BYTES;
           Response response =
@@ -143,18 +143,18 @@ public final class TransferApi implements Service {
 
   private Handler exportDump(Access access) {
     return export(
-        access,
+        access, /* runsSql= */ true,
         snapshot ->
             transfers
-                .dump(snapshot, access.grant(), whereabouts(access, snapshot))
+                .dump(snapshot, access.name().name(), access.grant(), whereabouts(access, snapshot))
                 .thenApply(dump -> stream("text/plain; charset=utf-8", dump)));
   }
 
-  private Handler export(Access access, Function<Snapshot, CompletableFuture<Response>> respond) {
+  private Handler export(Access access, boolean runsSql, Function<Snapshot, CompletableFuture<Response>> respond) {
     return new Handler(
         Budget.SMALL_BYTES,
         () ->
-            snapshot(access)
+            snapshot(access, runsSql)
                 .thenCompose(snapshot ->
                     respond
                         .apply(snapshot)
@@ -178,9 +178,9 @@ public final class TransferApi implements Service {
     private CompletableFuture<Upload> upload() {
       if (started == null) {
         started =
-            snapshot(access)
+            snapshot(access, /* runsSql= */ true)
                 .thenApply(target ->
-                    transfers.upload(target, access.grant(), whereabouts(access, target)));
+                    transfers.upload(target, access.name().name(), access.grant(), whereabouts(access, target)));
       }
       return started;
     }
