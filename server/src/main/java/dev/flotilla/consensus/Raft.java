@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member of one Raft group, as a pure state machine. Messages and time come in through {@link
@@ -40,6 +42,8 @@ final class Raft {
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
 
   static final int FORMAT = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Raft.class);
 
   final int shard;
   final Node node;
@@ -94,6 +98,10 @@ final class Raft {
 
   void step(String from, RaftMessage message, long now) {
     this.now = now;
+    if (leadsOutgrownShard(message)) {
+      LOG.error("Shard {} has grown since this disk was copied. Its copy here is given up", shard);
+      NonMember.retire(this, Membership.getDefaultInstance());
+    }
     if (!takesPart()) {
       role.receive(from, message);
     } else if (message.hasProbe()) {
@@ -348,6 +356,17 @@ final class Raft {
     return MemberStatus.newBuilder()
         .setCommit(log.positionAt(log.commit()))
         .setCommitted(log.committedMembership());
+  }
+
+  /**
+   * A lone voter with an old disk leads if no later member reaches it in time. The first one that
+   * does shows that the shard has gone on elsewhere, and that history is the one that stands.
+   */
+  private boolean leadsOutgrownShard(RaftMessage message) {
+    return role instanceof Leader
+        && log.membership().getVotersCount() == 1
+        && HardState.era(message.getTerm()) >= HardState.era(term())
+        && (message.hasHeartbeat() || message.getProbe().getCommitted().getVotersCount() > 1);
   }
 
   private boolean takesPart() {

@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * second restart starts over.
  *
  * <p>A lone voter has no other voters, but its disk may date from before the shard grew. So it asks
- * every host of the fleet.
+ * every host of the fleet. Its fleet file may be as old, so it also gives the hosts that it does
+ * not know the time to call.
  */
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;
@@ -152,7 +153,8 @@ final class Recovering implements Role {
   }
 
   private void finishIfAllAnswered() {
-    if (!overriding && committed.hasPosition() && awaited().isEmpty()) {
+    boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
+    if (!overriding && !isListening && committed.hasPosition() && awaited().isEmpty()) {
       finish(highestTerm, bestReach());
     }
   }
@@ -219,12 +221,16 @@ final class Recovering implements Role {
     Set<String> recoveryPeers = new LinkedHashSet<>();
     memberships()
         .forEach(each -> recoveryPeers.addAll(Memberships.recoveryPeers(each, raft.node.name())));
-    if (committed.getVotersList().equals(List.of(raft.node.name()))) {
+    if (isAlone()) {
       raft.node.hosts().get().stream()
           .filter(host -> !host.equals(raft.node.name()) && !strangers.contains(host))
           .forEach(recoveryPeers::add);
     }
     return recoveryPeers;
+  }
+
+  private boolean isAlone() {
+    return committed.getVotersList().equals(List.of(raft.node.name()));
   }
 
   private Set<String> awaited() {

@@ -1,10 +1,10 @@
 package dev.flotilla.host;
 
-import com.google.common.math.LongMath;
-import dev.flotilla.fleet.Limits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
@@ -38,7 +38,9 @@ final class Deduplicator {
   private long agedNanos;
 
   Deduplicator(Loop clock, Limits limits, DataShard shard, Leadership leadership) {
-    this.bytesADay = Math.max(LEAST_BYTES_A_DAY, LongMath.saturatedMultiply(TIMES_HISTORY, limits.historyBytes()));
+    this.bytesADay =
+        Math.max(
+            LEAST_BYTES_A_DAY, LongMath.saturatedMultiply(TIMES_HISTORY, limits.historyBytes()));
     this.clock = clock;
     this.shard = shard;
     this.leadership = leadership;
@@ -55,7 +57,8 @@ final class Deduplicator {
   void checkRoomForKey(QueryCall call, long account) {
     if (!call.idempotencyKey.isEmpty() && shard.state.receipts.bytesToday(account) >= bytesADay) {
       throw Code.OVERLOADED.because(
-          "the account has used up this shard's room for a day's idempotency keys; send the request without an Idempotency-Key, or wait");
+          "the account has used up this shard's room for a day's idempotency keys; send the request"
+              + " without an Idempotency-Key, or wait");
     }
   }
 

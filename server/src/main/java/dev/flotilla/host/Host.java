@@ -182,11 +182,11 @@ public final class Host {
     network.serve(
         CopyCalls.SNAPSHOT,
         (_, take) -> {
-if (take.getRunsSql()) {
-services.quarantine().check(take.getRoute().getId());
-}
-return atRest(take.getRoute(), leader -> leader.snapshots.take(take));
-});
+          if (take.getRunsSql()) {
+            services.quarantine().check(take.getRoute().getId());
+          }
+          return atRest(take.getRoute(), leader -> leader.snapshots.take(take));
+        });
     network.serve(
         CopyCalls.READ,
         (_, read) -> atRest(read.getSnapshot().getRoute(), leader -> leader.snapshots.read(read)));

@@ -82,7 +82,8 @@ final class Leadership implements ShardPort, ShardLeader {
     this.gate = new CutOverGate(services.context().loop());
     this.snapshots = new Snapshots(services.context(), this);
     this.templates = new Templates(services.context(), services.shards(), this);
-    this.deduplicator = new Deduplicator(services.context().loop(), services.context().limits(), shard, this);
+    this.deduplicator =
+        new Deduplicator(services.context().loop(), services.context().limits(), shard, this);
     this.uploads = new Uploads(services.context(), services.shards(), this, snapshots, gate);
     this.descriptions = new Descriptions(services.context().name(), shard, this::unloggedRowsRead);
     this.moves = new Moves(services.context(), services.shards(), this, gate);

@@ -1,11 +1,11 @@
 package dev.flotilla.node;
 
-import dev.flotilla.fleet.Role;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.storage.PrivateFiles;
@@ -30,9 +30,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a database in quarantine when its SQL crashes this node, as its host or as the edge that imports or dumps it. The thread that crashed may be the
- * loop, so the network is of no use: the other replicas each get a datagram, sealed with the node
- * secret, and a host's next start finds a file.
+ * Puts a database in quarantine when its SQL crashes this node, as its host or as the edge that
+ * imports or dumps it. The thread that crashed may be the loop, so the network is of no use: the
+ * other replicas each get a datagram, sealed with the node secret, and a host's next start finds a
+ * file.
  */
 final class CrashNotices {
   private static final Logger LOG = LoggerFactory.getLogger(CrashNotices.class);

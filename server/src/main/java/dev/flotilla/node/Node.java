@@ -140,9 +140,10 @@ public final class Node {
   }
 
   private void serve() throws IOException {
+    network.onIntroduced(context.roster()::meet);
     loop.execute(() -> context.roster().watch(this::connect));
     Roles roles = onLoop(() -> Roles.start(context, services()));
-    if (self.has(Role.HOST)) {
+    if (self.has(Role.HOST) || self.has(Role.EDGE)) {
       new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();
     }
     listen(self.port(), network::bind);
@@ -171,6 +172,8 @@ public final class Node {
   private void connect(NodeRecord node) {
     if (node.getState() == NodeRecord.State.REMOVED) {
       network.dismiss(node.getName());
+    } else if (node.getName().equals(self.name()) && node.getSequence() != 0) {
+      network.introduceAs(node);
     } else {
       network.admit(
           node.getName(), InetSocketAddress.createUnresolved(node.getHost(), node.getPort()));

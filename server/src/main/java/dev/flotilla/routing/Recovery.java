@@ -6,9 +6,11 @@ import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.feed.Inquiry;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,6 +43,12 @@ final class Recovery {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(10);
 
+  /**
+   * An only voter may be from before the fleet grew. It gives later replicas this long to call, and
+   * then asks all that it knows of.
+   */
+  private static final Duration WAIT_ALONE = Duration.ofSeconds(3);
+
   private final NodeContext context;
   private final long startNanos;
   private final CatalogLog log;
@@ -58,11 +66,27 @@ final class Recovery {
   }
 
   void start() {
-    if (!voter.remembers()) {
+    if (voter.remembers()) {
+      return;
+    }
+    if (wasOnlyVoter() && context.loop().nanoTime() - startNanos < WAIT_ALONE.toNanos()) {
+      retry();
+    } else {
       // The first poll fences nobody, so a replica that cannot recover disturbs no sequencer.
       // Catching up with it can take long, so a second finds out whom to warn.
       poll(0, _ -> poll(0, this::fence));
     }
+  }
+
+  private boolean wasOnlyVoter() {
+    return log.map().fleet().voters() != null
+        && log.map()
+            .fleet()
+            .quorums()
+            .all()
+            .getLast()
+            .getVotersList()
+            .equals(List.of(context.name()));
   }
 
   private void fence(QuorumPoll first) {
@@ -108,6 +132,9 @@ final class Recovery {
 
   private boolean isEnough(QuorumPoll poll, boolean overdue) {
     Predicate<String> heard = it -> it.equals(context.name()) || poll.statuses().containsKey(it);
+    if (wasOnlyVoter() && !overdue && !rounds.peers().stream().map(Node::name).allMatch(heard)) {
+      return false;
+    }
     return log.map().fleet().quorums().all().stream()
         .allMatch(quorum ->
             Quorums.count(quorum, poll::counts) >= Quorums.read(quorum)

@@ -1,11 +1,11 @@
 package dev.flotilla.transfer;
 
-import dev.flotilla.runtime.SqlThread;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SqlThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -65,8 +65,8 @@ final class Job {
       LOG.warn("A transfer could not use its scratch files", e);
       throw Code.UNAVAILABLE.because("this edge's disk failed during the transfer");
     } finally {
- thread.leave();
-}
+      thread.leave();
+    }
   }
 
   /** Frees the job's files, and then its place, once the work that it was given has run. */

@@ -1,10 +1,5 @@
 package dev.flotilla.transfer;
 
-import dev.flotilla.wire.catalog.Placement;
-import java.util.concurrent.Future;
-import java.util.List;
-import java.util.Collection;
-import dev.flotilla.runtime.SqlThread;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
@@ -13,15 +8,20 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
+import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.shard.Grant;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /** An edge's imports and exports. Use it on the loop only. */
 public final class Transfers {
@@ -38,10 +38,7 @@ public final class Transfers {
   private final FairPool sqlMemory;
   private final Multiset<Long> jobsByAccount = HashMultiset.create();
 
-  /**
-   * The threads run untrusted SQL, and so need a stack of {@link
-   * SqlThread#STACK_BYTES}.
-   */
+  /** The threads run untrusted SQL, and so need a stack of {@link SqlThread#STACK_BYTES}. */
   public Transfers(
       NodeContext context,
       ShardClient shards,
@@ -57,9 +54,13 @@ public final class Transfers {
     this.tempDir = tempDir;
   }
 
-  /** A database as of now, with every acknowledged write. An upload or a dump {@code runsSql}, so a database in quarantine refuses it. */
+  /**
+   * A database as of now, with every acknowledged write. An upload or a dump {@code runsSql}, so a
+   * database in quarantine refuses it.
+   */
   public CompletableFuture<Snapshot> snapshot(Route route, Grant grant, boolean runsSql) {
-    TakeSnapshot request = TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).setRunsSql(runsSql).build();
+    TakeSnapshot request =
+        TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).setRunsSql(runsSql).build();
     return leaders.read(route, CopyCalls.SNAPSHOT, request);
   }
 
@@ -72,7 +73,12 @@ public final class Transfers {
       throw Code.CONFLICT.because("the database has been written to; upload to a new one");
     }
     return new Upload(
-        startJob(target.getRoute(), name, grant), leaders, context.random(), target.getRoute().getId(), database, grant);
+        startJob(target.getRoute(), name, grant),
+        leaders,
+        context.random(),
+        target.getRoute().getId(),
+        database,
+        grant);
   }
 
   public Pieces file(Snapshot snapshot, Whereabouts database) {
@@ -80,7 +86,8 @@ public final class Transfers {
   }
 
   /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
-  public CompletableFuture<Pieces> dump(Snapshot snapshot, String name, Grant grant, Whereabouts database) {
+  public CompletableFuture<Pieces> dump(
+      Snapshot snapshot, String name, Grant grant, Whereabouts database) {
     Job job = startJob(snapshot.getRoute(), name, grant);
     Pieces pages = file(snapshot, database);
     return Futures.whileTrue(
@@ -105,15 +112,19 @@ public final class Transfers {
     jobsByAccount.add(account);
     Scratch scratch =
         new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
-    Subject subject = new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
+    Subject subject =
+        new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
     return new Job(subject, scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
   }
 
   /** The shard has just been called, so its placement is known before any SQL runs. */
-  private record Subject(String id, String name, CompletableFuture<Placement> placement) implements SqlThread.Subject {
+  private record Subject(String id, String name, CompletableFuture<Placement> placement)
+      implements SqlThread.Subject {
     @Override
     public Collection<String> replicas() {
-      return placement.state() == Future.State.SUCCESS ? placement.resultNow().getMembersList() : List.of();
+      return placement.state() == Future.State.SUCCESS
+          ? placement.resultNow().getMembersList()
+          : List.of();
     }
   }
 

@@ -39,7 +39,7 @@ final class Connection extends ByteToMessageDecoder {
   static final byte PART = 10;
 
   static final int HEADER_BYTES = 15;
-  private static final int MAX_HANDSHAKE_BYTES = 512;
+  private static final int MAX_HANDSHAKE_BYTES = 1024;
 
   /** One end of the protocol. */
   interface Owner {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two nodes prove to each other that they hold the fleet's secret, without sending it. Each signs
@@ -28,6 +30,7 @@ final class Handshake {
   private final String self;
   private final Set<String> nodes;
   private final HashFunction hmac;
+  private @Nullable NodeRecord record;
 
   Handshake(String self, Set<String> nodes, String secret) {
     this.self = self;
@@ -35,8 +38,14 @@ final class Handshake {
     this.hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
   }
 
+  void introduceAs(NodeRecord published) {
+    record = published;
+  }
+
   Hello hello(String peer, Method.Lane lane) {
-    return Hello.newBuilder()
+    Hello.Builder hello =
+        record == null ? Hello.newBuilder() : Hello.newBuilder().setRecord(record);
+    return hello
         .setVersion(VERSION)
         .setFrom(self)
         .setTo(peer)
@@ -50,7 +59,7 @@ final class Handshake {
     if (hello.getVersion() != VERSION) {
       welcome.setRefusal(
           "the nodes speak protocol versions %d and %d".formatted(hello.getVersion(), VERSION));
-    } else if (!hello.getTo().equals(self) || !nodes.contains(hello.getFrom())) {
+    } else if (!hello.getTo().equals(self) || !mayConnect(hello)) {
       welcome.setRefusal("the nodes' fleet files disagree on names or addresses");
     } else {
       ByteString nonce = nonce();
@@ -71,6 +80,10 @@ final class Handshake {
 
   void verify(Hello hello, Welcome welcome, Proof proof) throws IOException {
     check(proof.getProof(), sign(DIALLER, hello, welcome.getNonce()));
+  }
+
+  private boolean mayConnect(Hello hello) {
+    return nodes.contains(hello.getFrom()) || hello.getRecord().getName().equals(hello.getFrom());
   }
 
   private static void check(ByteString given, byte[] expected) throws IOException {

@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.transport.Hello;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -44,6 +45,7 @@ public final class NettyNetwork implements Network {
   private final Handlers handlers;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final OpenCalls ownCalls;
+  private Consumer<NodeRecord> onIntroduced = _ -> {};
   private int linkCount;
 
   /** Makes no connection until one is needed. */
@@ -71,6 +73,19 @@ public final class NettyNetwork implements Network {
     if (!node.equals(self)) {
       peers.computeIfAbsent(node, _ -> new Peer(endpoint, node, address)).moveTo(address);
     }
+  }
+
+  /** Has this node show its published record to each node that it dials. */
+  public void introduceAs(NodeRecord published) {
+    endpoint.handshake().introduceAs(published);
+  }
+
+  /**
+   * Shows {@code listener} the record of a node that has proved itself but has not been admitted.
+   * Unless the listener admits it, its connection is closed.
+   */
+  public void onIntroduced(Consumer<NodeRecord> listener) {
+    onIntroduced = listener;
   }
 
   /** Closes a node's connections, and refuses new ones. */
@@ -175,8 +190,13 @@ public final class NettyNetwork implements Network {
 
   private void onAccepted(Hello hello, Connection connection) {
     strangers.remove(connection);
+    if (!peers.containsKey(hello.getFrom()) && hello.hasRecord()) {
+      onIntroduced.accept(hello.getRecord());
+    }
     Peer peer = peers.get(hello.getFrom());
-    if (peer != null) {
+    if (peer == null) {
+      connection.abort();
+    } else {
       peer.onAccepted(hello.getLane(), connection);
     }
   }

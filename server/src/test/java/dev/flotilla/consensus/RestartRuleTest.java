@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.shard.Found;
@@ -197,6 +198,37 @@ final class RestartRuleTest {
     grown.runSeconds(10);
     assertThat(grown.replica("a").getRole()).isEqualTo("recovering");
     grown.loseNoMessages();
+    grown.awaitAgreement("a", "b", "c");
+    assertThat(grown.tally("a").count()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItWithAFleetFileOfThatTimeOnceAMemberHasCalled(boolean callsLate) {
+    Rig grown = new Rig(1, Rig.SMALL, "a", "b", "c");
+    grown.found(SHARD, "a");
+    grown.write(3);
+    Image old = grown.machine("a").disk().copy();
+    for (int terms = 0; terms < 2; terms++) {
+      grown.reboot("a"); // So that the term which the old disk comes to lead is nobody else's.
+      grown.write(1);
+    }
+    grown.moveTo(SHARD, List.of("a", "b", "c"));
+    grown.write(3);
+    grown.loseMessagesOf("a");
+    grown.machine("a").crash();
+    grown.machine("a").disk().restore(old);
+    grown.machine("a").setFleetFile(Topologies.of("a"));
+    grown.machine("a").restart();
+    grown.runSeconds(callsLate ? 10 : 2);
+    assertThat(grown.replica("a").getRole()).isEqualTo(callsLate ? "leader" : "recovering");
+
+    for (String host : List.of("b", "c")) {
+      grown.world.context("a").roster().meet(grown.world.topology().node(host).toRecord().build());
+    }
+    grown.loseNoMessages();
+    grown.world.runFor(Duration.ofMillis(300));
+    assertThat(grown.replica("a").getRole()).isNotEqualTo("leader");
     grown.awaitAgreement("a", "b", "c");
     assertThat(grown.tally("a").count()).isEqualTo(8);
   }

@@ -1,15 +1,15 @@
 package dev.flotilla.host;
 
-import com.google.common.primitives.Longs;
-import dev.flotilla.storage.Space;
-import dev.flotilla.storage.Batch;
-import dev.flotilla.shard.Shard;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Settle;
@@ -92,9 +92,18 @@ class DeduplicatorTest extends OneDatabase {
   void pastADaysReceiptsOnlyNewKeysAreRefused() {
     Answer first = rig.run(rig.query(database, INSERT).setIdempotencyKey("key"));
     // The count of the shard's first day, as if a gigabyte of receipts had been written.
-    byte[] count = Shard.key(database.getRoute().getShard(), 'r').int64(1).tag('b').int64(database.getAccount()).bytes();
+    byte[] count =
+        Shard.key(database.getRoute().getShard(), 'r')
+            .int64(1)
+            .tag('b')
+            .int64(database.getAccount())
+            .bytes();
     for (String host : HostRig.HOSTS) {
-      world.context(host).store().entryLog().stage(new Batch().put(Space.STATE, count, Longs.toByteArray(1 << 30)));
+      world
+          .context(host)
+          .store()
+          .entryLog()
+          .stage(new Batch().put(Space.STATE, count, Longs.toByteArray(1 << 30)));
     }
 
     var refused = rig.send(rig.query(database, INSERT).setIdempotencyKey("another"));

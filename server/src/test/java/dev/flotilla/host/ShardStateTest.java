@@ -1,6 +1,5 @@
 package dev.flotilla.host;
 
-import java.time.Duration;
 import static dev.flotilla.host.Format1Log.DATABASES;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Receipt;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -98,7 +98,8 @@ class ShardStateTest {
   void everyReceiptCountsForItsAccountUntilTheDayEnds() {
     Copy copy = new Copy(DATABASES, 1_000);
     long account = Format1Log.database(1).getAccount();
-    Receipt small = Receipt.newBuilder().setKey("key").setAnswer(ByteString.copyFrom(new byte[100])).build();
+    Receipt small =
+        Receipt.newBuilder().setKey("key").setAnswer(ByteString.copyFrom(new byte[100])).build();
     copy.commit(1, 1, small);
     copy.commit(1, 2, Receipt.newBuilder().setKey("cut").build());
     copy.commit(1, 3);

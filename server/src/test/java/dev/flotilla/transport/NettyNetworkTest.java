@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.NodeRecord;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -237,6 +238,31 @@ class NettyNetworkTest {
     assertThat(failure(wrongSecret.call("b", HOLD, HELLO))).hasMessageContaining("node secret");
     assertThat(failure(wrongName.call("b", HOLD, HELLO))).hasMessageContaining("fleet files");
     assertThat(b.held).isEmpty();
+  }
+
+  @Test
+  void aLaterNodeIsHeardOnlyWithTheSecretAndOnceItsRecordIsTaken() {
+    List<String> introduced = new CopyOnWriteArrayList<>();
+    b.loop.execute(() ->
+        b.network.onIntroduced(record -> {
+          introduced.add(record.getName());
+          if (record.getName().equals("later")) {
+            b.network.admit("later", a.address);
+          }
+        }));
+
+    failure(introducing("impostor", "another secret").call("b", HOLD, HELLO));
+    failure(introducing("removed", SECRET).call("b", HOLD, HELLO));
+    assertThat(introducing("later", SECRET).call("b", ECHO, HELLO).join()).isEqualTo(HELLO);
+    assertThat(introduced).containsOnly("removed", "later");
+    assertThat(b.held).isEmpty();
+  }
+
+  private TestNode introducing(String name, String secret) {
+    TestNode node = start(name, secret, b.address);
+    node.loop.execute(
+        () -> node.network.introduceAs(NodeRecord.newBuilder().setName(name).build()));
+    return node;
   }
 
   @ParameterizedTest

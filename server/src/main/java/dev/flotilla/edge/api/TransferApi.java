@@ -127,7 +127,8 @@ public final class TransferApi implements Service {
 
   private Handler exportFile(Access access) {
     return export(
-        access, /* runsSql= */ false,
+        access,
+        /* runsSql= */ false,
         snapshot -> {
           long bytes = (long) Math.max(1, snapshot.getRevision().getPageCount()) * PAGE_BYTES;
           Response response =
@@ -143,14 +144,16 @@ public final class TransferApi implements Service {
 
   private Handler exportDump(Access access) {
     return export(
-        access, /* runsSql= */ true,
+        access,
+        /* runsSql= */ true,
         snapshot ->
             transfers
                 .dump(snapshot, access.name().name(), access.grant(), whereabouts(access, snapshot))
                 .thenApply(dump -> stream("text/plain; charset=utf-8", dump)));
   }
 
-  private Handler export(Access access, boolean runsSql, Function<Snapshot, CompletableFuture<Response>> respond) {
+  private Handler export(
+      Access access, boolean runsSql, Function<Snapshot, CompletableFuture<Response>> respond) {
     return new Handler(
         Budget.SMALL_BYTES,
         () ->
@@ -180,7 +183,8 @@ public final class TransferApi implements Service {
         started =
             snapshot(access, /* runsSql= */ true)
                 .thenApply(target ->
-                    transfers.upload(target, access.name().name(), access.grant(), whereabouts(access, target)));
+                    transfers.upload(
+                        target, access.name().name(), access.grant(), whereabouts(access, target)));
       }
       return started;
     }
