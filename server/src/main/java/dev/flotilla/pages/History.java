@@ -7,6 +7,8 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.ClockJump;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -90,6 +92,35 @@ public final class History {
       }
     }
     return search.found;
+  }
+
+  /**
+   * The pages that were written after one version and up to another. Empty unless each commit in
+   * between is still here with its list: a move drops the lists, and history can expire meanwhile.
+   */
+  Optional<BitSet> pagesWritten(long after, long through) {
+    BitSet pages = new BitSet();
+    BitSet listed = new BitSet();
+    if (after < volume.getFloor().getVersion() || through - after > Integer.MAX_VALUE) {
+      return Optional.empty();
+    }
+    PackedRevisions.Visitor gather =
+        (revision, written) -> {
+          if (written != null
+              && after < revision.getVersion()
+              && revision.getVersion() <= through) {
+            listed.set((int) (through - revision.getVersion()));
+            Arrays.stream(written).forEach(pages::set);
+          }
+        };
+    PackedRevisions.visit(volume.getRecent().toByteArray(), Integer.MAX_VALUE, gather);
+    try (View.Scan scan = store.scanPrefix(STATE, keys.history(layer))) {
+      for (long oldest = Long.MAX_VALUE; oldest > after + 1 && scan.next(); ) {
+        oldest = PageKeys.versionOfHistory(scan.key());
+        PackedRevisions.visit(scan.value(), Integer.MAX_VALUE, gather);
+      }
+    }
+    return listed.cardinality() == through - after ? Optional.of(pages) : Optional.empty();
   }
 
   private final class Search {

@@ -7,14 +7,25 @@ import dev.flotilla.wire.pages.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive revisions in a few bytes each: a zero, and then for each revision, oldest first, how
- * its fields differ from the one before, as zigzag varints.
+ * its fields differ from the one before, as zigzag varints. After the fields come the number of
+ * pages that its commit wrote, or {@link #UNLISTED}, and how each page's number differs from the
+ * last.
  */
 final class PackedRevisions {
-  /** Five fields of ten bytes at most. */
-  static final int MAX_REVISION_BYTES = 50;
+  /** Six fields of ten bytes at most. */
+  static final int MAX_REVISION_BYTES = 60;
+
+  static final int MAX_PAGE_BYTES = 5;
+  static final int UNLISTED = -1;
+
+  /** Takes a revision, and the pages that its commit wrote if they are listed. */
+  interface Visitor {
+    void visit(Revision revision, int @Nullable [] pages);
+  }
 
   /** Where the first revision starts. */
   static final int START = 1;
@@ -31,25 +42,37 @@ final class PackedRevisions {
     return at + 1;
   }
 
-  /** Oldest first. A record that does not start with a zero is one {@link Revision}. */
+  static int putPages(byte[] into, int at, int @Nullable [] pages) {
+    at = put(into, at, pages == null ? UNLISTED : pages.length);
+    for (int i = 0; pages != null && i < pages.length; i++) {
+      at = put(into, at, pages[i] - (i == 0 ? 0 : pages[i - 1]));
+    }
+    return at;
+  }
+
   static List<Revision> unpack(byte[] record) {
-    return unpack(record, Integer.MAX_VALUE);
+    List<Revision> revisions = new ArrayList<>();
+    visit(record, Integer.MAX_VALUE, (revision, _) -> revisions.add(revision));
+    return revisions;
   }
 
   static Revision oldest(byte[] record) {
-    return unpack(record, 1).getFirst();
+    List<Revision> revisions = new ArrayList<>(1);
+    visit(record, 1, (revision, _) -> revisions.add(revision));
+    return revisions.getFirst();
   }
 
-  private static List<Revision> unpack(byte[] record, int limit) {
+  /** Oldest first. A record that does not start with a zero is one {@link Revision}. */
+  static void visit(byte[] record, int limit, Visitor visitor) {
     if (record.length > 0 && record[0] != 0) {
-      return List.of(Records.parse(Revision.parser(), record));
+      visitor.visit(Records.parse(Revision.parser(), record), null);
+      return;
     }
-    List<Revision> revisions = new ArrayList<>();
     CodedInputStream input = CodedInputStream.newInstance(record);
     Revision last = Revision.getDefaultInstance();
     try {
       input.skipRawBytes(Math.min(START, record.length));
-      while (revisions.size() < limit && !input.isAtEnd()) {
+      for (int left = limit; left > 0 && !input.isAtEnd(); left--) {
         last =
             Revision.newBuilder()
                 .setVersion(last.getVersion() + input.readSInt64())
@@ -58,11 +81,22 @@ final class PackedRevisions {
                 .setPagesInUse((int) (last.getPagesInUse() + input.readSInt64()))
                 .setHistoryBytes(last.getHistoryBytes() + input.readSInt64())
                 .build();
-        revisions.add(last);
+        visitor.visit(last, readPages(input));
       }
     } catch (IOException e) {
       throw new IllegalStateException("stored revisions do not parse", e);
     }
-    return revisions;
+  }
+
+  private static int @Nullable [] readPages(CodedInputStream input) throws IOException {
+    int count = input.readSInt32();
+    if (count == UNLISTED) {
+      return null;
+    }
+    int[] pages = new int[count];
+    for (int i = 0; i < count; i++) {
+      pages[i] = (i == 0 ? 0 : pages[i - 1]) + input.readSInt32();
+    }
+    return pages;
   }
 }

@@ -15,7 +15,7 @@ public final class VolumeState {
   /** Leaders' clocks may differ by this much before it counts as a jump. */
   private static final long SKEW_MILLIS = 1_000;
 
-  /** About sixteen revisions. More would be rewritten with every checkpoint. */
+  /** Eight to sixteen revisions. More would be rewritten with every checkpoint. */
   private static final int RECENT_BYTES = 128;
 
   // The head.
@@ -109,9 +109,12 @@ public final class VolumeState {
   }
 
   /** Moves the head to the commit whose parts are staged, and adds it to the recent revisions. */
-  void advance(CommitEntry commit) {
-    if (recent.length < recentLength + PackedRevisions.START + PackedRevisions.MAX_REVISION_BYTES) {
-      recent = Arrays.copyOf(recent, recentLength + 2 * PackedRevisions.MAX_REVISION_BYTES);
+  void advance(CommitEntry commit, int @Nullable [] pages) {
+    int listBytes = pages == null ? 0 : pages.length * PackedRevisions.MAX_PAGE_BYTES;
+    int needed =
+        recentLength + PackedRevisions.START + PackedRevisions.MAX_REVISION_BYTES + listBytes;
+    if (recent.length < needed) {
+      recent = Arrays.copyOf(recent, needed + PackedRevisions.MAX_REVISION_BYTES);
     }
     // The first is written as its difference from zeros.
     long last = recentLength == 0 ? 0 : 1;
@@ -121,7 +124,8 @@ public final class VolumeState {
     at = PackedRevisions.put(recent, at, commit.timeMillis() - last * timeMillis);
     at = PackedRevisions.put(recent, at, commit.pageCount() - last * pageCount);
     at = PackedRevisions.put(recent, at, commit.pagesInUse() - last * pagesInUse);
-    recentLength = PackedRevisions.put(recent, at, history - last * historyBytes);
+    at = PackedRevisions.put(recent, at, history - last * historyBytes);
+    recentLength = PackedRevisions.putPages(recent, at, pages);
 
     version = commit.version();
     timeMillis = commit.timeMillis();
@@ -142,6 +146,10 @@ public final class VolumeState {
   byte[] takeRecent() {
     byte[] taken = Arrays.copyOf(recent, recentLength);
     recentLength = 0;
+    if (recent.length > 4 * RECENT_BYTES) {
+      // A long list of pages must not stay in memory.
+      recent = new byte[0];
+    }
     return taken;
   }
 

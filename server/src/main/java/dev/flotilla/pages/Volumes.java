@@ -3,6 +3,7 @@ package dev.flotilla.pages;
 import static dev.flotilla.storage.Space.STATE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
@@ -12,6 +13,13 @@ import dev.flotilla.wire.pages.KeyRange;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.StagedPart;
 import dev.flotilla.wire.pages.Volume;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that a shard's log makes to its databases' pages. Each is the same on every replica,
@@ -21,6 +29,12 @@ import dev.flotilla.wire.pages.Volume;
 public final class Volumes {
   /** What a record or a revision takes beyond its bytes, as history counts it. */
   private static final int KEY_BYTES = 32;
+
+  /** A restore compares all of a database this small in a few milliseconds. */
+  private static final int MAX_UNLISTED_DATABASE_PAGES = 256;
+
+  /** Listing the pages of a longer commit would make its last part slow to apply. */
+  private static final int MAX_LISTED_PARTS = 32;
 
   private static final byte[] NOTHING = {};
 
@@ -47,6 +61,22 @@ public final class Volumes {
 
   public History history(long layer, Volume volume) {
     return new History(store, keys, layer, volume);
+  }
+
+  /** A version of a layer, and then each of its ancestors with the last version that it sees. */
+  public Divergence.Line line(long layer, Volume volume, long version) {
+    Ancestry ancestry = ancestry(layer, volume);
+    SequencedMap<Long, Long> versions = new LinkedHashMap<>(Map.of(layer, version));
+    for (int i = 0; i < ancestry.getLayersCount(); i++) {
+      versions.put(ancestry.getLayers(i), ancestry.getVersions(i));
+    }
+    return new Divergence.Line(versions);
+  }
+
+  /** {@code liveVolumes} gives a layer's volume unless its database has been deleted. */
+  public Divergence divergence(
+      Divergence.Line one, Divergence.Line other, LongFunction<Optional<Volume>> liveVolumes) {
+    return new Divergence(store, keys, one, other, liveVolumes);
   }
 
   /** Whether a revision of the volume can still be read and branched. */
@@ -102,7 +132,7 @@ public final class Volumes {
     }
     forgetStaged(layer, commit.part(), batch);
     volume.stage(commit, format1 ? 0 : historyBytes + volume.bytesGivenUpBy(commit) + KEY_BYTES);
-    volume.advance(commit);
+    volume.advance(commit, listedPages(commit));
     if (format1 || volume.hasManyRecent()) {
       byte[] recent = volume.takeRecent();
       Revision oldest = PackedRevisions.oldest(recent);
@@ -149,12 +179,31 @@ public final class Volumes {
   private void discardStaged(int parts, CommitEntry next, Batch batch) {
     long layer = next.layer();
     for (int part = 0; part < parts; part++) {
-      StagedPart staged = Records.get(store, STATE, keys.staged(layer, part), StagedPart.parser());
-      for (int page : requireNonNull(staged).getPagesList()) {
+      for (int page : stagedPages(layer, part)) {
         batch.delete(STATE, keys.record(next.family(), page, layer, next.version()));
       }
     }
     forgetStaged(layer, parts, batch);
+  }
+
+  /** The pages of all of a commit's parts, for history to list, or null if it is not to. */
+  private int @Nullable [] listedPages(CommitEntry last) {
+    if (last.isOfFormat1()
+        || last.pageCount() <= MAX_UNLISTED_DATABASE_PAGES
+        || last.part() > MAX_LISTED_PARTS) {
+      return null;
+    }
+    ImmutableIntArray.Builder pages = ImmutableIntArray.builder(last.pages());
+    for (int part = 0; part < last.part(); part++) {
+      pages.addAll(stagedPages(last.layer(), part));
+    }
+    last.forEachPage(pages::add);
+    return pages.build().toArray();
+  }
+
+  private List<Integer> stagedPages(long layer, int part) {
+    StagedPart staged = Records.get(store, STATE, keys.staged(layer, part), StagedPart.parser());
+    return requireNonNull(staged).getPagesList();
   }
 
   private void forgetStaged(long layer, int parts, Batch batch) {

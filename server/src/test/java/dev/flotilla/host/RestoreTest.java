@@ -5,6 +5,9 @@ import static dev.flotilla.host.HostRig.HOSTS;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -12,6 +15,7 @@ import dev.flotilla.shard.Forwarding;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.CopyTemplate;
+import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.shard.Answer;
@@ -217,6 +221,68 @@ class RestoreTest extends OneDatabase {
     }
     assertThat(restored).isGreaterThan(20);
     assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  /** The databases are large enough for history to list their pages, and some of it expires. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anyRelativesContentIsRestoredToTheByte(long seed) {
+    Random random = new Random(seed);
+    rig.run(database, fill(300));
+    List<Database> family = new ArrayList<>(List.of(database));
+    List<Snapshot> moments = new ArrayList<>();
+    for (int step = 1; step <= 120; step++) {
+      database = family.get(random.nextInt(family.size()));
+      moments.add(rig.snapshot(database));
+      Snapshot moment = moments.get(random.nextInt(moments.size()));
+      String some = " WHERE rowid %% %d = 0".formatted(random.nextInt(1, 200));
+      switch (random.nextInt(10)) {
+        case 0 -> family.add(rig.branch(moment));
+        case 1 -> rig.run(database, "DELETE FROM t" + some, "VACUUM", fill(random.nextInt(1, 60)));
+        case 2, 3, 4, 5 ->
+            rig.run(database, "UPDATE t SET v = " + step + " || substr(v, 3)" + some);
+        default -> {
+          world.await(restore(moment));
+          assertThat(bytes(rig.snapshot(database))).isEqualTo(bytes(moment));
+        }
+      }
+      if (step % 30 == 0) {
+        if (family.size() > 1) {
+          rig.delete(family.remove(random.nextInt(family.size())));
+        }
+        world.runFor(HostRig.HISTORY.multipliedBy(step % 60 == 0 ? 3 : 0));
+        moments.clear();
+      }
+    }
+  }
+
+  @Test
+  void itReadsOnlyThePagesThatWereWrittenSince() {
+    rig.run(database, fill(6_000));
+    Snapshot before = rig.snapshot(database);
+    Database preview = rig.branch(before);
+    rig.run(preview, "UPDATE t SET v = upper(v) WHERE rowid IN (1, 5000)");
+    rig.run(database, "UPDATE t SET v = upper(v) WHERE rowid IN (2, 3, 4000)");
+
+    for (Snapshot content : List.of(before, rig.snapshot(preview))) {
+      long tasks = world.machine("a").tasks();
+      world.await(restore(content));
+      // Comparing every page would take 24 steps, of two reads each.
+      assertThat(world.machine("a").tasks() - tasks).isLessThan(48);
+      assertThat(bytes(rig.snapshot(database))).isEqualTo(bytes(content));
+    }
+  }
+
+  private HashCode bytes(Snapshot snapshot) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    int pages = snapshot.getRevision().getPageCount();
+    for (int first = 1; first <= pages; first += CopyCalls.MAX_PAGES) {
+      int count = Math.min(CopyCalls.MAX_PAGES, pages - first + 1);
+      var read = ReadPages.newBuilder().setSnapshot(snapshot).setFirst(first).setCount(count);
+      hasher.putBytes(
+          world.await(rig.call(SHARD, CopyCalls.READ, read.build())).getBytes().toByteArray());
+    }
+    return hasher.hash();
   }
 
   private long content(Database of) {

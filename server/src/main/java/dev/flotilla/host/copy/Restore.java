@@ -8,9 +8,11 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.Divergence;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
@@ -18,6 +20,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
@@ -28,13 +31,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Gives one database the content of a snapshot, in one ordinary commit of the pages that differ.
  *
- * <p>It compares the two while the database serves, and notes what is written meanwhile. Only then
- * does it stop the database, so the pause follows the difference and not the size.
+ * <p>While the database serves, it compares the pages that may differ, which history knows if the
+ * two are related, and notes what is written meanwhile. Only then does it stop the database.
  */
 final class Restore {
   private static final Duration POLL = Duration.ofMillis(2);
@@ -64,7 +68,6 @@ final class Restore {
   private final BitSet differing = new BitSet();
 
   private final CommitWriter writer = new CommitWriter();
-  private int nextPage = 1;
   private boolean holding;
   private boolean queriesWait;
   private long closedNanos;
@@ -121,24 +124,51 @@ final class Restore {
     differing.set(common + 1, pageCount + 1);
     Snapshot own =
         Snapshot.newBuilder().setRoute(request.getRoute()).setRevision(volume.getHead()).build();
-    return Futures.whileTrue(
-        () -> nextPage <= common,
-        () -> {
-          int count = Math.min(CopyCalls.MAX_PAGES, common - nextPage + 1);
-          return snapshots
-              .read(pagesOf(own, count))
-              .thenAcceptBoth(readContent(count), (old, wanted) -> compare(old.getBytes(), wanted));
+    return suspects(volume)
+        .thenCompose(known -> {
+          BitSet rest = new BitSet();
+          rest.set(1, common + 1);
+          known.ifPresent(rest::and);
+          return Futures.whileTrue(() -> !rest.isEmpty(), () -> compare(own, takeSome(rest)));
         });
   }
 
-  private void compare(ByteString old, ByteString wanted) {
-    for (int at = 0; at < old.size(); at += Page.BYTES, nextPage++) {
-      if (!pageAt(old, at)
-          .asReadOnlyByteBuffer()
-          .equals(pageAt(wanted, at).asReadOnlyByteBuffer())) {
-        differing.set(nextPage);
-      }
+  /** Empty if any page may differ. */
+  private CompletableFuture<Optional<BitSet>> suspects(Volume volume) {
+    ShardState state = leader.state();
+    Snapshot content = request.getContent();
+    Route source = content.getRoute();
+    Optional<ObjectRecord> here =
+        source.getShard() == leader.shard() ? state.records.find(source) : Optional.empty();
+    if (here.isEmpty()) {
+      return completedFuture(Optional.empty());
     }
+    Divergence divergence =
+        state.volumes.divergence(
+            state.volumes.line(sequence, volume, volume.getHead().getVersion()),
+            state.volumes.line(
+                source.getSequence(), here.get().getVolume(), content.getRevision().getVersion()),
+            layer -> state.records.get(layer).map(ObjectRecord::getVolume));
+    // A source that is deleted meanwhile loses its index of pages, which the read would show.
+    return context
+        .offload(divergence::pages)
+        .thenCompose(found -> readContent(List.of()).thenApply(_ -> found));
+  }
+
+  private CompletableFuture<Void> compare(Snapshot own, List<Integer> numbers) {
+    return snapshots
+        .read(pagesOf(own, numbers))
+        .thenAcceptBoth(
+            readContent(numbers),
+            (old, wanted) -> {
+              for (int i = 0; i < numbers.size(); i++) {
+                if (!pageAt(old.getBytes(), i)
+                    .asReadOnlyByteBuffer()
+                    .equals(pageAt(wanted, i).asReadOnlyByteBuffer())) {
+                  differing.set(numbers.get(i));
+                }
+              }
+            });
   }
 
   /** True once the object has stopped, and has nothing left in the log. */
@@ -187,19 +217,15 @@ final class Restore {
     if (leader.isOutOfDisk()) {
       throw Code.BLOCKED.because("a disk that holds the database is nearly full");
     }
-    nextPage = differing.nextSetBit(1);
-    int count = differing.previousSetBit(nextPage + CopyCalls.MAX_PAGES - 1) - nextPage + 1;
-    return readContent(count)
+    List<Integer> numbers = takeSome(differing);
+    return readContent(numbers)
         .thenCompose(pages -> {
           List<CompletableFuture<Void>> parts = new ArrayList<>();
-          for (int at = 0; at < pages.size(); at += Page.BYTES, nextPage++) {
-            if (differing.get(nextPage)) {
-              differing.clear(nextPage);
-              if (writer.isFull()) {
-                parts.add(Futures.unavailableIfLost(propose(writer.endPart())));
-              }
-              writer.add(nextPage, null, pageAt(pages, at).toByteArray());
+          for (int i = 0; i < numbers.size(); i++) {
+            if (writer.isFull()) {
+              parts.add(Futures.unavailableIfLost(propose(writer.endPart())));
             }
+            writer.add(numbers.get(i), null, pageAt(pages, i).toByteArray());
           }
           return Futures.all(parts);
         });
@@ -211,12 +237,12 @@ final class Restore {
   }
 
   /** The content's failures must not pass for the database's own, such as that it has moved. */
-  private CompletableFuture<ByteString> readContent(int count) {
+  private CompletableFuture<ByteString> readContent(List<Integer> numbers) {
     if (context.loop().nanoTime() - deadlineNanos >= 0) {
       return failedFuture(
           Code.TOO_LARGE.because("the restore ran out of time, and changed nothing"));
     }
-    ReadPages read = pagesOf(request.getContent(), count);
+    ReadPages read = pagesOf(request.getContent(), numbers);
     int home = request.getContent().getRoute().getShard();
     return (home == request.getRoute().getShard()
             ? snapshots.read(read)
@@ -253,11 +279,18 @@ final class Restore {
     return CommitWriter.next(head, pageCount, pagesInUse, context.loop().wallMillis());
   }
 
-  private ReadPages pagesOf(Snapshot snapshot, int count) {
-    return ReadPages.newBuilder().setSnapshot(snapshot).setFirst(nextPage).setCount(count).build();
+  /** Takes as many of the first pages out of the set as one read may have. */
+  private static List<Integer> takeSome(BitSet pages) {
+    List<Integer> numbers = pages.stream().limit(CopyCalls.MAX_PAGES).boxed().toList();
+    pages.clear(0, numbers.getLast() + 1);
+    return numbers;
   }
 
-  private static ByteString pageAt(ByteString pages, int offset) {
-    return pages.substring(offset, offset + Page.BYTES);
+  private static ReadPages pagesOf(Snapshot snapshot, List<Integer> numbers) {
+    return ReadPages.newBuilder().setSnapshot(snapshot).addAllNumbers(numbers).build();
+  }
+
+  private static ByteString pageAt(ByteString pages, int index) {
+    return pages.substring(index * Page.BYTES, (index + 1) * Page.BYTES);
   }
 }

@@ -3,6 +3,7 @@ package dev.flotilla.host.copy;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.Grants;
@@ -23,6 +24,7 @@ import dev.flotilla.wire.pages.Volume;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -75,13 +77,19 @@ public final class Snapshots {
 
   private CompletableFuture<Pages> readHere(ReadPages request) {
     Snapshot snapshot = request.getSnapshot();
-    checkArgument(request.getCount() <= CopyCalls.MAX_PAGES, "too many pages");
-    checkArgument(
-        request.getFirst() + request.getCount() - 1 <= snapshot.getRevision().getPageCount());
+    List<Integer> numbers =
+        request.getNumbersCount() > 0
+            ? request.getNumbersList()
+            : ContiguousSet.closedOpen(request.getFirst(), request.getFirst() + request.getCount())
+                .asList();
+    checkArgument(numbers.size() <= CopyCalls.MAX_PAGES, "too many pages");
+    checkArgument(numbers.isEmpty() || numbers.getLast() <= snapshot.getRevision().getPageCount());
     long sequence = snapshot.getRoute().getSequence();
     PageReader reader = leader.state().volumes.reader(sequence, volumeOf(snapshot));
     pin(sequence, snapshot.getRevision());
-    return leader.readPages(() -> pagesOf(reader, request), () -> volumeOf(snapshot));
+    return leader.readPages(
+        () -> pagesOf(reader, snapshot.getRevision().getVersion(), numbers),
+        () -> volumeOf(snapshot));
   }
 
   /** The oldest version of a database that is in use, or a number above every version. */
@@ -126,11 +134,15 @@ public final class Snapshots {
     pins.put(new Pin(sequence, revision.getVersion()), context.loop().nanoTime());
   }
 
-  private static Pages pagesOf(PageReader reader, ReadPages request) {
-    long version = request.getSnapshot().getRevision().getVersion();
-    ByteBuffer bytes = ByteBuffer.allocate(request.getCount() * Page.BYTES);
-    for (Page page : reader.read(request.getFirst(), request.getCount(), version)) {
-      bytes.put(page.bytes());
+  private static Pages pagesOf(PageReader reader, long version, List<Integer> numbers) {
+    ByteBuffer bytes = ByteBuffer.allocate(numbers.size() * Page.BYTES);
+    for (int start = 0, end = 1; start < numbers.size(); end++) {
+      if (end == numbers.size() || numbers.get(end) != numbers.get(end - 1) + 1) {
+        for (Page page : reader.read(numbers.get(start), end - start, version)) {
+          bytes.put(page.bytes());
+        }
+        start = end;
+      }
     }
     return Pages.newBuilder().setBytes(UnsafeByteOperations.unsafeWrap(bytes.array())).build();
   }
