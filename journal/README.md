@@ -66,7 +66,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The page store](page-store.md)
 - [The hosts' state](hosts-state.md)
 - [Full disks](full-disks.md)
-- [Backups: a design that is not built yet](backups.md)
+- [Backups](backups.md)
 
 ### The catalog and the fleet
 

@@ -12,6 +12,10 @@
   <artifactId>flotilla-server</artifactId>
   <description>A node, in each of its roles.</description>
 
+  <properties>
+    <aws.version>2.61.10</aws.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.flotilla</groupId>
@@ -90,6 +94,27 @@
     <dependency>
       <groupId>org.xerial</groupId>
       <artifactId>sqlite-jdbc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws.version}</version>
+      <exclusions>
+        <!-- The JDK's client does, and these would bring a second Netty. -->
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${aws.version}</version>
     </dependency>
     <dependency>
       <groupId>com.auth0</groupId>

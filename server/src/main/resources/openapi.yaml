@@ -371,6 +371,52 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/shards/{shard}/restore:
+    post:
+      operationId: restoreShard
+      summary: Bring back from the backup a shard that has lost every copy
+      description: It starts the restore, or says how far that is. Repeat it until it is done.
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - name: shard
+          in: path
+          required: true
+          schema: { type: integer }
+          example: 1000
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accept_data_loss]
+              properties:
+                accept_data_loss: { type: boolean, description: It must be true. }
+            example: { accept_data_loss: true }
+      responses:
+        "200":
+          description: Under way, or done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard, done, bytes, total_bytes, as_of]
+                properties:
+                  shard: { type: integer }
+                  done: { type: boolean, description: The shard has a leader. }
+                  bytes: { type: integer, description: How much of the backup has been loaded. }
+                  total_bytes: { type: integer }
+                  as_of:
+                    type: [string, "null"]
+                    format: date-time
+                    description: When its last change was backed up.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/quarantine/{id}:
     delete:
       operationId: releaseDatabase
@@ -1838,6 +1884,7 @@ components:
         - changes
         - quarantined
         - warnings
+        - backed_up_as_of
         - load
         - sites
         - nodes
@@ -1861,6 +1908,10 @@ components:
           type: array
           items: { type: string }
           description: A sentence for each thing that will stop working unless an operator acts.
+        backed_up_as_of:
+          type: [string, "null"]
+          format: date-time
+          description: The backup has all that was acknowledged before then. Null if that is not known.
         load: { $ref: "#/components/schemas/Load" }
         sites:
           type: array

@@ -27,7 +27,7 @@ class ArchitectureTest {
           List.of("shard"),
           List.of("routing", "usage"),
           List.of("control", "object", "host"),
-          List.of("hrana", "auth", "transfer", "edge"),
+          List.of("hrana", "auth", "transfer", "edge", "backup"),
           List.of("node"),
           List.of("client", "bench", "check"),
           List.of("cli"));

@@ -51,7 +51,7 @@ final class ExportCommand implements Callable<Integer> {
       return 0;
     }
     Path path = Path.of(file).toAbsolutePath();
-    checkDestination(path);
+    checkDestination(Path.of(file), overwrite);
     // Under another name until it is whole, so that a failure leaves no file that looks finished.
     Path partial = Files.createTempFile(path.getParent(), ".flotilla-export", null);
     partial.toFile().deleteOnExit();
@@ -67,7 +67,8 @@ final class ExportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void checkDestination(Path path) {
+  static void checkDestination(Path file, boolean overwrite) {
+    Path path = file.toAbsolutePath();
     if (Files.exists(path)) {
       checkArgument(Files.isRegularFile(path), "%s is not a file; - means standard output", file);
       checkArgument(overwrite, "%s exists; replace it with --overwrite", file);

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
@@ -57,6 +58,48 @@ final class FleetCommand {
         dir);
     checkArgument(earlier != null || leavers(fleet).isEmpty(), "a new fleet has no node to drain");
     folder.write(fleet);
+    announce(fleet, dir);
+  }
+
+  @Command(
+      name = "restore",
+      description = {
+        "Like init, for a new fleet that goes on from the backup of a lost one.",
+        "The topology needs the same nodes, at any addresses, and an empty central store."
+      })
+  void restore(
+      @Parameters(paramLabel = "TOPOLOGY", description = "A JSON file of nodes and settings.")
+          Path topology,
+      @Option(
+              names = "--from",
+              required = true,
+              paramLabel = "OLD",
+              description = "The lost fleet's folder, with its fleet.json.")
+          Path from,
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "A new folder, for the new fleet.")
+          Path dir)
+      throws IOException {
+    FleetFolder folder = new FleetFolder(dir);
+    checkArgument(folder.read() == null, "%s already holds a fleet", dir);
+    FleetFile fresh = FleetFolder.revise(null, topology);
+    String control = fresh.topology().with(Role.CONTROL).getFirst().name();
+    FleetFile fleet =
+        FleetRestore.prepare(
+            FleetFile.read(from.resolve(FleetFile.NAME)),
+            fresh,
+            dir.resolve("nodes").resolve(control));
+    folder.write(fleet);
+    announce(fleet, dir);
+    System.out.printf(
+        "And then: SSL_CERT_FILE=%s/ca.crt flotilla shard restore --accept-data-loss --dir %1$s%n",
+        dir);
+  }
+
+  private static void announce(FleetFile fleet, Path dir) {
     System.out.printf(
         """
         Prepared %d nodes. Copy each %s/nodes/NAME to %s/NAME on its machine, and run there:

@@ -42,6 +42,14 @@ final class ImportCommand implements Callable<Integer> {
 
   @Mixin private Target target;
 
+  ImportCommand() {}
+
+  ImportCommand(Target target, String name, @Nullable String group) {
+    this.target = target;
+    this.name = name;
+    this.group = group;
+  }
+
   @Override
   public Integer call() throws IOException {
     if (file.equals("-")) {
@@ -80,7 +88,7 @@ final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void importFrom(Path path) throws IOException {
+  void importFrom(Path path) throws IOException {
     try (InputStream input = Files.newInputStream(path)) {
       importFrom(input, Files.size(path));
     }

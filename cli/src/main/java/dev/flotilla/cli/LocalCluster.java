@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The processes that one {@code flotilla up} starts. */
 final class LocalCluster {
@@ -36,7 +37,7 @@ final class LocalCluster {
     this.fleet = fleet;
   }
 
-  void checkPortsAreFree() throws IOException {
+  static void checkPortsAreFree(FleetFile fleet) throws IOException {
     for (NodeEntry node : fleet.nodes()) {
       for (int port : node.ports()) {
         try (ServerSocket probe = new ServerSocket()) {
@@ -77,13 +78,26 @@ final class LocalCluster {
     return ClusterFiles.write(folder.path(), fleet, nodes);
   }
 
-  /** Waits until every edge finds the fleet ready. Throws if a node dies or the time runs out. */
+  /** For a cluster whose catalog has just been restored. */
+  void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
+    await(http, cluster, status -> status.hasNonNull("sequencer"));
+    EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
+    ShardRestores restores = new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken()));
+    var _ = restores.run(restores.awaitLeaderless());
+  }
+
   void awaitReady(Http http, ClusterFile cluster) throws IOException, InterruptedException {
+    await(http, cluster, status -> status.path("ready").asBoolean());
+  }
+
+  /** Waits until every edge gives such a status. Throws if a node dies or the time runs out. */
+  private void await(Http http, ClusterFile cluster, Predicate<JsonNode> isReady)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + START_TIME.toNanos();
     for (ClusterFile.Edge edge : cluster.edges()) {
       var admin = new EdgeClient(http, edge.url(), PROBE_TIME).admin(cluster.adminToken());
       Reply<JsonNode> status = admin.status().join();
-      while (!isReady(status)) {
+      while (!status.ok() || !isReady.test(status.value())) {
         Optional<String> dead = firstDead();
         if (dead.isPresent()) {
           throw new IOException(obituary(dead.get()));
@@ -112,10 +126,6 @@ final class LocalCluster {
       dead.ifPresent(processes::remove);
       Thread.sleep(POLL);
     }
-  }
-
-  private static boolean isReady(Reply<JsonNode> status) {
-    return status.ok() && status.value().path("ready").asBoolean();
   }
 
   private Optional<String> firstDead() {

@@ -3,6 +3,7 @@ package dev.flotilla.cli;
 import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
 import dev.flotilla.client.Reply;
+import dev.flotilla.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -46,6 +47,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UsageCommand.class,
       StatusCommand.class,
       AuditCommand.class,
+      BackupCommand.class,
       ShardCommand.class,
       ReleaseCommand.class,
       BenchCommand.class,
@@ -116,6 +118,7 @@ public final class Main {
       case FileAlreadyExistsException e -> report(command, e.getFile() + " is not a folder");
       case Reply.FailedException e -> report(command, explain(e.reply()));
       case IOException _,
+          Failure _,
           IllegalArgumentException _,
           IllegalStateException _,
           TypeConversionException _ ->

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Parameters;
 final class ShardCommand {
   private static final String RISK =
       "Writes that only its absent members hold are lost, and deletes among them are undone.";
+  private static final String RESTORE_RISK =
+      "Writes that the backup lacks are lost, and so are the databases that were created since.";
 
   @Command(
       name = "override",
@@ -41,5 +44,30 @@ final class ShardCommand {
       target.print(
           answer, "Shard " + shard + " has a leader. `flotilla status` names what it has lost.");
     }
+  }
+
+  @Command(
+      name = "restore",
+      description = {
+        "Bring shards back from the backup, once all of their disks are lost.",
+        "Their members must be up, with empty folders.",
+        RESTORE_RISK
+      })
+  void restore(
+      @Parameters(
+              paramLabel = "SHARD",
+              arity = "0..*",
+              description = "Their numbers (default: all that have no leader).")
+          @Nullable List<Integer> shards,
+      @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
+      @Mixin Target target)
+      throws IOException, InterruptedException {
+    checkArgument(
+        accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
+    ShardRestores restores = new ShardRestores(target.admin());
+    List<JsonNode> answers = restores.run(shards == null ? restores.awaitLeaderless() : shards);
+    target.print(
+        Api.object().putPOJO("shards", answers),
+        "Restored " + answers.size() + " shards. `flotilla status` names what they have lost.");
   }
 }

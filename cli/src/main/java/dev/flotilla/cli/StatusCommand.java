@@ -54,7 +54,9 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String notices(JsonNode status) {
-    return notice("Under way:", status.path("changes"))
+    JsonNode backedUp = status.path("backed_up_as_of");
+    return (backedUp.isTextual() ? "Backed up as of " + backedUp.asText() + ".\n\n" : "")
+        + notice("Under way:", status.path("changes"))
         + notice("Warnings:", status.path("warnings"))
         + notice("In quarantine, until `flotilla release ID`:", status.path("quarantined"));
   }

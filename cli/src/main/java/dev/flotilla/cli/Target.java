@@ -143,11 +143,15 @@ final class Target {
   private Organization asOperator() throws IOException {
     checkArgument(isOperator(), "this needs an organization's API token; set FLOTILLA_TOKEN");
     Api admin = admin();
+    return new Organization(slug(), admin.token());
+  }
+
+  /** The organization that was named or is in use. It asks no edge. */
+  String slug() throws IOException {
     checkArgument(
         slug != null || (url == null && Files.exists(slugFile())),
         "no organization is in use; name one with --org, or make one with `flotilla org create`");
-    String chosen = slug != null ? slug : Files.readString(slugFile()).strip();
-    return new Organization(chosen, admin.token());
+    return slug != null ? slug : Files.readString(slugFile()).strip();
   }
 
   private Organization identify(String token) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import dev.flotilla.node.FleetFile;
@@ -13,6 +14,7 @@ import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -54,6 +56,18 @@ final class UpCommand implements Callable<Integer> {
   private @Nullable String catalog;
 
   @Option(
+      names = "--backup",
+      paramLabel = "FOLDER",
+      description = "Back the cluster up to this folder, continuously.")
+  private @Nullable Path backup;
+
+  @Option(
+      names = "--restore",
+      paramLabel = "OLD",
+      description = "Make this new cluster from the backup of the one whose fleet.json is in OLD.")
+  private @Nullable Path restore;
+
+  @Option(
       names = "--limit",
       paramLabel = "NAME=VALUE",
       description = "Change a limit, such as request_millis=5000.")
@@ -89,15 +103,22 @@ final class UpCommand implements Callable<Integer> {
             "a cluster is already running in %s; stop it with `flotilla down --dir %s`"
                 .formatted(folder.path(), dir.path()));
       }
-      FleetFile fleet = configure(folder);
+      FleetFile lost = restore == null ? null : FleetFile.read(restore.resolve(FleetFile.NAME));
+      FleetFile fleet = configure(folder, lost);
+      LocalCluster.checkPortsAreFree(fleet);
+      if (lost != null) {
+        fleet = FleetRestore.prepare(lost, fleet, folder.path());
+      }
       nodes = new LocalCluster(folder, fleet);
-      nodes.checkPortsAreFree();
       fleet.write(folder.fleetFile());
       // From here on, any end of this process but success stops the nodes.
       Runtime.getRuntime().addShutdownHook(stopper);
       cluster = nodes.start();
     }
     try (Http http = new Http()) {
+      if (restore != null) {
+        nodes.restoreShards(http, cluster);
+      }
       nodes.awaitReady(http, cluster);
     }
     announce(folder, cluster);
@@ -116,11 +137,23 @@ final class UpCommand implements Callable<Integer> {
     }
   }
 
-  private FleetFile configure(ClusterFolder folder) throws IOException {
+  private FleetFile configure(ClusterFolder folder, @Nullable FleetFile lost) throws IOException {
+    boolean exists = Files.exists(folder.fleetFile());
+    checkArgument(
+        lost == null || !exists, "--restore needs a new --dir, and %s holds a cluster", dir.path());
     FleetFile fleet =
-        Files.exists(folder.fleetFile())
+        exists
             ? reshape(FleetFile.read(folder.fleetFile()))
-            : FleetFile.generate(layout(LocalLayout.DEFAULT).nodes());
+            : FleetFile.generate(
+                layout(lost == null ? LocalLayout.DEFAULT : LocalLayout.of(lost)).nodes());
+    if (lost != null) {
+      fleet = fleet.with("backup", lost.requireBackup()).with("limits", lost.limits());
+    }
+    if (backup != null) {
+      fleet =
+          fleet.with(
+              "backup", BackupSettings.inFolder(PrivateFiles.createFolder(backup), fleet.backup()));
+    }
     if (catalog != null) {
       fleet = fleet.with("catalog_url", catalog);
     }

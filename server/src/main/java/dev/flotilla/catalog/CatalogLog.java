@@ -302,6 +302,10 @@ public final class CatalogLog {
     write(batch);
   }
 
+  public CatalogSnapshot snapshot() {
+    return new CatalogSnapshot(store.snapshot(), space, published().getSequence());
+  }
+
   /**
    * What the log holds of a stretch. It reads a snapshot, so the result is for any thread to get.
    */

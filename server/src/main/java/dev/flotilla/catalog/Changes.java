@@ -4,6 +4,10 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the kinds of entry have in common. */
@@ -58,6 +62,25 @@ public final class Changes {
       case DATABASE_DELETED -> entry.getRepeat() ? null : entry.getDatabaseDeleted().getRoute();
       case MOVE_ENDED -> entry.getMoveEnded().getVacated();
       default -> null;
+    };
+  }
+
+  /** The sequence numbers of the routes that all of a shard's entries leave on it. */
+  public static Set<Long> liveRoutes(List<Entry> entries) {
+    Set<Long> live = new LinkedHashSet<>();
+    for (Entry entry : entries) {
+      Optional.ofNullable(joining(entry)).ifPresent(route -> live.add(route.getSequence()));
+      live.remove(ending(entry).getSequence());
+    }
+    return live;
+  }
+
+  /** The route that an entry leaves dead, whether or not it was before, or else an empty one. */
+  public static Route ending(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case DATABASE_DELETED -> entry.getDatabaseDeleted().getRoute();
+      case OBJECT_REMOVED -> entry.getObjectRemoved().getRoute();
+      default -> entry.getMoveEnded().getVacated();
     };
   }
 

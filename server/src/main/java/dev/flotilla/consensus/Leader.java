@@ -31,6 +31,9 @@ final class Leader implements Role {
   private volatile long leaseEnd;
   private int ticks;
 
+  /** The backup has the entries up to here. */
+  private long released;
+
   private Leader(Raft raft) {
     this.raft = raft;
     this.log = raft.log;
@@ -103,6 +106,10 @@ final class Leader implements Role {
     if (progress != null) {
       progress.forget();
     }
+  }
+
+  void release(long through) {
+    released = through;
   }
 
   /** Sends what the turn's proposals and replies have made possible. */
@@ -195,7 +202,7 @@ final class Leader implements Role {
   }
 
   private void sendHeartbeats() {
-    long keepAfter = log.applied();
+    long keepAfter = Math.min(log.applied(), keptForBackup());
     for (Progress progress : followers.values()) {
       keepAfter = Math.min(keepAfter, progress.keepAfter());
     }
@@ -209,6 +216,14 @@ final class Leader implements Role {
     for (String follower : followers.keySet()) {
       raft.send(follower, raft.message().setHeartbeat(heartbeat));
     }
+  }
+
+  /** The followers keep as much, so the next leader's backup goes on where this one's ends. */
+  private long keptForBackup() {
+    long needed = Math.max(released, log.base().getIndex());
+    return raft.keepsLogUntilReleased && log.segmentsAfter(needed) <= raft.absentSegments()
+        ? needed
+        : Long.MAX_VALUE;
   }
 
   private void advanceCommit() {

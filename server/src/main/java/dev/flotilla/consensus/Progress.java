@@ -96,11 +96,7 @@ final class Progress {
   /** The index after which the log should be kept for this follower, if it is worth keeping. */
   long keepAfter() {
     long needed = Math.max(match, log.base().getIndex());
-    Tuning tuning = raft.node.tuning();
-    int allowed = tuning.catchUpSegments();
-    if (isSilent()) {
-      allowed = log.isDiskTight() ? tuning.absentSegments() / 16 : tuning.absentSegments();
-    }
+    int allowed = isSilent() ? raft.absentSegments() : raft.node.tuning().catchUpSegments();
     return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
   }
 

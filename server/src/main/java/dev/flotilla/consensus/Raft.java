@@ -50,6 +50,9 @@ final class Raft {
   final Log log;
   final HardState hardState;
 
+  /** See {@link Replicas#keepLogsUntilReleased}. */
+  boolean keepsLogUntilReleased;
+
   private final List<Outgoing> outgoing = new ArrayList<>();
 
   /** Other threads read it, to check the lease. */
@@ -58,6 +61,7 @@ final class Raft {
   private Condition condition;
   private boolean conditionChanged;
   private boolean stateDiscarded;
+  private int discards;
   private boolean leaving;
   private int reluctantTicks;
 
@@ -138,8 +142,11 @@ final class Raft {
     }
   }
 
-  /** Starts a shard again whose every copy is lost, unless this one is not. */
-  void foundAnew(Membership founders, int era, ByteString firstCommand, long now) {
+  /**
+   * Starts a shard again whose every copy is lost, unless this one is not. A founder with no state
+   * gets a snapshot from the one that has loaded a backup.
+   */
+  void foundAnew(Membership founders, int era, ByteString firstCommand, Condition state, long now) {
     this.now = now;
     if (isEmpty()) {
       long start = HardState.firstTermOf(era);
@@ -147,6 +154,7 @@ final class Raft {
           founders,
           Positions.of(start, start),
           List.of(LogEntry.newBuilder().setTerm(start).setCommand(firstCommand).build()));
+      setCondition(state);
     }
   }
 
@@ -246,7 +254,20 @@ final class Raft {
   void setCondition(Condition next) {
     condition = next;
     conditionChanged = true;
-    stateDiscarded |= next == Condition.ABSENT;
+    if (next == Condition.ABSENT) {
+      stateDiscarded = true;
+      discards++;
+    }
+  }
+
+  /** How often the state has been deleted since the node started. */
+  int discards() {
+    return discards;
+  }
+
+  /** The log that a leader keeps for a member that is silent, or for a backup that is behind. */
+  int absentSegments() {
+    return node.tuning().absentSegments() / (log.isDiskTight() ? 16 : 1);
   }
 
   /** Deletes the log and the state. */

@@ -20,17 +20,21 @@ import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Overridden;
+import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +60,8 @@ public final class Replicas {
   private final StateHashes hashes;
   private final Scrubber scrubber;
   private final Map<Integer, Member> members = new TreeMap<>();
+  private final Map<Integer, Restoration> restorations = new HashMap<>();
+  private boolean keepsLogs;
 
   /** Gauges are read on other threads, so each tick publishes them. */
   private final AtomicLong logEntries = new AtomicLong();
@@ -100,7 +106,7 @@ public final class Replicas {
     network.serve(PeerCalls.HASH, (_, point) -> member(point.getShard()).hashAt(point.getIndex()));
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
-    network.serve(ReplicaCalls.OVERRIDE, (_, request) -> override(request.getShard()));
+    network.serve(ReplicaCalls.OVERRIDE, (_, request) -> override(request));
     network.onPeerGone(this::onGone);
     context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
     context.metrics().gauge("flotilla.raft.log.entries", logEntries);
@@ -131,8 +137,8 @@ public final class Replicas {
             .build();
     if (request.getEra() == 0) {
       member.raft.found(founders, driver.now());
-    } else {
-      member.raft.foundAnew(founders, request.getEra(), request.getFirstCommand(), driver.now());
+    } else if (member.raft.isEmpty()) {
+      foundAnew(member, founders, request);
     }
     member.settle();
     if (!Set.copyOf(member.members()).equals(Set.copyOf(voters))) {
@@ -141,6 +147,51 @@ public final class Replicas {
               "shard " + request.getShard() + " exists already, with other members"));
     }
     return driver.nextSync();
+  }
+
+  private void foundAnew(Member member, Membership founders, Found request) {
+    boolean hasLoaded = request.getRestoredBy().equals(node.name());
+    if (!hasLoaded) {
+      Restoration.discardKeys(context.store(), member.raft);
+    } else if (restoredEra(member.shard()) == 0) {
+      throw Code.CONFLICT.because(node.name() + " no longer has the backup that it loaded");
+    }
+    restorations.remove(member.shard());
+    Condition state =
+        hasLoaded || request.getRestoredBy().isEmpty() ? Condition.SOUND : Condition.ABSENT;
+    member.raft.foundAnew(
+        founders, request.getEra(), request.getFirstCommand(), state, driver.now());
+  }
+
+  /** Begins to make a shard's state from a backup. {@code CONFLICT} if this node has a copy. */
+  public Restoration restore(int shard) {
+    Member member = member(shard);
+    if (!member.raft.isEmpty()) {
+      throw Code.CONFLICT.because(node.name() + " has a copy of shard " + shard);
+    }
+    Restoration restoration = new Restoration(context.store(), factory, member);
+    restorations.put(shard, restoration);
+    return restoration;
+  }
+
+  /**
+   * Has each leader keep its log until its {@link LeaderLog} is released. It keeps no more than it
+   * would for a silent member, and no commit waits for the release.
+   */
+  public void keepLogsUntilReleased() {
+    keepsLogs = true;
+    members.values().forEach(member -> member.raft.keepsLogUntilReleased = true);
+  }
+
+  public List<LeaderLog> leaderLogs() {
+    List<LeaderLog> logs = new ArrayList<>();
+    for (Member member : members.values()) {
+      Leader leader = member.leader();
+      if (leader != null) {
+        logs.add(new LeaderLog(member, leader));
+      }
+    }
+    return logs;
   }
 
   /**
@@ -253,6 +304,7 @@ public final class Replicas {
   private Member load(int shard, ReplicaRecord record, @Nullable Tail tail) {
     Log log = new Log(shard, context.store(), tail, cache, node.tuning().segmentBytes());
     Raft raft = new Raft(shard, node, record, log, driver.now());
+    raft.keepsLogUntilReleased = keepsLogs;
     return new Member(raft, context, factory, driver, hashes);
   }
 
@@ -329,9 +381,10 @@ public final class Replicas {
     return member.confirmLeadership().thenApply(_ -> answer);
   }
 
-  private CompletableFuture<Overridden> override(int shard) {
+  private CompletableFuture<Overridden> override(OverrideSafety order) {
+    int shard = order.getShard();
     Member member = members.get(shard);
-    if (member != null && Recovering.tryOverride(member.raft)) {
+    if (member != null && !order.getFromBackup() && Recovering.tryOverride(member.raft)) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
       member.settle();
     }
@@ -339,7 +392,13 @@ public final class Replicas {
         Overridden.newBuilder()
             .setEmpty(member == null || member.raft.isEmpty())
             .setIncarnation(node.incarnation())
+            .setRestoredEra(restoredEra(shard))
             .build());
+  }
+
+  private int restoredEra(int shard) {
+    Restoration restoration = restorations.get(shard);
+    return restoration == null ? 0 : restoration.era();
   }
 
   private boolean leadsOthers() {

@@ -20,6 +20,7 @@ import dev.flotilla.control.store.StoreQueue;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
@@ -41,6 +42,7 @@ import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -115,6 +117,7 @@ public final class Control {
     serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
     context.network().serve(FleetCalls.REFOUND, (_, order) -> active().refounding.refound(order));
+    context.network().serve(BackupCalls.FEED, (_, query) -> active().refounding.feed(query));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);
     serve(
@@ -157,6 +160,11 @@ public final class Control {
     if (lastTerm != null) {
       lastTerm.end(Code.NOT_LEADER.because("this node is stopping"));
     }
+  }
+
+  /** Present while this node is the active sequencer. */
+  public Optional<Epoch> activeEpoch() {
+    return active == null ? Optional.empty() : Optional.ofNullable(lastTerm);
   }
 
   public void describe(NodeStatus.Builder status) {

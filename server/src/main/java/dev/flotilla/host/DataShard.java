@@ -1,7 +1,6 @@
 package dev.flotilla.host;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.catalog.Changes;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
@@ -135,51 +134,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   protected void applyEntry(long index, Entry entry, Batch batch) {
-    Route joining = Changes.joining(entry);
-    if (joining != null && entry.getSequence() <= state.summary().getLostThrough()) {
-      state.markLost(
-          index,
-          Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build(),
-          batch);
-      return;
-    }
-    if (entry.getRepeat()) {
-      // The entries about the database that this shard has missed may have been trimmed.
-      Database gone =
-          entry.hasObjectRemoved() ? entry.getObjectRemoved() : entry.getDatabaseDeleted();
-      endArrival(gone.getRoute(), batch);
-      if (entry.hasObjectRemoved()) {
-        state.records.noteVacated(gone.getRoute().getSequence(), batch);
-      }
-    }
-    switch (entry.getChangeCase()) {
-      case DATABASE_CREATED -> state.create(index, entry.getDatabaseCreated(), batch);
-      case DATABASE_DELETED -> state.delete(index, entry.getDatabaseDeleted(), batch);
-      case DATABASE_CHANGED -> {
-        state.change(entry.getDatabaseChanged(), batch);
-        endArrival(entry.getDatabaseChanged().getRoute(), batch);
-      }
-      case MOVE_STARTED -> {
-        ObjectRecord expected = state.moves.expect(entry.getMoveStarted(), batch);
-        if (leadership != null) {
-          leadership.moves.incoming.onStarted(expected);
-        }
-      }
-      case MOVE_ENDED -> {
-        state.moves.vacate(index, entry.getMoveEnded(), batch);
-        endArrival(entry.getMoveEnded().getVacated(), batch);
-      }
-      case OBJECT_RESTORED -> state.markLost(index, entry.getObjectRestored(), batch);
-      case OBJECT_REMOVED -> state.delete(index, entry.getObjectRemoved(), batch);
-      default -> {}
-    }
-  }
-
-  private void endArrival(Route route, Batch batch) {
-    state.moves.close(route.getSequence(), batch);
-    if (leadership != null) {
-      leadership.moves.incoming.onEnded(route.getSequence());
-    }
+    state.follow(index, entry, batch);
   }
 
   @Override
@@ -249,6 +204,20 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onDeleted(ObjectRecord last) {
     if (leadership != null) {
       leadership.onDeleted(last);
+    }
+  }
+
+  @Override
+  public void onArrivalStarted(ObjectRecord expected) {
+    if (leadership != null) {
+      leadership.moves.incoming.onStarted(expected);
+    }
+  }
+
+  @Override
+  public void onArrivalEnded(long sequence) {
+    if (leadership != null) {
+      leadership.moves.incoming.onEnded(sequence);
     }
   }
 

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.auth.AdminToken;
+import dev.flotilla.backup.Ancestor;
+import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.fleet.Limits;
@@ -53,6 +55,8 @@ public record FleetFile(
     @Nullable Boolean nodeTls,
     @Nullable Boolean edgeTls,
     @Nullable Https https,
+    @Nullable BackupSettings backup,
+    @Nullable Ancestor restoredFrom,
     Map<String, Long> limits,
     @JsonProperty(required = true) List<NodeEntry> nodes) {
 
@@ -141,9 +145,36 @@ public record FleetFile(
   }
 
   private static Map<String, Object> identityOf(@Nullable FleetFile fleet) {
-    return fleet == null
-        ? Map.of("format", FORMAT, "id", randomHex(8), "secrets", Secrets.generate())
-        : Map.of("format", FORMAT, "id", fleet.id(), "secrets", fleet.secrets());
+    if (fleet == null) {
+      return Map.of("format", FORMAT, "id", randomHex(8), "secrets", Secrets.generate());
+    }
+    Map<String, Object> identity =
+        new TreeMap<>(Map.of("format", FORMAT, "id", fleet.id(), "secrets", fleet.secrets()));
+    if (fleet.restoredFrom() != null) {
+      identity.put("restored_from", fleet.restoredFrom());
+    }
+    return identity;
+  }
+
+  /**
+   * This new fleet, as the one that is restored from the backup of {@code lost}. It takes the
+   * secrets that clients' tokens rest on. Its id and its nodes' secret stay its own, so that a node
+   * of the lost fleet that comes back cannot join it.
+   */
+  public FleetFile succeeding(FleetFile lost, long feedSequence) {
+    return with("secrets", new Secrets(lost.adminToken(), secrets.node(), lost.secrets().tokens()))
+        .with("restored_from", new Ancestor(lost.id(), lost.requireBackup(), feedSequence));
+  }
+
+  public BackupSettings requireBackup() {
+    checkArgument(backup != null, "%s has no backup; see docs/operate/backups.md", this);
+    return backup;
+  }
+
+  /** The embedded catalog lies in the same folder as a control node's fleet file. */
+  public String effectiveCatalogUrl(Path folder) {
+    return requireNonNullElse(
+        catalogUrl, "jdbc:sqlite:" + folder.toAbsolutePath().resolve("catalog.db"));
   }
 
   public static FleetFile read(Path file) throws IOException {
@@ -161,6 +192,8 @@ public record FleetFile(
     ObjectNode changes = JsonNodeFactory.instance.objectNode();
     changes.put("only_for", node.name());
     changes.put("catalog_url", node.has(Role.CONTROL) ? catalogUrl : null);
+    changes.putPOJO("backup", node.has(Role.HOST) || node.has(Role.CONTROL) ? backup : null);
+    changes.putPOJO("restored_from", node.has(Role.HOST) ? restoredFrom : null);
     changes.putPOJO(
         "secrets",
         node.has(Role.EDGE)

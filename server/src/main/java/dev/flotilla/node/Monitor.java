@@ -47,6 +47,7 @@ final class Monitor {
         "flotilla.replicas.leaderless",
         it -> it.getReplicasList().stream().filter(Monitor::isLeaderless).count());
     gauge("flotilla.usage.waiting.seconds", it -> it.getUsageLagMillis() / 1e3);
+    gauge("flotilla.backup.lag.seconds", it -> it.getBackupLagMillis() / 1e3);
     gauge("flotilla.disk.free.bytes", _ -> load.getDiskFreeBytes());
     gauge("flotilla.disk.size.bytes", _ -> load.getDiskBytes());
     Executors.newSingleThreadScheduledExecutor(

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.backup.Backup;
+import dev.flotilla.backup.ShardLoads;
+import dev.flotilla.backup.Uploaders;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
@@ -142,7 +145,8 @@ public final class Node {
   private void serve() throws IOException {
     network.onIntroduced(context.roster()::meet);
     loop.execute(() -> context.roster().watch(this::connect));
-    Roles roles = onLoop(() -> Roles.start(context, services()));
+    Backup backup = fleet.backup() == null ? null : fleet.backup().open(fleet.id());
+    Roles roles = onLoop(() -> startRoles(backup));
     if (self.has(Role.HOST) || self.has(Role.EDGE)) {
       new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();
     }
@@ -167,6 +171,23 @@ public final class Node {
       throw cannotListen(metricsAddress, e);
     }
     LOG.info("Node {} is listening", self.name());
+  }
+
+  private Roles startRoles(@Nullable Backup backup) {
+    Roles roles = Roles.start(context, services());
+    ThreadFactory threads = Thread.ofPlatform().name("backup-", 1).daemon().factory();
+    roles
+        .replicas()
+        .ifPresent(
+            it -> new ShardLoads(context, it, backup, fleet.restoredFrom(), threads).start());
+    if (backup != null) {
+      Uploaders uploaders = new Uploaders(context, backup, threads);
+      roles.replicas().ifPresent(uploaders::addShards);
+      roles.control().ifPresent(uploaders::addCatalog);
+      uploaders.start();
+      roles.describeWith(uploaders::describe);
+    }
+    return roles;
   }
 
   private void connect(NodeRecord node) {
@@ -204,7 +225,7 @@ public final class Node {
   }
 
   private Roles.Services services() {
-    String embedded = "jdbc:sqlite:" + fleetPath.toAbsolutePath().resolveSibling("catalog.db");
+    String catalogUrl = fleet.effectiveCatalogUrl(fleetPath.toAbsolutePath().resolveSibling(""));
     Scratch scratch = Scratch.in(tempDir);
     Gauge.builder("flotilla.objects.scratch.bytes", scratch::heldBytes).register(metrics);
     return new Roles.Services(
@@ -220,7 +241,7 @@ public final class Node {
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),
         Tuning.DEFAULT,
-        () -> new JdbcCatalogStore(requireNonNullElse(fleet.catalogUrl(), embedded), fleet.id()),
+        () -> new JdbcCatalogStore(catalogUrl, fleet.id()),
         fleet.catalogOperationsPerSecond(),
         fleet.policy(),
         new EdgeSettings(

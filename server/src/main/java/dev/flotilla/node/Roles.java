@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.consensus.Replicas;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.Control;
 import dev.flotilla.control.placement.Policy;
@@ -50,6 +51,8 @@ public final class Roles {
   private final List<Consumer<NodeStatus.Builder>> describers = new ArrayList<>();
   private final List<Supplier<CompletableFuture<Void>>> handOvers = new ArrayList<>();
   private @Nullable Edge edge;
+  private @Nullable Control control;
+  private @Nullable Replicas replicas;
 
   private Roles(NodeContext context, Services services) {
     this.context = context;
@@ -78,6 +81,14 @@ public final class Roles {
     return Optional.ofNullable(edge);
   }
 
+  Optional<Control> control() {
+    return Optional.ofNullable(control);
+  }
+
+  Optional<Replicas> replicas() {
+    return Optional.ofNullable(replicas);
+  }
+
   /** Lets something other than a role add to the node's status. */
   void describeWith(Consumer<NodeStatus.Builder> describer) {
     describers.add(describer);
@@ -102,7 +113,7 @@ public final class Roles {
   }
 
   private void startControl() {
-    Control control =
+    control =
         new Control(
             context,
             services.catalog().get(),
@@ -139,6 +150,7 @@ public final class Roles {
               reporter,
               quotas);
       host.start();
+      replicas = host.replicas();
       port.serve(host.queries());
       port.serveReads(host::newReader);
       handOvers.add(host.replicas()::handOver);

@@ -144,7 +144,7 @@ public final class CommitEntry {
     return bytes.getLong(FAMILY);
   }
 
-  long timeMillis() {
+  public long timeMillis() {
     return bytes.getLong(TIME);
   }
 

@@ -13,6 +13,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.shard.Command;
 import java.util.List;
@@ -44,9 +45,14 @@ public abstract class Shard implements StateMachine {
   protected Shard(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
-    byte[] stored = context.store().get(Space.STATE, key(replica.shard(), CURSOR).bytes());
-    this.cursor = stored == null ? 0 : Longs.fromByteArray(stored);
+    this.cursor = storedCursor(context.store(), replica.shard());
     this.storedCursor = cursor;
+  }
+
+  /** A shard's cursor as of its last checkpoint. */
+  public static long storedCursor(View store, int shard) {
+    byte[] stored = store.get(Space.STATE, key(shard, CURSOR).bytes());
+    return stored == null ? 0 : Longs.fromByteArray(stored);
   }
 
   /** The start of a key in a shard's replicated state. */

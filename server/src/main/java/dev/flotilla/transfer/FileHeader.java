@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The first 100 bytes of a SQLite file. */
-final class FileHeader {
+public final class FileHeader {
   private static final byte[] MAGIC = "SQLite format 3\0".getBytes(US_ASCII);
   private static final int BYTES = 100;
   private static final int PAGE_SIZE = 16;
@@ -64,7 +64,7 @@ final class FileHeader {
   }
 
   /** A database with nothing in it: the header, then the schema's empty leaf. */
-  static byte[] emptyDatabase() {
+  public static byte[] emptyDatabase() {
     byte[] payloadFractions = {64, 32, 32};
     byte tableLeaf = 13;
     return ByteBuffer.allocate(Backing.PAGE_BYTES)

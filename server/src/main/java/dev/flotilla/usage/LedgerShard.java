@@ -167,8 +167,10 @@ public final class LedgerShard extends Shard {
   @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
     Report report = Records.parse(Report.parser(), command);
-    if (report.getAnew()) {
+    if (report.getAnew() || report.getRestored()) {
       overLimit.startAnew(index, batch);
+    }
+    if (report.getAnew()) {
       hours.startAnew(batch);
     }
     long timeMillis = report.getTimeMillis();

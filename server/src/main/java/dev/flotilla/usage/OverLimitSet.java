@@ -49,7 +49,7 @@ final class OverLimitSet {
 
   /** Makes every copy take the whole set again. */
   void startAnew(long index, Batch batch) {
-    set.reset(index, List.of());
+    set.reset(index, set.since(0).getOverList());
     batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(index));
   }
 

@@ -1,11 +1,14 @@
 package dev.flotilla.control.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.flotilla.catalog.CatalogSnapshot;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Role;
@@ -17,6 +20,8 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.host.DataCommand;
@@ -38,6 +43,8 @@ import org.slf4j.LoggerFactory;
  * Founds a shard anew, on an operator's order, once every member has lost its copy. The shard then
  * follows its feed from the start. A data shard takes each database that it had for lost, so none
  * is served empty and each can be deleted. A ledger shard is sent every total again.
+ *
+ * <p>If a member has loaded the shard's backup, the shard is founded on that instead.
  */
 public final class Refounding {
   private static final Logger LOG = LoggerFactory.getLogger(Refounding.class);
@@ -68,27 +75,60 @@ public final class Refounding {
     }
     return Futures.all(List.copyOf(answers.values()))
         .thenCompose(_ -> sequencer.confirmLeadership())
-        .thenCompose(_ -> found(placement, Maps.transformValues(answers, CompletableFuture::join)))
+        .thenCompose(
+            _ -> found(order, placement, Maps.transformValues(answers, CompletableFuture::join)))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  private CompletableFuture<Void> found(Placement placement, Map<String, Overridden> answers) {
+  /** What a shard that is being loaded from its backup needs to know of the catalog. */
+  public CompletableFuture<ShardFeed> feed(FeedQuery query) {
+    return sequencer
+        .confirmLeadership()
+        .thenCompose(_ -> {
+          long last = epoch.log.tallies().of(query.getShard()).getLast();
+          CatalogSnapshot snapshot = epoch.log.snapshot();
+          return epoch.context.offload(() -> {
+            try (snapshot) {
+              List<Entry> entries = snapshot.entriesOf(query.getShard());
+              return ShardFeed.newBuilder()
+                  .addAllLive(Changes.liveRoutes(entries))
+                  .addAllEntries(
+                      Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
+                  .setLast(last)
+                  .build();
+            }
+          });
+        });
+  }
+
+  private CompletableFuture<Void> found(
+      OverrideSafety order, Placement placement, Map<String, Overridden> answers) {
     int shard = placement.getShard();
     if (!answers.values().stream().allMatch(Overridden::getEmpty)) {
       throw Code.CONFLICT.because("a member of shard " + shard + " has a copy of it");
     }
-    LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
     List<String> members = placement.getMembersList();
+    String restoredBy =
+        members.stream()
+            .filter(it -> requireNonNull(answers.get(it)).getRestoredEra() > 0)
+            .findFirst()
+            .orElse("");
+    if (order.getFromBackup() && restoredBy.isEmpty()) {
+      throw Code.UNAVAILABLE.because("no member of shard " + shard + " has loaded its backup");
+    }
+    LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
+    String first = restoredBy.isEmpty() ? members.getFirst() : restoredBy;
+    // No disk knows the shard's last era. The clock only has to put this one above it.
+    int era = Math.toIntExact(TimeUnit.MILLISECONDS.toMinutes(epoch.context.loop().wallMillis()));
     Found.Builder found =
         Found.newBuilder()
             .setShard(shard)
-            .setPreferredLeader(members.getFirst())
-            // No disk knows the shard's last era. The clock only has to put this one above it.
-            .setEra(
-                Math.toIntExact(TimeUnit.MILLISECONDS.toMinutes(epoch.context.loop().wallMillis())))
+            .setPreferredLeader(first)
+            .setRestoredBy(restoredBy)
+            .setEra(Math.max(era, requireNonNull(answers.get(first)).getRestoredEra()))
             .setFirstCommand(
                 Command.newBuilder()
-                    .setOwn(firstCommand(shard).toByteString())
+                    .setOwn(firstCommand(shard, !restoredBy.isEmpty()).toByteString())
                     .build()
                     .toByteString());
     for (String member : members) {
@@ -97,10 +137,17 @@ public final class Refounding {
           .setNode(member)
           .setIncarnation(requireNonNull(answers.get(member)).getIncarnation());
     }
-    return Futures.all(
-            members.stream()
-                .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
-                .toList())
+    // Founders with no state would wait for ever if the one that has it refused.
+    CompletableFuture<?> ready =
+        restoredBy.isEmpty()
+            ? completedFuture(null)
+            : network.call(restoredBy, ShardCalls.FOUND, found.build(), TIMEOUT);
+    return ready
+        .thenCompose(_ ->
+            Futures.all(
+                members.stream()
+                    .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
+                    .toList()))
         .thenRun(() -> {
           if (Shards.isLedger(shard)) {
             recount();
@@ -108,10 +155,10 @@ public final class Refounding {
         });
   }
 
-  private MessageLite firstCommand(int shard) {
+  private MessageLite firstCommand(int shard, boolean restored) {
     return Shards.isLedger(shard)
-        ? Report.newBuilder().setAnew(true).build()
-        : DataCommand.newBuilder().setLostThrough(epoch.log.tallies().of(shard).getLast()).build();
+        ? Report.newBuilder().setAnew(!restored).setRestored(restored).build()
+        : DataCommand.newBuilder().setLostThrough(epoch.log.published().getSequence()).build();
   }
 
   /** A host that is down misses this, but each new leader reports everything. */

@@ -37,7 +37,7 @@ public final class Epoch {
     return context.loop().nanoTime();
   }
 
-  boolean isOver() {
+  public boolean isOver() {
     return ending.isDone();
   }
 

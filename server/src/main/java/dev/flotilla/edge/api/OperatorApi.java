@@ -52,6 +52,8 @@ final class OperatorApi {
     routes.forOperator(
         Endpoint.post(ADMIN + "/shards/{shard}/override"), Consent.class, this::override);
     routes.forOperator(
+        Endpoint.post(ADMIN + "/shards/{shard}/restore"), Consent.class, this::restore);
+    routes.forOperator(
         Endpoint.delete(ADMIN + "/quarantine/{id}"), call -> release(call.get("id")));
   }
 
@@ -99,19 +101,43 @@ final class OperatorApi {
   }
 
   private CompletableFuture<?> override(Call call, Consent body) {
+    int shard =
+        shardAtRisk(
+            call,
+            body,
+            "an override loses the writes, and undoes the deletes, that only the absent members"
+                + " hold");
+    return management
+        .fleet()
+        .override(shard)
+        .thenApply(members -> Json.object().put("shard", shard).putPOJO("members", members));
+  }
+
+  private CompletableFuture<?> restore(Call call, Consent body) {
+    int shard = shardAtRisk(call, body, "a restore loses the writes that the backup lacks");
+    return management
+        .fleet()
+        .restore(shard)
+        .thenApply(loading ->
+            Json.object()
+                .put("shard", shard)
+                .put("done", loading.getDone())
+                .put("bytes", loading.getBytes())
+                .put("total_bytes", loading.getTotalBytes())
+                .put(
+                    "as_of",
+                    loading.getAsOfMillis() == 0 ? null : Views.time(loading.getAsOfMillis())));
+  }
+
+  private static int shardAtRisk(Call call, Consent body, String risk) {
     Integer shard = Ints.tryParse(call.get("shard"));
     if (shard == null) {
       throw Code.BAD_REQUEST.because("a shard is named by its number");
     }
     if (!Boolean.TRUE.equals(body.acceptDataLoss())) {
-      throw Code.BAD_REQUEST.because(
-          "an override loses the writes, and undoes the deletes, that only the absent members hold;"
-              + " to accept that, send \"accept_data_loss\": true");
+      throw Code.BAD_REQUEST.because(risk + "; to accept that, send \"accept_data_loss\": true");
     }
-    return management
-        .fleet()
-        .override(shard)
-        .thenApply(members -> Json.object().put("shard", shard).putPOJO("members", members));
+    return shard;
   }
 
   private CompletableFuture<?> release(String id) {

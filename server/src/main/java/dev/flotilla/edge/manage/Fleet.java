@@ -8,6 +8,7 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
@@ -15,8 +16,11 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.audit.AuditQuery;
+import dev.flotilla.wire.backup.LoadBackup;
+import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Overridden;
@@ -106,13 +110,60 @@ public final class Fleet {
    * the shard has a leader.
    */
   public CompletableFuture<List<String>> override(int shard) {
+    return placement(shard).thenCompose(this::override);
+  }
+
+  /**
+   * Takes the restore of a shard that has no copy a step further, and says how far it is. One
+   * member loads the backup, and the call that finds it ready has the shard founded anew on that.
+   */
+  public CompletableFuture<Loading> restore(int shard) {
+    OverrideSafety order = OverrideSafety.newBuilder().setShard(shard).setFromBackup(true).build();
+    LoadBackup load = LoadBackup.newBuilder().setShard(shard).build();
+    return placement(shard)
+        .thenCompose(placed ->
+            checkAllEmpty(placed.getMembersList(), order)
+                .thenCompose(_ ->
+                    Futures.unavailableIfLost(
+                        context
+                            .network()
+                            .call(placed.getMembers(0), BackupCalls.LOAD, load, TIMEOUT))))
+        .thenCompose(loading ->
+            loading.getDone()
+                ? sequencer
+                    .call(FleetCalls.REFOUND, order)
+                    .thenCompose(_ -> awaitLeader(shard, List.of()))
+                    .thenApply(_ -> loading)
+                : completedFuture(loading));
+  }
+
+  private CompletableFuture<Void> checkAllEmpty(List<String> members, OverrideSafety order) {
+    return nodePoll
+        .ask(members, ReplicaCalls.OVERRIDE, order, TIMEOUT)
+        .thenAccept(answers -> {
+          answers.forEach((member, answer) -> {
+            if (!answer.getEmpty()) {
+              throw Code.CONFLICT.because(
+                  "%s has a copy of shard %d, so its backup is not needed"
+                      .formatted(member, order.getShard()));
+            }
+          });
+          for (String member : members) {
+            if (!answers.containsKey(member)) {
+              throw Code.UNAVAILABLE.because(
+                  member + " does not answer; start it, with an empty folder if its disk is lost");
+            }
+          }
+        });
+  }
+
+  private CompletableFuture<Placement> placement(int shard) {
     return placements()
-        .thenCompose(all ->
-            override(
-                all.stream()
-                    .filter(placement -> placement.getShard() == shard)
-                    .findFirst()
-                    .orElseThrow(() -> Code.NOT_FOUND.because("there is no shard " + shard))));
+        .thenApply(all ->
+            all.stream()
+                .filter(placement -> placement.getShard() == shard)
+                .findFirst()
+                .orElseThrow(() -> Code.NOT_FOUND.because("there is no shard " + shard)));
   }
 
   /**

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes one sentence for each change of nodes or shards that is under way
  * @param quarantined one sentence for each database whose SQL crashed a host
  * @param warnings one sentence for each thing that will stop working unless an operator acts
+ * @param backedUpAsOf the backup has all that was acknowledged by then, if that is known
  */
 public record FleetStatus(
     boolean ready,
@@ -23,6 +24,7 @@ public record FleetStatus(
     List<String> changes,
     List<String> quarantined,
     List<String> warnings,
+    @Nullable String backedUpAsOf,
     LoadSummary load,
     List<SiteState> sites,
     List<NodeState> nodes,

@@ -71,6 +71,7 @@ final class Reports {
         sequencer.map(reports::get).<List<String>>map(NodeStatus::getChangesList).orElse(List.of()),
         quarantined(),
         warnings(),
+        obstacles.isEmpty() ? backedUpAsOf() : null,
         LoadSummary.of(reports.values()),
         sites(),
         nodes,
@@ -148,6 +149,17 @@ final class Reports {
         .flatMap(report ->
             report.getValue().getWarningsList().stream().map(it -> report.getKey() + ": " + it))
         .toList();
+  }
+
+  /** Only leaders know, so it holds only while every shard and the catalog have one. */
+  private @Nullable String backedUpAsOf() {
+    long millis =
+        reports.values().stream()
+            .filter(it -> it.hasSequencerEpoch() || it.getReplicasCount() > 0)
+            .mapToLong(NodeStatus::getBackedUpAsOfMillis)
+            .min()
+            .orElse(0);
+    return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
   }
 
   private List<String> quarantined() {

@@ -129,6 +129,11 @@ public final class OutgoingMoves {
         || !departure.getDestination().equals(depart.getDeparture().getDestination())) {
       throw Code.CONFLICT.because("the move has been called off");
     }
+    if (!isFrozen(record)
+        && departure.getDestination().getSequence() <= leader.state().summary().getLostThrough()) {
+      // The target may have copied commits that the backup lacked.
+      throw Code.CONFLICT.because("its shard has been restored from a backup");
+    }
     return record;
   }
 

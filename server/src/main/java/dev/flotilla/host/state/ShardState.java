@@ -1,5 +1,6 @@
 package dev.flotilla.host.state;
 
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.History;
@@ -9,6 +10,8 @@ import dev.flotilla.pages.Volumes;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
@@ -17,6 +20,9 @@ import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.usage.Total;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -29,20 +35,24 @@ import org.jspecify.annotations.Nullable;
  * <p>A commit puts only its pages. Heads, counts and sums change in memory until the checkpoint.
  */
 public final class ShardState {
-  /** Hears of changes as they are applied, before they reach the store. */
+  /** Hears of changes as they are applied, before they reach the store. Only a leader needs to. */
   public interface Listener {
-    void onTotal(Totals.Running total);
+    default void onTotal(Totals.Running total) {}
 
-    void onCommit(long account, CommitEntry commit);
+    default void onCommit(long account, CommitEntry commit) {}
 
-    void onChanged(Database database);
+    default void onChanged(Database database) {}
 
-    void onDeleted(ObjectRecord last);
+    default void onDeleted(ObjectRecord last) {}
+
+    default void onArrivalStarted(ObjectRecord expected) {}
+
+    default void onArrivalEnded(long sequence) {}
 
     /** A commit did not follow on from its database's head, and was left out. */
-    void onRejected(CommitEntry commit);
+    default void onRejected(CommitEntry commit) {}
 
-    void onGarbage();
+    default void onGarbage() {}
   }
 
   /** About a fifth of a millisecond. */
@@ -87,6 +97,48 @@ public final class ShardState {
   /** Stores a little of that, and says whether much is left. */
   public boolean checkpointSome(Batch batch) {
     return records.store(STORED_AT_A_TIME, batch) || totals.store(STORED_AT_A_TIME, batch);
+  }
+
+  /** Applies the next entry of the shard's feed. */
+  public void follow(long index, Entry entry, Batch batch) {
+    Route joining = Changes.joining(entry);
+    if (joining != null && entry.getSequence() <= summary().getLostThrough()) {
+      markLost(
+          index,
+          Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build(),
+          batch);
+      return;
+    }
+    if (entry.getRepeat()) {
+      // The entries about the database that this shard has missed may have been trimmed.
+      Database gone =
+          entry.hasObjectRemoved() ? entry.getObjectRemoved() : entry.getDatabaseDeleted();
+      endArrival(gone.getRoute(), batch);
+      if (entry.hasObjectRemoved()) {
+        records.noteVacated(gone.getRoute().getSequence(), batch);
+      }
+    }
+    switch (entry.getChangeCase()) {
+      case DATABASE_CREATED -> create(index, entry.getDatabaseCreated(), batch);
+      case DATABASE_DELETED -> delete(index, entry.getDatabaseDeleted(), batch);
+      case DATABASE_CHANGED -> {
+        change(entry.getDatabaseChanged(), batch);
+        endArrival(entry.getDatabaseChanged().getRoute(), batch);
+      }
+      case MOVE_STARTED -> listener.onArrivalStarted(moves.expect(entry.getMoveStarted(), batch));
+      case MOVE_ENDED -> {
+        moves.vacate(index, entry.getMoveEnded(), batch);
+        endArrival(entry.getMoveEnded().getVacated(), batch);
+      }
+      case OBJECT_RESTORED -> markLost(index, entry.getObjectRestored(), batch);
+      case OBJECT_REMOVED -> delete(index, entry.getObjectRemoved(), batch);
+      default -> {}
+    }
+  }
+
+  private void endArrival(Route route, Batch batch) {
+    moves.close(route.getSequence(), batch);
+    listener.onArrivalEnded(route.getSequence());
   }
 
   public void create(long index, Database database, Batch batch) {
@@ -184,9 +236,19 @@ public final class ShardState {
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
       case DEPART -> moves.depart(index, command.getDepart(), batch);
       case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
-      case LOST_THROUGH -> sums.setLostThrough(command.getLostThrough());
+      case LOST_THROUGH -> startAnew(index, command.getLostThrough());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
+  }
+
+  /**
+   * The ledger may have seen later totals than a backup has, so each gets a version above those.
+   */
+  private void startAnew(long index, long lostThrough) {
+    sums.setLostThrough(lostThrough);
+    List<Total> all = new ArrayList<>();
+    totals.forEach(all::add);
+    all.forEach(it -> listener.onTotal(totals.change(index, it.getAccount(), it.getLedgerShard())));
   }
 
   private static CommitEntry convert(DataCommand format1) {

@@ -1,0 +1,155 @@
+package dev.flotilla.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.flotilla.backup.Backup;
+import dev.flotilla.backup.DatabaseRestore;
+import dev.flotilla.backup.Verifier;
+import dev.flotilla.node.FleetFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = {
+      "Check the fleet's backup, or bring a database back from it.",
+      "These read the backup from this machine, with the settings in DIR/fleet.json."
+    },
+    footerHeading = Main.EXAMPLES,
+    footer = {
+      "  flotilla backup verify",
+      "  flotilla backup restore shop shop-again --org acme --at 2027-01-06T09:30:00Z",
+      "  flotilla backup export shop shop.db --org acme"
+    })
+final class BackupCommand {
+  private static final int FAULTY = 3;
+
+  /** The database to bring back. */
+  static final class Wanted {
+    @Parameters(
+        index = "0",
+        paramLabel = "NAME",
+        description = "The database, which may have been deleted.")
+    private String name = "";
+
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        description = "As it was then, in RFC 3339 (default: its last state).")
+    private @Nullable OffsetDateTime at;
+
+    DatabaseRestore.Restored writeTo(Path file, Target target) throws IOException {
+      return DatabaseRestore.toFile(
+          backupOf(target),
+          target.slug(),
+          name,
+          Optional.ofNullable(at).map(OffsetDateTime::toInstant),
+          file);
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = {
+        "Create a new database from the backup of another.",
+        "It needs room for the other's shard in the temporary folder."
+      })
+  void restore(
+      @Mixin Wanted wanted,
+      @Parameters(index = "1", paramLabel = "NEW", description = "The new database.") String name,
+      @Option(names = "--group", paramLabel = "GROUP", description = "Its group.")
+          @Nullable String group,
+      @Mixin Target target)
+      throws IOException {
+    Path file = Files.createTempFile("flotilla-restore", ".db");
+    try {
+      System.err.println(describe(wanted.writeTo(file, target)));
+      new ImportCommand(target, name, group).importFrom(file);
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = {
+        "Save a database from the backup as a SQLite file. The fleet need not be up.",
+        "It needs room for the database's shard beside the file."
+      })
+  void export(
+      @Mixin Wanted wanted,
+      @Parameters(index = "1", paramLabel = "FILE", description = "The file.") Path file,
+      @Option(names = "--overwrite", description = "Replace FILE if it exists.") boolean overwrite,
+      @Mixin Target target)
+      throws IOException {
+    ExportCommand.checkDestination(file, overwrite);
+    Path partial =
+        Files.createTempFile(file.toAbsolutePath().getParent(), ".flotilla-export", null);
+    partial.toFile().deleteOnExit();
+    DatabaseRestore.Restored restored = wanted.writeTo(partial, target);
+    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    target.print(
+        Api.object()
+            .put("id", restored.id())
+            .put("last_commit", restored.lastCommit().toString())
+            .put("bytes", restored.bytes()),
+        describe(restored) + "\nExported it to " + file + ".");
+  }
+
+  @Command(
+      name = "verify",
+      description = {
+        "Read every object of the backup, and check its checksum and its place.",
+        "The exit status is 3 if any is damaged or missing."
+      })
+  int verify(@Mixin Target target) throws IOException {
+    List<Verifier.Report> reports = Verifier.verify(backupOf(target));
+    Table table = new Table().row("LOG", "FROM", "LAST CHANGE", "OBJECTS", "SIZE");
+    ArrayNode logs = Api.object().arrayNode();
+    StringBuilder notes = new StringBuilder();
+    for (Verifier.Report it : reports) {
+      table.row(
+          it.log(),
+          requireNonNullElse(it.from(), "-"),
+          requireNonNullElse(it.lastChange(), "-"),
+          it.objects(),
+          Sizes.format(it.bytes()));
+      logs.addObject()
+          .put("log", it.log())
+          .put("from", it.from())
+          .put("last_change", it.lastChange())
+          .put("objects", it.objects())
+          .put("bytes", it.bytes())
+          .putPOJO("gaps", it.gaps())
+          .putPOJO("faults", it.faults());
+      it.gaps().forEach(gap -> notes.append("%s has no history %s.%n".formatted(it.log(), gap)));
+      it.faults().forEach(fault -> notes.append("FAULT in %s: %s.%n".formatted(it.log(), fault)));
+    }
+    boolean sound = reports.stream().allMatch(it -> it.faults().isEmpty());
+    target.print(
+        Api.object().put("sound", sound).set("logs", logs),
+        table + "\n\n" + notes + (sound ? "The backup is sound." : "The backup has faults."));
+    return sound ? 0 : FAULTY;
+  }
+
+  private static Backup backupOf(Target target) throws IOException {
+    FleetFile fleet = FleetFile.read(target.dir().resolve(FleetFile.NAME));
+    return fleet.requireBackup().open(fleet.id());
+  }
+
+  private static String describe(DatabaseRestore.Restored restored) {
+    return "Found database %s (%s), last written at %s."
+        .formatted(restored.id(), Sizes.format(restored.bytes()), restored.lastCommit());
+  }
+}

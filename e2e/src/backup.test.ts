@@ -1,0 +1,173 @@
+import assert from "node:assert/strict";
+import { cp, mkdir, readdir, readFile, rename, rm, symlink, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+import { Account, Database } from "./support/account.js";
+import { Cluster, flotilla, type Status } from "./support/cluster.js";
+import { run } from "./support/command.js";
+import { assertError, ok } from "./support/http.js";
+import { eventually, sleep } from "./support/wait.js";
+
+interface BackupStatus extends Status {
+  backed_up_as_of: string | null;
+  warnings: string[];
+}
+
+const cluster = await Cluster.plan("backup");
+const objects = join(cluster.dir, "objects");
+const folder = join(cluster.dir, "backup");
+
+/** The backup's folder is a link, so that it can vanish and return in one step. */
+async function pointBackupAt(target: string): Promise<void> {
+  await symlink(target, `${folder}.next`);
+  await rename(`${folder}.next`, folder);
+}
+
+await mkdir(objects);
+await pointBackupAt(objects);
+cluster.options.push("--backup", folder);
+await cluster.up();
+
+const account = await cluster.newAccount();
+const TABLE = "CREATE TABLE t (a); INSERT INTO t VALUES (1)";
+const ROWS = "SELECT a FROM t ORDER BY rowid";
+
+const status = async (of = cluster) => ok(await of.admin<BackupStatus>("/status"));
+const command = (...args: string[]) => run([...args, "--dir", cluster.dir, "--org", account.slug]);
+
+/** Waits until the backup has all that has been acknowledged so far. */
+async function backedUp(of = cluster): Promise<void> {
+  const now = Date.now();
+  await eventually(async () => {
+    assert.ok(Date.parse((await status(of)).backed_up_as_of ?? "") > now);
+  });
+}
+
+async function restoredRows(name: string, copy: string, ...options: string[]): Promise<unknown[]> {
+  const outcome = await command("backup", "restore", name, copy, ...options);
+  assert.equal(outcome.status, 0, outcome.stderr);
+  const token = await account.groupToken();
+  return new Database(account, copy, "", token).column(ROWS);
+}
+
+/** A time that is after every commit so far, and before every later one. */
+async function moment(): Promise<string> {
+  await sleep(2);
+  const now = new Date().toISOString();
+  await sleep(2);
+  return now;
+}
+
+describe("a database in the backup", () => {
+  it("comes back as a new one, as of any time, also after a failover and its delete", async () => {
+    const first = await account.create("shop", TABLE);
+    const early = await moment();
+    const leader = await cluster.leaderOf(first);
+    await leader.kill();
+    await leader.start();
+    await cluster.healthy();
+    await first.column("INSERT INTO t VALUES (2)");
+    ok(await account.tryDelete("shop"));
+    const late = await moment();
+    await account.create("shop", "CREATE TABLE t (a); INSERT INTO t VALUES (3)");
+    await account.create("blank");
+    await backedUp();
+
+    assert.deepEqual(await restoredRows("shop", "early", "--at", early), [1]);
+    assert.deepEqual(await restoredRows("shop", "deleted", "--at", late), [1, 2]);
+    assert.deepEqual(await restoredRows("shop", "namesake"), [3]);
+    assert.equal((await command("backup", "restore", "blank", "still-blank")).status, 0);
+    assert.match((await command("backup", "restore", "never", "x")).stderr, /no database never/);
+  });
+});
+
+describe("shards whose three disks are lost", () => {
+  it("come back from a backup that is behind, with no delete or rotation undone", async () => {
+    const owner = await cluster.newAccount();
+    const kept = await owner.create("kept", TABLE);
+    const deleted = await owner.create("deleted", TABLE);
+    const rotated = await owner.create("rotated", TABLE);
+    const { shard } = await cluster.locate(kept);
+    const consent = { body: { accept_data_loss: true } };
+    assertError(await cluster.admin(`/shards/${shard}/restore`, consent), 409, /has a copy/);
+    await backedUp();
+
+    await pointBackupAt(join(cluster.dir, "nowhere"));
+    await kept.column("INSERT INTO t VALUES (2)");
+    ok(await owner.tryDelete("deleted"));
+    ok(await owner.call("/databases/rotated/auth/rotate", { method: "POST" }));
+    const young = await owner.create("young", TABLE);
+    await eventually(async () => {
+      assert.match((await status()).warnings.join(), /backup of shard \d+ is \d+ s behind.*folder/);
+      assert.ok((await (await cluster.leaderOf(kept)).metric("flotilla_backup_lag_seconds")) > 10);
+    });
+
+    const hosts = cluster.withRole("host");
+    await Promise.all(hosts.map((host) => host.kill()));
+    await pointBackupAt(objects);
+    await Promise.all(hosts.map((host) => rm(host.entry.data_dir, { recursive: true })));
+    await Promise.all(hosts.map((host) => host.start()));
+    await flotilla("shard", "restore", "--accept-data-loss", "--dir", cluster.dir);
+
+    assertError(await deleted.probe(), 404);
+    assertError(await rotated.probe(), 401);
+    assertError(await young.probe(), 503, /lost/);
+    assert.deepEqual(await kept.column(ROWS), [1]);
+    await eventually(async () => ok(await owner.tryDelete("young", "key")));
+    await cluster.healthy();
+    await kept.column("INSERT INTO t VALUES (3)");
+    await owner.assertUsage({ databases: 2, rows_written: 4 });
+  });
+});
+
+describe("verify", () => {
+  it("passes the backup, and names an object with one wrong bit", async () => {
+    await backedUp();
+    assert.match((await command("backup", "verify")).stdout, /The backup is sound/);
+
+    const names = await readdir(objects, { recursive: true });
+    const name = names.find((it) => /shard-1000\/snapshots\/\w/.test(it));
+    assert.ok(name);
+    const sound = await readFile(join(objects, name));
+    await writeFile(
+      join(objects, name),
+      sound.map((byte, at) => (at === 1 ? byte ^ 1 : byte)),
+    );
+    const outcome = await command("backup", "verify");
+    await writeFile(join(objects, name), sound);
+    assert.equal(outcome.status, 3);
+    assert.ok(outcome.stdout.includes(`${name} fails its checksum`), outcome.stdout);
+  });
+});
+
+const successor = await Cluster.plan("backup-successor");
+
+describe("a fleet that is lost", () => {
+  it("comes back on new disks and ports, with its ids, tokens and usage", async () => {
+    const owner = await cluster.newAccount();
+    const app = await owner.create("app", TABLE);
+    const gone = await owner.create("gone", TABLE);
+    ok(await owner.tryDelete("gone"));
+    const usage = await owner.assertUsage({ databases: 1, rows_written: 2 });
+    await backedUp();
+    await Promise.all(cluster.nodes.map((node) => node.kill()));
+
+    const safe = join(cluster.dir, "safe");
+    await cp(join(cluster.dir, "fleet.json"), join(safe, "fleet.json"));
+    await flotilla(...successor.upArguments, "--restore", safe, "--detach");
+    await successor.load();
+
+    const heir = new Account(successor, owner.slug, owner.token);
+    const again = new Database(heir, app.name, app.id, app.token);
+    assert.deepEqual(await again.column(ROWS), [1]);
+    assert.equal((await successor.locate(again)).id, app.id);
+    assertError(await new Database(heir, gone.name, gone.id, gone.token).probe(), 404);
+    await successor.healthy();
+    await again.column("INSERT INTO t VALUES (2)");
+    await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });
+    await heir.create("new", TABLE);
+    assert.deepEqual(await heir.names(), ["app", "new"]);
+    await backedUp(successor);
+    await flotilla("backup", "verify", "--dir", successor.dir);
+  });
+});

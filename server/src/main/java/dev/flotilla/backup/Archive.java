@@ -1,0 +1,195 @@
+package dev.flotilla.backup;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.backup.Entries;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * The backup of one log, a shard's or the catalog's. No object ever changes, and each is named by
+ * the {@link Point} that it reaches, so a leader that has been deposed can do no harm.
+ *
+ * <pre>
+ * log/POINT-PREVIOUS   Entries
+ * parts/POINT-NUMBER   Part
+ * snapshots/POINT      Manifest
+ *
+ * an object: | format: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
+ * </pre>
+ *
+ * @param title names the log for people
+ */
+record Archive(BlobStore store, String root, String title) {
+  /** An entry of the log. */
+  record Logged(long index, ByteString bytes) {}
+
+  private static final byte FORMAT = 1;
+  private static final String LOG = "/log";
+  private static final String PARTS = "/parts";
+  private static final String SNAPSHOTS = "/snapshots";
+
+  /** The objects that a reader fetches at once. */
+  private static final int READ_AHEAD = 4;
+
+  void put(Segment segment, List<ByteString> entries) {
+    write(LOG, segment.name(), Entries.newBuilder().addAllEntries(entries).build());
+  }
+
+  void put(Point snapshot, int number, Part part) {
+    write(PARTS, partName(snapshot, number), part);
+  }
+
+  void put(Point snapshot, Manifest manifest) {
+    write(SNAPSHOTS, snapshot.name(), manifest);
+  }
+
+  /** Oldest first. */
+  List<Point> snapshots() {
+    return store.list(root + SNAPSHOTS, "").map(it -> Point.parse(it.name())).toList();
+  }
+
+  /** Like {@link #snapshots}, for a caller that needs at least one. */
+  List<Point> requireSnapshots() {
+    List<Point> snapshots = snapshots();
+    if (snapshots.isEmpty()) {
+      throw Code.NOT_FOUND.because("the backup has no snapshot of " + title);
+    }
+    return snapshots;
+  }
+
+  Chain chainFrom(Point snapshot) {
+    return Chain.of(snapshot, segmentsAfter(snapshot));
+  }
+
+  Stream<Segment> segmentsAfter(Point point) {
+    return store
+        .list(root + LOG, Point.nameOf(point.position()))
+        .map(Segment::of)
+        .filter(segment -> segment.end().isAfter(point.position()));
+  }
+
+  Manifest manifest(Point snapshot) {
+    return read(SNAPSHOTS, snapshot.name(), Manifest.parser());
+  }
+
+  Stream<Part> parts(Point snapshot) {
+    return IntStream.range(0, manifest(snapshot).getParts())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                READ_AHEAD, number -> read(PARTS, partName(snapshot, number), Part.parser())));
+  }
+
+  /** Each entry that follows the chain's snapshot, once and in order. */
+  Stream<Logged> entries(Chain chain) {
+    List<Segment> segments = chain.segments();
+    return IntStream.range(0, segments.size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                READ_AHEAD,
+                i ->
+                    entries(
+                        segments.get(i), i == 0 ? chain.snapshot() : segments.get(i - 1).end())))
+        .flatMap(List::stream);
+  }
+
+  private List<Logged> entries(Segment segment, Point after) {
+    List<ByteString> entries = entries(segment);
+    long first = segment.previous().getIndex() + 1;
+    return LongStream.rangeClosed(after.index() + 1, segment.end().index())
+        .mapToObj(index -> new Logged(index, entries.get((int) (index - first))))
+        .toList();
+  }
+
+  List<ByteString> entries(Segment segment) {
+    return read(LOG, segment.name(), Entries.parser()).getEntriesList();
+  }
+
+  /**
+   * Deletes what no restore to a moment within the retention needs, which is everything before the
+   * last snapshot of that age. The store's clock must agree on the age, so one clock that jumps
+   * deletes nothing.
+   */
+  void expire(long nowMillis, Duration retention) {
+    List<BlobStore.Listed> snapshots = store.list(root + SNAPSHOTS, "").toList();
+    if (snapshots.isEmpty()) {
+      return;
+    }
+    long storeMillis =
+        Stream.concat(snapshots.stream(), store.list(root + LOG, snapshots.getLast().name()))
+            .mapToLong(BlobStore.Listed::writtenMillis)
+            .max()
+            .orElseThrow();
+    snapshots.stream()
+        .takeWhile(it -> storeMillis - it.writtenMillis() >= retention.toMillis())
+        .map(it -> Point.parse(it.name()))
+        .takeWhile(point -> nowMillis - point.timeMillis() >= retention.toMillis())
+        .reduce((_, later) -> later)
+        .ifPresent(this::deleteBefore);
+  }
+
+  /** Manifests go first, so that no snapshot that is listed lacks a part. */
+  private void deleteBefore(Point kept) {
+    for (String folder : List.of(SNAPSHOTS, PARTS, LOG)) {
+      Stream<String> names = store.list(root + folder, "").map(BlobStore.Listed::name);
+      store.delete(
+          root + folder, names.takeWhile(name -> name.compareTo(kept.name()) < 0).toList());
+    }
+  }
+
+  private static String partName(Point snapshot, int number) {
+    return "%s-%08x".formatted(snapshot.name(), number);
+  }
+
+  private void write(String folder, String name, MessageLite message) {
+    byte[] object = new byte[1 + message.getSerializedSize() + Integer.BYTES];
+    int end = object.length - Integer.BYTES;
+    object[0] = FORMAT;
+    try {
+      message.writeTo(CodedOutputStream.newInstance(object, 1, end - 1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteBuffer.wrap(object).putInt(end, checksum(root + folder + "/" + name, object, end));
+    store.put(root + folder, name, object);
+  }
+
+  private <T> T read(String folder, String name, Parser<T> parser) {
+    String path = root + folder + "/" + name;
+    byte[] object = store.get(root + folder, name);
+    int end = object.length - Integer.BYTES;
+    if (end < 1 || ByteBuffer.wrap(object).getInt(end) != checksum(path, object, end)) {
+      throw Code.CONFLICT.because("the backup's object " + path + " fails its checksum");
+    }
+    if (object[0] != FORMAT) {
+      throw Code.CONFLICT.because("the backup's object " + path + " is from a later release");
+    }
+    return Records.parse(parser, unsafeWrap(object, 1, end - 1));
+  }
+
+  private static int checksum(String path, byte[] object, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(path.getBytes(UTF_8));
+    checksum.update(object, 0, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,14 @@
+package dev.flotilla.backup;
+
+import java.time.Duration;
+
+/** One fleet's backup: an {@link Archive} of its catalog, and one of each shard. */
+public record Backup(BlobStore store, String fleet, Duration retention) {
+  Archive catalog() {
+    return new Archive(store, fleet + "/catalog", "the catalog");
+  }
+
+  Archive shard(int shard) {
+    return new Archive(store, fleet + "/shard-" + shard, "shard " + shard);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.flotilla.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.CharMatcher;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The field {@code backup} of a fleet file. It names a folder or a bucket.
+ *
+ * @param retentionSeconds how far back a database can be restored
+ */
+public record BackupSettings(@Nullable String folder, @Nullable Bucket s3, Long retentionSeconds) {
+  private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
+  private static final Duration MIN_RETENTION = Duration.ofMinutes(1);
+  private static final Duration MAX_RETENTION = Duration.ofDays(3_650);
+
+  /**
+   * A place in an S3-compatible store.
+   *
+   * @param endpoint absent for Amazon's own
+   */
+  public record Bucket(
+      @JsonProperty(value = "bucket", required = true) String name,
+      String prefix,
+      String region,
+      @Nullable URI endpoint,
+      @JsonProperty(required = true) String accessKeyId,
+      @JsonProperty(required = true) String secretAccessKey) {
+
+    public Bucket {
+      prefix = CharMatcher.is('/').trimFrom(requireNonNullElse(prefix, ""));
+      region = requireNonNullElse(region, "us-east-1");
+      checkArgument(
+          Stream.of(name, region, accessKeyId, secretAccessKey).noneMatch(String::isBlank),
+          "the bucket, its region and its keys must not be empty");
+      checkArgument(
+          endpoint == null
+              || (endpoint.getHost() != null
+                  && String.valueOf(endpoint.getScheme()).matches("https?")),
+          "endpoint must be a URL such as https://s3.example.com");
+    }
+
+    /** Leaves the keys out. */
+    @Override
+    public String toString() {
+      return "s3://" + name + "/" + prefix;
+    }
+  }
+
+  public BackupSettings {
+    retentionSeconds = requireNonNullElse(retentionSeconds, DEFAULT_RETENTION.toSeconds());
+    checkArgument((folder == null) != (s3 == null), "give either folder or s3");
+    checkArgument(
+        folder == null || Path.of(folder).isAbsolute(), "folder must be an absolute path");
+    checkArgument(
+        retentionSeconds >= MIN_RETENTION.toSeconds()
+            && retentionSeconds <= MAX_RETENTION.toSeconds(),
+        "retention_seconds must be from %s to %s",
+        MIN_RETENTION.toSeconds(),
+        MAX_RETENTION.toSeconds());
+  }
+
+  /** The same retention as {@code earlier}, if there is one, in a folder. */
+  public static BackupSettings inFolder(Path folder, @Nullable BackupSettings earlier) {
+    long retention = earlier == null ? DEFAULT_RETENTION.toSeconds() : earlier.retentionSeconds;
+    return new BackupSettings(folder.toAbsolutePath().toString(), null, retention);
+  }
+
+  /** The backup of the fleet with this id. Several fleets can share a place. */
+  public Backup open(String fleet) {
+    BlobStore store =
+        s3 != null ? new S3Store(s3) : new FolderStore(Path.of(requireNonNull(folder)));
+    return new Backup(store, fleet, Duration.ofSeconds(retentionSeconds));
+  }
+}

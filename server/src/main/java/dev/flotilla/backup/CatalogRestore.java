@@ -1,0 +1,101 @@
+package dev.flotilla.backup;
+
+import dev.flotilla.catalog.Sweep;
+import dev.flotilla.control.store.CatalogStore;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.Opening;
+import dev.flotilla.wire.feed.Horizon;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Fills a new fleet's central store from the backup of another's catalog. The fleet's nodes then
+ * copy it from there, as they do whenever every other copy is lost.
+ */
+public final class CatalogRestore {
+  /**
+   * Sequence numbers that are passed over. They are the ids of accounts, so a token of one that was
+   * made in the lost seconds must not open a later account of the same number.
+   */
+  private static final long SKIPPED = 1 << 24;
+
+  private final CatalogHistory history;
+  private final Chain chain;
+  private final Horizon horizon;
+  private final Set<Long> obsolete = new HashSet<>();
+  private final Map<String, NodeRecord> nodes = new TreeMap<>();
+  private Entry last = Entry.getDefaultInstance();
+  private long written;
+
+  /** Reads the backup through once. */
+  public CatalogRestore(Backup backup) {
+    this.history = new CatalogHistory(backup.catalog());
+    this.chain = history.latest();
+    this.horizon = backup.catalog().manifest(chain.snapshot()).getHorizon();
+    history.entries(chain).forEachOrdered(this::note);
+  }
+
+  /** The last entry that the backup has. */
+  public long sequence() {
+    return chain.end().index();
+  }
+
+  public Instant asOf() {
+    return chain.end().time();
+  }
+
+  /** The nodes that the catalog counts on, which the new fleet must have too. */
+  public List<Topology.Node> nodes() {
+    return nodes.values().stream()
+        .filter(node ->
+            node.getState() == NodeRecord.State.ACTIVE
+                || node.getState() == NodeRecord.State.DRAINING)
+        .map(Topology.Node::of)
+        .toList();
+  }
+
+  /** A log can have a gap only where it has been trimmed, so all of the backup is trimmed here. */
+  public void writeTo(CatalogStore store) {
+    if (store.head().join().last().getSequence() != 0) {
+      throw Code.CONFLICT.because("the new fleet's central store is not empty");
+    }
+    long epoch = last.getEpoch();
+    long trimmed = sequence() + SKIPPED;
+    store.claim(epoch).join();
+    store.clear(epoch, horizon.toBuilder().setTrimmed(trimmed).build()).join();
+    Entry opening =
+        Entry.newBuilder()
+            .setSequence(trimmed + 1)
+            .setEpoch(epoch)
+            .setClockMillis(last.getClockMillis())
+            .setOpening(Opening.getDefaultInstance())
+            .build();
+    Stream.of(history.entries(chain), Stream.of(opening))
+        .flatMap(entries -> entries)
+        .filter(entry -> !obsolete.contains(entry.getSequence()))
+        .gather(Gatherers.windowFixed(CatalogStore.MAX_ROWS))
+        .forEachOrdered(entries -> {
+          store.append(epoch, written, entries).join();
+          written = entries.getLast().getSequence();
+        });
+  }
+
+  private void note(Entry entry) {
+    last = entry;
+    if (entry.getSequence() > horizon.getTrimmed()) {
+      obsolete.addAll(Sweep.TRIM.obsolete(entry));
+    }
+    if (entry.hasNode()) {
+      nodes.put(entry.getNode().getName(), entry.getNode());
+    }
+  }
+}

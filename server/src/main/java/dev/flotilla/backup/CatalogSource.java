@@ -1,0 +1,77 @@
+package dev.flotilla.backup;
+
+import dev.flotilla.catalog.CatalogSnapshot;
+import dev.flotilla.catalog.Positions;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Stretch;
+import dev.flotilla.wire.raft.Position;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The catalog's published entries, on the active sequencer. An epoch stands for a term. */
+record CatalogSource(Epoch epoch) implements Source {
+  private static final int READ_ENTRIES = 500;
+
+  @Override
+  public Archive archiveIn(Backup backup) {
+    return backup.catalog();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return !epoch.isOver();
+  }
+
+  @Override
+  public Position last() {
+    return Point.position(epoch.log.published().getEpoch(), epoch.log.published().getSequence());
+  }
+
+  /** Trimming does not wait for the backup. It stays half a minute behind, which is enough. */
+  @Override
+  public boolean continues(Position position) {
+    var found = epoch.log.position(position.getIndex());
+    return Positions.isPast(epoch.log.horizon(), position.getIndex())
+        && found != null
+        && found.getEpoch() == position.getTerm();
+  }
+
+  @Override
+  public Stretch read(Position after) {
+    List<Entry> entries = epoch.log.entries(after.getIndex(), last().getIndex(), READ_ENTRIES);
+    return new Stretch(
+        entries.stream().map(Entry::toByteString).toList(),
+        Point.position(entries.getLast().getEpoch(), entries.getLast().getSequence()));
+  }
+
+  @Override
+  public void release(Position through) {}
+
+  @Override
+  public Copy copy() {
+    Manifest manifest = Manifest.newBuilder().setHorizon(epoch.log.horizon()).build();
+    CatalogSnapshot snapshot = epoch.log.snapshot();
+    return new Copy() {
+      @Override
+      public Manifest manifest() {
+        return manifest;
+      }
+
+      @Override
+      public CompletableFuture<Optional<Part>> next(int maxBytes) {
+        return epoch.context.offload(() ->
+            Optional.of(Part.newBuilder().addAllValues(snapshot.next(maxBytes)).build())
+                .filter(part -> part.getValuesCount() > 0));
+      }
+
+      @Override
+      public void close() {
+        snapshot.close();
+      }
+    };
+  }
+}

@@ -1,0 +1,92 @@
+package dev.flotilla.backup;
+
+import dev.flotilla.catalog.Changes;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.StoredRecords;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.ObjectRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The feed entries that take a shard from its backup to what the catalog has now. The true feed
+ * would not do: deletes may have been trimmed from it, and its creates would serve a database empty
+ * that has been written since.
+ */
+final class CatchUp {
+  private final View store;
+  private final int shard;
+  private final ShardFeed feed;
+  private final Set<Long> live;
+  private final List<Entry> entries = new ArrayList<>();
+  private long cursor;
+
+  /** The store holds the shard as its backup left it, at {@code cursor}. */
+  CatchUp(View store, int shard, long cursor, ShardFeed feed) {
+    this.store = store;
+    this.shard = shard;
+    this.cursor = cursor;
+    this.feed = feed;
+    this.live = Set.copyOf(feed.getLiveList());
+  }
+
+  List<Entry> entries() {
+    // Removals come first, since a later database may have taken the name.
+    if (!Shards.isLedger(shard)) {
+      new StoredRecords(store, shard).forEach(this::removeIfGone);
+    }
+    Set<Route> changed = new HashSet<>();
+    feed.getEntriesList().forEach(entry -> changed.add(entry.getDatabaseChanged().getRoute()));
+    feed.getEntriesList().forEach(entry -> follow(entry, changed));
+    add(Entry.newBuilder(), feed.getLast());
+    return entries;
+  }
+
+  private void removeIfGone(ObjectRecord record) {
+    if (!ObjectRecords.isTemplate(record) && !live.contains(ObjectRecords.sequenceOf(record))) {
+      remove(record.getDatabase());
+    }
+  }
+
+  /** A move's last entry is a change, so a route that has none is still arriving, and can go on. */
+  private void follow(Entry entry, Set<Route> changed) {
+    Route joining = Changes.joining(entry);
+    if (entry.hasDatabaseChanged() && wasArriving(entry.getDatabaseChanged().getRoute())) {
+      remove(entry.getDatabaseChanged());
+      markLost(entry.getDatabaseChanged());
+    } else if (joining == null || (entry.hasMoveStarted() && !changed.contains(joining))) {
+      add(entry.toBuilder(), entry.getSequence());
+    } else if (live.contains(joining.getSequence())) {
+      markLost(Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build());
+    }
+  }
+
+  private boolean wasArriving(Route route) {
+    return live.contains(route.getSequence())
+        && new StoredRecords(store, shard)
+            .get(route.getSequence())
+            .filter(ObjectRecord::hasArrival)
+            .isPresent();
+  }
+
+  /** As a repeat, it leaves open whether the database was deleted or has moved. */
+  private void remove(Database database) {
+    add(Entry.newBuilder().setRepeat(true).setObjectRemoved(database), cursor);
+  }
+
+  private void markLost(Database database) {
+    add(Entry.newBuilder().setObjectRestored(database), cursor);
+  }
+
+  private void add(Entry.Builder entry, long sequence) {
+    entries.add(entry.setShard(shard).setPreviousInShard(cursor).setSequence(sequence).build());
+    cursor = sequence;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.flotilla.backup;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.catalog.Changes;
+import dev.flotilla.consensus.Restoration;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.PageReader;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.transfer.FileHeader;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Revision;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Makes a SQLite file of one database as it was at a time, with no help from the fleet. It replays
+ * the database's shard into a scratch store, and stops short of its first later commit, or of its
+ * delete.
+ */
+public final class DatabaseRestore {
+  private static final int PAGES_AT_ONCE = 256;
+
+  /** What the file holds. */
+  public record Restored(String id, Instant lastCommit, long bytes) {}
+
+  private final Archive archive;
+  private final CatalogHistory.Stay stay;
+  private final long atMillis;
+  private final ScratchStore store;
+
+  private DatabaseRestore(
+      Archive archive, CatalogHistory.Stay stay, long atMillis, ScratchStore store) {
+    this.archive = archive;
+    this.stay = stay;
+    this.atMillis = atMillis;
+    this.store = store;
+  }
+
+  /**
+   * With no time, it is the database's last state. The scratch store is made beside the file, and
+   * is as large as the shard.
+   */
+  public static Restored toFile(
+      Backup backup, String slug, String name, Optional<Instant> at, Path file) throws IOException {
+    long atMillis = at.map(Instant::toEpochMilli).orElse(Long.MAX_VALUE);
+    // Around a move, only the shards know which of them had the database at that very time.
+    for (CatalogHistory.Stay stay :
+        new CatalogHistory(backup.catalog()).find(slug, name, atMillis)) {
+      try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
+        Archive archive = backup.shard(stay.route().getShard());
+        Optional<Restored> restored =
+            new DatabaseRestore(archive, stay, atMillis, store).write(file);
+        if (restored.isPresent()) {
+          return restored.get();
+        }
+      }
+    }
+    throw Code.NOT_FOUND.because(
+        "the backup does not hold the data of " + name + at.map(time -> " at " + time).orElse(""));
+  }
+
+  private Optional<Restored> write(Path file) throws IOException {
+    List<Point> snapshots = archive.requireSnapshots();
+    Point snapshot =
+        snapshots.reversed().stream()
+            .filter(it -> it.timeMillis() <= atMillis)
+            .filter(it -> archive.manifest(it).getFeedCursor() < stay.endedBy())
+            .findFirst()
+            .orElse(snapshots.getFirst());
+    Chain chain = archive.chainFrom(snapshot).until(atMillis);
+    archive
+        .parts(snapshot)
+        .forEachOrdered(
+            part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
+    ShardReplay shard = new ShardReplay(store, stay.route().getShard());
+    boolean hasStopped = !archive.entries(chain).allMatch(entry -> tryApply(shard, entry));
+    if (!hasStopped) {
+      checkNoGap(chain.end(), snapshots.getLast());
+    }
+    Optional<ObjectRecord> record = shard.state.records.find(stay.route());
+    long layer = stay.route().getSequence();
+    Optional<Revision> revision =
+        record.flatMap(it -> shard.state.volumes.history(layer, it.getVolume()).at(atMillis));
+    if (revision.isEmpty()) {
+      return Optional.empty();
+    }
+    writePages(
+        shard.state.volumes.reader(layer, record.orElseThrow().getVolume()), revision.get(), file);
+    return Optional.of(
+        new Restored(
+            stay.route().getId(),
+            Instant.ofEpochMilli(revision.get().getTimeMillis()),
+            Files.size(file)));
+  }
+
+  /** False for the entry that would take the database past the wanted state. */
+  private boolean tryApply(ShardReplay shard, Archive.Logged entry) {
+    ByteString command = Restoration.commandOf(entry.bytes());
+    if (command.isEmpty()) {
+      return true;
+    }
+    if (CommitEntry.isOne(command)) {
+      CommitEntry commit = new CommitEntry(command);
+      if (commit.layer() == stay.route().getSequence() && commit.timeMillis() > atMillis) {
+        return false;
+      }
+    } else if (Changes.ending(ShardReplay.feedEntryOf(command)).equals(stay.route())) {
+      return false;
+    }
+    shard.apply(entry.index(), command);
+    return true;
+  }
+
+  /** An earlier state must not pass for the one that was asked for. */
+  private void checkNoGap(Point reached, Point lastSnapshot) {
+    if (reached.timeMillis() < atMillis && lastSnapshot.isAfter(reached.position())) {
+      throw Code.NOT_FOUND.because(
+          "the backup of %s has a gap after %s; ask for that time, or for one after the gap"
+              .formatted(archive.title(), reached.time()));
+    }
+  }
+
+  private static void writePages(PageReader reader, Revision revision, Path file)
+      throws IOException {
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
+      if (revision.getPageCount() == 0) {
+        output.write(FileHeader.emptyDatabase());
+      }
+      for (int first = 1; first <= revision.getPageCount(); first += PAGES_AT_ONCE) {
+        int count = Math.min(PAGES_AT_ONCE, revision.getPageCount() - first + 1);
+        for (Page page : reader.read(first, count, revision.getVersion())) {
+          output.write(page.bytes());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.flotilla.backup;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.raft.Position;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.regex.Pattern;
+
+/**
+ * A committed entry of a log, and a time at which the log had no later one.
+ *
+ * <p>Positions sort by term and then by index, and so do the names. A shard that is overridden or
+ * restored goes on in a higher term, so the history that has won always sorts last.
+ */
+record Point(Position position, long timeMillis) {
+  static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
+
+  private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}");
+
+  /** The point with which a name starts. */
+  static Point parse(String name) {
+    return new Point(positionIn(name, 0), numberIn(name, 2));
+  }
+
+  static Position position(long term, long index) {
+    return Position.newBuilder().setTerm(term).setIndex(index).build();
+  }
+
+  static Position positionIn(String name, int field) {
+    return position(numberIn(name, field), numberIn(name, field + 1));
+  }
+
+  static String nameOf(Position position) {
+    return "%016x-%016x".formatted(position.getTerm(), position.getIndex());
+  }
+
+  String name() {
+    return "%s-%016x".formatted(nameOf(position), timeMillis);
+  }
+
+  long index() {
+    return position.getIndex();
+  }
+
+  boolean isAfter(Position other) {
+    return ORDER.compare(position, other) > 0;
+  }
+
+  Instant time() {
+    return Instant.ofEpochMilli(timeMillis);
+  }
+
+  private static long numberIn(String name, int field) {
+    String digits = Iterables.get(Splitter.on('-').split(name), field, "");
+    if (!NUMBER.matcher(digits).matches()) {
+      throw Code.CONFLICT.because("the backup holds an object that is not Flotilla's: " + name);
+    }
+    return Long.parseUnsignedLong(digits, 16);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.flotilla.backup;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Restoration;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.Loading;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Command;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Loads one shard's backup into a {@link Restoration}, and brings it in line with the catalog. */
+final class ShardLoad {
+  /** What one visit to the loop writes or applies. */
+  private static final int STEP_ITEMS = 128;
+
+  private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * A backup to look in. A shard's may be a few seconds ahead of the catalog's, so one of a fleet
+   * that has been lost is followed only as far as {@code lastEntry}.
+   */
+  record Origin(Supplier<Backup> backup, long lastEntry) {}
+
+  private final NodeContext context;
+  private final LoopCalls onLoop;
+  private final int shard;
+  private final Restoration target;
+  private final Loading.Builder progress = Loading.newBuilder();
+  private long index;
+
+  ShardLoad(NodeContext context, int shard, Restoration target) {
+    this.context = context;
+    this.onLoop = new LoopCalls(context.loop());
+    this.shard = shard;
+    this.target = target;
+  }
+
+  /** On the loop, to which it belongs. */
+  Loading progress() {
+    return progress.build();
+  }
+
+  /** It takes the first origin that has the shard. */
+  void run(List<Origin> origins) {
+    for (Origin origin : origins) {
+      Archive archive = origin.backup().get().shard(shard);
+      List<Point> snapshots = archive.snapshots();
+      for (Point snapshot : snapshots.reversed()) {
+        if (archive.manifest(snapshot).getFeedCursor() <= origin.lastEntry()) {
+          load(archive, archive.chainFrom(snapshot), origin.lastEntry());
+          catchUp();
+          onLoop.run(() -> {
+            target.finish(snapshots.getLast().position().getTerm());
+            progress.setDone(true);
+          });
+          return;
+        }
+      }
+    }
+    throw Code.NOT_FOUND.because(
+        "the backup has no snapshot of it, which leaves only the override");
+  }
+
+  private void load(Archive archive, Chain chain, long lastEntry) {
+    long totalBytes = archive.manifest(chain.snapshot()).getBytes() + chain.logBytes();
+    onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
+    archive.parts(chain.snapshot()).forEachOrdered(this::write);
+    index = chain.end().index();
+    apply(
+        archive
+            .entries(chain)
+            .map(entry -> new Archive.Logged(entry.index(), Restoration.commandOf(entry.bytes())))
+            .filter(command -> !command.bytes().isEmpty())
+            .takeWhile(
+                command -> ShardReplay.feedEntryOf(command.bytes()).getSequence() <= lastEntry));
+  }
+
+  private void write(Part part) {
+    List<List<ByteString>> values = Lists.partition(part.getValuesList(), STEP_ITEMS);
+    List<List<ByteString>> keys = Lists.partition(part.getKeysList(), STEP_ITEMS);
+    for (int i = 0; i < keys.size(); i++) {
+      Batch batch = Restoration.batchOf(keys.get(i), values.get(i));
+      onLoop.run(() -> target.write(batch));
+    }
+    pace(part.getSerializedSize());
+  }
+
+  private void apply(Stream<Archive.Logged> commands) {
+    commands
+        .gather(Gatherers.windowFixed(STEP_ITEMS))
+        .forEachOrdered(step -> {
+          onLoop.run(() -> step.forEach(command -> target.apply(command.index(), command.bytes())));
+          pace(step.stream().mapToLong(command -> command.bytes().size()).sum());
+        });
+    onLoop.run(target::checkpoint);
+  }
+
+  /** Waiting for the disk keeps the load from outrunning it. */
+  private void pace(long bytes) {
+    var _ =
+        onLoop.await(() -> {
+          progress.setBytes(Math.min(progress.getBytes() + bytes, progress.getTotalBytes()));
+          return context.store().sync();
+        });
+  }
+
+  private void catchUp() {
+    long cursor = Shard.storedCursor(context.store(), shard);
+    List<Entry> entries = new CatchUp(context.store(), shard, cursor, feed(cursor)).entries();
+    apply(
+        entries.stream()
+            .map(entry ->
+                new Archive.Logged(
+                    ++index, Command.newBuilder().setEntry(entry).build().toByteString())));
+  }
+
+  private ShardFeed feed(long cursor) {
+    FeedQuery query = FeedQuery.newBuilder().setShard(shard).setAfter(cursor).build();
+    for (Topology.Node control : onLoop.get(() -> context.topology().with(Role.CONTROL))) {
+      try {
+        return onLoop.await(
+            () -> context.network().call(control.name(), BackupCalls.FEED, query, FEED_TIMEOUT));
+      } catch (Failure _) {
+        // Another control node may be the sequencer.
+      }
+    }
+    throw Code.UNAVAILABLE.because(
+        "no sequencer answers, to say which databases have been deleted");
+  }
+}

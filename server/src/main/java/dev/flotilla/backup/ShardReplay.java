@@ -1,0 +1,54 @@
+package dev.flotilla.backup;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.shard.Command;
+
+/** A data shard's state that takes logged commands away from any node, as a follower would. */
+final class ShardReplay implements ShardState.Listener {
+  private static final int CACHED_RECORDS = 10_000;
+
+  final ShardState state;
+  private final ScratchStore store;
+  private long cursor;
+
+  ShardReplay(ScratchStore store, int shard) {
+    this.store = store;
+    this.state = new ShardState(store, shard, () -> CACHED_RECORDS, this);
+    this.cursor = Shard.storedCursor(store, shard);
+  }
+
+  /** The feed entry that a shard's command holds, or an empty one. */
+  static Entry feedEntryOf(ByteString command) {
+    return CommitEntry.isOne(command)
+        ? Entry.getDefaultInstance()
+        : Records.parse(Command.parser(), command).getEntry();
+  }
+
+  void apply(long index, ByteString bytes) {
+    Batch batch = new Batch();
+    if (CommitEntry.isOne(bytes)) {
+      state.commit(index, new CommitEntry(bytes), batch);
+    } else {
+      Command command = Records.parse(Command.parser(), bytes);
+      if (command.hasOwn()) {
+        state.apply(index, Records.parse(DataCommand.parser(), command.getOwn()), batch);
+      } else if (command.getEntry().getPreviousInShard() == cursor) {
+        cursor = command.getEntry().getSequence();
+        state.follow(index, command.getEntry(), batch);
+      }
+    }
+    // A record that has changed cannot leave the cache until it is stored.
+    if (index % CACHED_RECORDS == 0) {
+      state.checkpoint(batch);
+    }
+    store.write(batch);
+  }
+}

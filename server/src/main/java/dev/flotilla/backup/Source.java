@@ -1,0 +1,49 @@
+package dev.flotilla.backup;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.raft.Position;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A log that this node backs up, for as long as it leads it. Call it on the loop. Sources are equal
+ * if they are of the same log and term.
+ */
+interface Source {
+  /** Some entries, and the position of the last. */
+  record Stretch(List<ByteString> entries, Position last) {}
+
+  /** The state at one entry, in parts. Wait for one part before the next, and before closing. */
+  interface Copy {
+    /** The manifest, but for the number and size of the parts. */
+    Manifest manifest();
+
+    /** Empty after the last part. */
+    CompletableFuture<Optional<Part>> next(int maxBytes);
+
+    void close();
+  }
+
+  Archive archiveIn(Backup backup);
+
+  /** False once the term has ended, after which nothing else may be called. */
+  boolean isCurrent();
+
+  /** The last entry that is committed. Every acknowledged change is at or before it. */
+  Position last();
+
+  /** Whether the log has led through this position, and still has every entry after it. */
+  boolean continues(Position position);
+
+  /** At least one committed entry after a position that the log continues, and that is not last. */
+  Stretch read(Position after);
+
+  /** The backup no longer needs the entries up to here. */
+  void release(Position through);
+
+  /** The state at {@link #last}. */
+  Copy copy();
+}

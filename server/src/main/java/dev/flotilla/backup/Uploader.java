@@ -1,0 +1,255 @@
+package dev.flotilla.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.raft.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one {@link Archive} up with its {@link Source}. One thread calls {@link #step} again and
+ * again, and snapshots are taken on another, so that the log goes on meanwhile.
+ *
+ * <p>It keeps nothing that matters. At its start, and after any failure, it asks the store where
+ * the archive ends. If the source cannot go on from there, it begins again with a snapshot.
+ */
+final class Uploader {
+  private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+
+  /** An entry waits this long for company, which leaves the store over half of the promised lag. */
+  static final Duration GATHER = Duration.ofSeconds(4);
+
+  /** Or until there is this much, since all replicas keep it in memory until it is uploaded. */
+  private static final int ENOUGH_BYTES = 512 << 10;
+
+  private static final int MAX_OBJECT_BYTES = 4 << 20;
+
+  /** A new snapshot is due once the log since the last is as large as that was, and this large. */
+  private static final long MIN_LOG_BYTES = 64 << 20;
+
+  /** And this many times in a retention period, so that data outstays it by that share at most. */
+  private static final int SNAPSHOTS_PER_RETENTION = 4;
+
+  /** How often it lists the archive again, which notices a loss, and deletes what has expired. */
+  private static final Duration REVIEW = Duration.ofHours(1);
+
+  /** A snapshot that is whole in the store, and from which the log goes on. */
+  private record Base(Point point, long bytes) {}
+
+  final Archive archive;
+  private final Source source;
+  private final Duration retention;
+  private final Loop loop;
+  private final LoopCalls onLoop;
+  private final Executor snapshotThreads;
+
+  /** The last entry in the store, or null if the store must be asked. */
+  private @Nullable Position uploaded;
+
+  /** The entries after that, and the position of the last. */
+  private final List<ByteString> gathered = new ArrayList<>();
+
+  private Position gatheredThrough = Position.getDefaultInstance();
+  private long gatheredBytes;
+  private long gatheringSinceNanos;
+
+  private @Nullable Base base;
+  private long logBytes;
+  private @Nullable CompletableFuture<Base> snapshot;
+  private long reviewedNanos;
+
+  private volatile long completeAsOfMillis;
+  private volatile String problem = "";
+
+  Uploader(Source source, Backup backup, Loop loop, Executor snapshotThreads) {
+    this.source = source;
+    this.archive = source.archiveIn(backup);
+    this.retention = backup.retention();
+    this.loop = loop;
+    this.onLoop = new LoopCalls(loop);
+    this.snapshotThreads = snapshotThreads;
+  }
+
+  /** The archive has all that was acknowledged before this time. 0 if that is not known. */
+  long completeAsOfMillis() {
+    return completeAsOfMillis;
+  }
+
+  /** What has last held it up, or empty. */
+  String problem() {
+    return problem;
+  }
+
+  /** Does what is due. False if that failed, so that the next step should wait a little. */
+  boolean step() {
+    try {
+      if (uploaded == null
+          || (snapshot == null && gathered.isEmpty() && isOver(REVIEW, reviewedNanos))) {
+        review();
+      }
+      tendSnapshot();
+      while (!gatherAndUpload()) {
+        tendSnapshot();
+      }
+      problem = base == null ? "its first snapshot is still being taken" : "";
+      return true;
+    } catch (Failure failure) {
+      if (failure.code() != Code.NOT_LEADER && !failure.getMessage().equals(problem)) {
+        LOG.warn("The backup of {} is held up: {}", archive.title(), failure.getMessage());
+      }
+      problem = failure.getMessage();
+      uploaded = null;
+      return false;
+    }
+  }
+
+  /** Finds out where to go on from. */
+  private void review() {
+    List<Point> snapshots = archive.snapshots();
+    Chain chain = snapshots.isEmpty() ? null : archive.chainFrom(snapshots.getLast());
+    Position last = fromSource(source::last);
+    if (chain != null && chain.end().isAfter(last)) {
+      throw Code.CONFLICT.because(
+          "the backup has a later history than the fleet, so it is left alone; choose a new place"
+              + " for it");
+    }
+    if (chain != null && fromSource(() -> source.continues(chain.end().position()))) {
+      base = new Base(chain.snapshot(), archive.manifest(chain.snapshot()).getBytes());
+      logBytes = chain.logBytes();
+      completeAsOfMillis = Math.max(completeAsOfMillis, chain.end().timeMillis());
+      goOnFrom(chain.end().position());
+      snapshotThreads.execute(this::expire);
+    } else if (snapshot != null && !snapshot.isDone()) {
+      // The log would start after that snapshot, and leave a gap.
+      throw Code.UNAVAILABLE.because(problem);
+    } else {
+      LOG.info("The backup of {} begins anew, with a snapshot", archive.title());
+      base = null;
+      snapshot = null;
+      goOnFrom(last);
+    }
+    reviewedNanos = loop.nanoTime();
+  }
+
+  private void goOnFrom(Position position) {
+    uploaded = position;
+    gatheredThrough = position;
+    gathered.clear();
+    gatheredBytes = 0;
+    onLoop.run(() -> source.release(position));
+  }
+
+  /** Returns whether it has come to the source's end. */
+  private boolean gatherAndUpload() {
+    long nowMillis = loop.wallMillis();
+    Position last = fromSource(source::last);
+    if (gathered.isEmpty()) {
+      gatheringSinceNanos = loop.nanoTime();
+    }
+    while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < MAX_OBJECT_BYTES) {
+      Source.Stretch stretch = fromSource(this::readOn);
+      gathered.addAll(stretch.entries());
+      gatheredThrough = stretch.last();
+      gatheredBytes += stretch.entries().stream().mapToLong(ByteString::size).sum();
+    }
+    boolean isAtEnd = gatheredThrough.getIndex() >= last.getIndex();
+    if (gatheredBytes >= ENOUGH_BYTES
+        || (!gathered.isEmpty() && isOver(GATHER, gatheringSinceNanos))) {
+      // A backlog's segments were not the log's end at any later time than the archive was.
+      Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);
+      archive.put(new Segment(requireNonNull(uploaded), end, gatheredBytes), gathered);
+      logBytes += gatheredBytes;
+      goOnFrom(gatheredThrough);
+    }
+    if (isAtEnd && gathered.isEmpty() && base != null) {
+      completeAsOfMillis = nowMillis;
+    }
+    return isAtEnd;
+  }
+
+  private Source.Stretch readOn() {
+    if (!source.continues(gatheredThrough)) {
+      throw Code.UNAVAILABLE.because("the log has gone on without it");
+    }
+    return source.read(gatheredThrough);
+  }
+
+  private void tendSnapshot() {
+    if (snapshot != null && snapshot.isDone()) {
+      CompletableFuture<Base> ended = snapshot;
+      snapshot = null;
+      if (ended.isCompletedExceptionally()) {
+        throw Failure.of(ended.exceptionNow());
+      }
+      base = ended.join();
+      snapshotThreads.execute(this::expire);
+    }
+    if (snapshot == null && isSnapshotDue()) {
+      logBytes = 0;
+      snapshot = CompletableFuture.supplyAsync(this::takeSnapshot, snapshotThreads);
+    }
+  }
+
+  private boolean isSnapshotDue() {
+    if (base == null) {
+      return true;
+    }
+    long ageMillis = loop.wallMillis() - base.point().timeMillis();
+    return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
+        || (logBytes > 0 && ageMillis >= retention.toMillis() / SNAPSHOTS_PER_RETENTION);
+  }
+
+  private Base takeSnapshot() {
+    record Taken(Point point, Source.Copy copy) {}
+    Taken taken =
+        fromSource(() -> new Taken(new Point(source.last(), loop.wallMillis()), source.copy()));
+    try {
+      Manifest.Builder manifest = taken.copy().manifest().toBuilder();
+      Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(MAX_OBJECT_BYTES));
+      for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
+        archive.put(taken.point(), manifest.getParts(), part.get());
+        manifest.setParts(manifest.getParts() + 1);
+        manifest.setBytes(manifest.getBytes() + part.get().getSerializedSize());
+      }
+      archive.put(taken.point(), manifest.build());
+      return new Base(taken.point(), manifest.getBytes());
+    } finally {
+      onLoop.run(taken.copy()::close);
+    }
+  }
+
+  private void expire() {
+    try {
+      archive.expire(loop.wallMillis(), retention);
+    } catch (Failure failure) {
+      LOG.warn("Old backups of {} stay for now: {}", archive.title(), failure.getMessage());
+    }
+  }
+
+  private <T> T fromSource(Supplier<T> step) {
+    return onLoop.get(() -> {
+      if (!source.isCurrent()) {
+        throw Code.NOT_LEADER.because("this node no longer leads it");
+      }
+      return step.get();
+    });
+  }
+
+  private boolean isOver(Duration period, long sinceNanos) {
+    return loop.nanoTime() - sinceNanos >= period.toNanos();
+  }
+}

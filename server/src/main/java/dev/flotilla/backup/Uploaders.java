@@ -1,0 +1,104 @@
+package dev.flotilla.backup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.flotilla.consensus.Replicas;
+import dev.flotilla.control.Control;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Runs an {@link Uploader} for each log that this node leads. Use it on the loop only. */
+public final class Uploaders {
+  /** The promise. A backup that is further behind is reported. */
+  private static final Duration MAX_LAG = Duration.ofSeconds(10);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final int SNAPSHOTS_AT_ONCE = 2;
+
+  private record Running(Uploader uploader, long sinceMillis) {}
+
+  private final NodeContext context;
+  private final Backup backup;
+  private final ThreadFactory threads;
+  private final Executor snapshotThreads;
+  private final List<Supplier<Stream<Source>>> suppliers = new ArrayList<>();
+  private final Map<Source, Running> running = new ConcurrentHashMap<>();
+
+  public Uploaders(NodeContext context, Backup backup, ThreadFactory threads) {
+    this.context = context;
+    this.backup = backup;
+    this.threads = threads;
+    this.snapshotThreads = Executors.newFixedThreadPool(SNAPSHOTS_AT_ONCE, threads);
+  }
+
+  /** Call it before any of the replicas can have led. */
+  public void addShards(Replicas replicas) {
+    replicas.keepLogsUntilReleased();
+    suppliers.add(() -> replicas.leaderLogs().stream().map(log -> new ShardSource(context, log)));
+  }
+
+  public void addCatalog(Control control) {
+    suppliers.add(() -> control.activeEpoch().stream().map(CatalogSource::new));
+  }
+
+  public void start() {
+    context.loop().repeat(PAUSE, PAUSE, this::followLeadership);
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    followLeadership();
+    status.setBackedUpAsOfMillis(
+        running.values().stream()
+            .mapToLong(it -> it.uploader().completeAsOfMillis())
+            .min()
+            .orElse(context.loop().wallMillis()));
+    status.setBackupLagMillis(running.values().stream().mapToLong(this::lagMillis).max().orElse(0));
+    running.values().stream()
+        .filter(it -> lagMillis(it) > MAX_LAG.toMillis())
+        .max(Comparator.comparingLong(this::lagMillis))
+        .ifPresent(worst ->
+            status.addWarnings(
+                "the backup of %s is %d s behind: %s"
+                    .formatted(
+                        worst.uploader().archive.title(),
+                        lagMillis(worst) / 1_000,
+                        worst.uploader().problem().isEmpty()
+                            ? "its store is slow"
+                            : worst.uploader().problem())));
+  }
+
+  /** A new leader is not blamed for an archive that was last written long ago, for being idle. */
+  private long lagMillis(Running it) {
+    long knownMillis = Math.max(it.uploader().completeAsOfMillis(), it.sinceMillis());
+    return Math.max(0, context.loop().wallMillis() - knownMillis);
+  }
+
+  private void followLeadership() {
+    running.keySet().removeIf(source -> !source.isCurrent());
+    suppliers.stream()
+        .flatMap(Supplier::get)
+        .filter(source -> !running.containsKey(source))
+        .forEach(source -> {
+          Uploader uploader = new Uploader(source, backup, context.loop(), snapshotThreads);
+          running.put(source, new Running(uploader, context.loop().wallMillis()));
+          threads.newThread(() -> run(source, uploader)).start();
+        });
+  }
+
+  private void run(Source source, Uploader uploader) {
+    while (running.containsKey(source)) {
+      Uninterruptibles.sleepUninterruptibly(uploader.step() ? PAUSE : PAUSE_AFTER_FAILURE);
+    }
+  }
+}

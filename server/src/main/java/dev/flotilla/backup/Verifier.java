@@ -1,0 +1,109 @@
+package dev.flotilla.backup;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every object that a restore could need, and checks it. It restores nothing. */
+public final class Verifier {
+  private static final int AT_ONCE = 4;
+
+  /**
+   * What the backup holds of one log.
+   *
+   * @param from the oldest moment that can be restored, unless there is none
+   * @param lastChange when the last entry was backed up
+   * @param gaps stretches that were never backed up, which no later restore needs
+   * @param faults what is damaged or missing
+   */
+  public record Report(
+      String log,
+      @Nullable String from,
+      @Nullable String lastChange,
+      long objects,
+      long bytes,
+      List<String> gaps,
+      List<String> faults) {}
+
+  private final Archive archive;
+  private final List<String> gaps = new ArrayList<>();
+  private final List<String> faults = new ArrayList<>();
+  private long objects;
+  private long bytes;
+
+  private Verifier(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** The catalog's report comes first. The shards are those that its backup names. */
+  public static List<Report> verify(Backup backup) {
+    Verifier catalog = new Verifier(backup.catalog());
+    List<Integer> shards = new ArrayList<>();
+    catalog.check(() -> shards.addAll(new CatalogHistory(backup.catalog()).shards()));
+    return Stream.concat(Stream.of(catalog), shards.stream().map(backup::shard).map(Verifier::new))
+        .gather(Gatherers.mapConcurrent(AT_ONCE, Verifier::run))
+        .toList();
+  }
+
+  private Report run() {
+    List<Point> snapshots = new ArrayList<>();
+    check(() -> snapshots.addAll(archive.requireSnapshots()));
+    if (snapshots.isEmpty()) {
+      return new Report(archive.title(), null, null, 0, 0, gaps, faults);
+    }
+    List<Segment> segments = archive.segmentsAfter(snapshots.getFirst()).toList();
+    snapshots.forEach(snapshot -> check(() -> read(snapshot)));
+    segments.forEach(segment -> check(() -> read(segment)));
+    Point end = Chain.of(snapshots.getFirst(), segments.stream()).end();
+    for (Point snapshot : snapshots) {
+      if (snapshot.isAfter(end.position())) {
+        // The newest snapshot may only be ahead of entries that are still being gathered.
+        if (!snapshot.equals(snapshots.getLast())
+            || segments.stream().anyMatch(it -> it.end().isAfter(snapshot.position()))) {
+          gaps.add("from " + end.time() + " to " + snapshot.time());
+        }
+        end = Chain.of(snapshot, segments.stream()).end();
+      }
+    }
+    if (!segments.isEmpty() && segments.getLast().end().isAfter(end.position())) {
+      faults.add("its log breaks off at " + end.time() + ", and no snapshot leads on to the rest");
+    }
+    return new Report(
+        archive.title(),
+        snapshots.getFirst().time().toString(),
+        end.time().toString(),
+        objects,
+        bytes,
+        gaps,
+        faults);
+  }
+
+  private void read(Point snapshot) {
+    objects += 1 + archive.parts(snapshot).mapToLong(_ -> 1).sum();
+    bytes += archive.manifest(snapshot).getBytes();
+  }
+
+  private void read(Segment segment) {
+    var _ = archive.entries(segment);
+    objects++;
+    bytes += segment.bytes();
+  }
+
+  /** A store that does not answer says nothing about the backup, so that ends the run. */
+  private void check(Runnable reading) {
+    try {
+      reading.run();
+    } catch (Failure failure) {
+      if (failure.code() == Code.UNAVAILABLE) {
+        throw failure;
+      }
+      if (!faults.contains(failure.getMessage())) {
+        faults.add(failure.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.flotilla.catalog;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Entry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A log's published entries as they were at one moment, for one thread at a time to read. */
+public final class CatalogSnapshot implements AutoCloseable {
+  private final Store.Snapshot snapshot;
+  private final Space space;
+  private final long published;
+  private long given;
+
+  CatalogSnapshot(Store.Snapshot snapshot, Space space, long published) {
+    this.snapshot = snapshot;
+    this.space = space;
+    this.published = published;
+  }
+
+  /** About {@code maxBytes} of the encoded entries that it has not given yet. */
+  public List<ByteString> next(int maxBytes) {
+    List<ByteString> entries = new ArrayList<>();
+    try (View.Scan scan = snapshot.scan(space, Keys.entry(given + 1), Keys.entry(published + 1))) {
+      for (long bytes = 0; bytes < maxBytes && scan.next(); bytes += entries.getLast().size()) {
+        entries.add(unsafeWrap(scan.value()));
+        given = Keys.sequenceOf(scan.key());
+      }
+    }
+    return entries;
+  }
+
+  /** All entries of one shard. */
+  public List<Entry> entriesOf(int shard) {
+    List<Entry> entries = new ArrayList<>();
+    try (View.Scan scan =
+        snapshot.scan(space, Keys.inShard(shard, 0), Keys.inShard(shard, published + 1))) {
+      while (scan.next()) {
+        byte[] key = Keys.entry(Keys.sequenceOf(scan.key()));
+        entries.add(requireNonNull(Records.get(snapshot, space, key, Entry.parser())));
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+}

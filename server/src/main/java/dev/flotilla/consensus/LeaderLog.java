@@ -1,0 +1,100 @@
+package dev.flotilla.consensus;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.raft.Position;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * What a shard has committed, as its leader of one term gives it to a backup. For the loop only.
+ */
+public final class LeaderLog {
+  /** The shard's keys at one entry. Wait for one read before the next, and before closing. */
+  public final class State {
+    private final StateReader reader = member.reader();
+
+    /**
+     * Gives about {@code maxBytes} to {@code sink}, on a background thread, and says if more is
+     * left.
+     */
+    public CompletableFuture<Boolean> read(int maxBytes, BiConsumer<byte[], byte[]> sink) {
+      return reader
+          .step(maxBytes, sink)
+          .thenApply(step -> {
+            if (!member.isOnlyVoter() && !member.beyondRepair.containsAll(step.damaged())) {
+              if (isCurrent()) {
+                member.markDamaged();
+              }
+              throw Code.UNAVAILABLE.because("the leader's copy of the shard is damaged");
+            }
+            return !step.isLast();
+          });
+    }
+
+    public void close() {
+      reader.close();
+    }
+  }
+
+  private final Member member;
+  private final Leader leader;
+  private final Log log;
+
+  LeaderLog(Member member, Leader leader) {
+    this.member = member;
+    this.leader = leader;
+    this.log = member.raft.log;
+  }
+
+  public int shard() {
+    return member.shard();
+  }
+
+  public boolean isCurrent() {
+    return member.leader() == leader;
+  }
+
+  public Position applied() {
+    return log.positionAt(log.applied());
+  }
+
+  public Position positionAt(long index) {
+    return log.positionAt(index);
+  }
+
+  /**
+   * Whether the log has this entry and all after it. An earlier era never counts, since some of
+   * what was committed in it may have been given up.
+   */
+  public boolean continues(Position position) {
+    return HardState.era(position.getTerm()) == HardState.era(member.raft.term())
+        && position.getIndex() >= log.base().getIndex()
+        && log.has(position);
+  }
+
+  /** The applied entries after an index, each an encoded {@code LogEntry}. */
+  public List<ByteString> read(long after, int maxBytes) {
+    return log.read(after + 1, log.applied(), maxBytes).stream().map(entry -> entry.bytes).toList();
+  }
+
+  /** See {@link Replicas#keepLogsUntilReleased}. */
+  public void release(long through) {
+    leader.release(through);
+  }
+
+  public State state() {
+    return new State();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof LeaderLog that && leader == that.leader;
+  }
+
+  @Override
+  public int hashCode() {
+    return shard();
+  }
+}

@@ -1,0 +1,24 @@
+package dev.flotilla.protocol;
+
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.LoadBackup;
+import dev.flotilla.wire.backup.Loading;
+import dev.flotilla.wire.backup.ShardFeed;
+
+/** The calls that restore a shard whose every copy is lost. */
+public final class BackupCalls {
+  /**
+   * A member with no copy starts to load the shard's backup, unless it has, and says how far it is.
+   * A load that has failed says why once, and the next call starts it again.
+   */
+  public static final Method<LoadBackup, Loading> LOAD =
+      new Method<>(750, "backup.load", Lane.REQUEST, LoadBackup.parser(), Loading.parser());
+
+  /** The active sequencer says what the loaded shard has missed. */
+  public static final Method<FeedQuery, ShardFeed> FEED =
+      new Method<>(751, "backup.feed", Lane.BULK, FeedQuery.parser(), ShardFeed.parser());
+
+  private BackupCalls() {}
+}

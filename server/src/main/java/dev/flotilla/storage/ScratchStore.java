@@ -1,0 +1,53 @@
+package dev.flotilla.storage;
+
+import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** Tables with no log, in a temporary folder that goes when they are closed. */
+public final class ScratchStore implements View, AutoCloseable {
+  private final Path folder;
+  private final Rocks rocks;
+  private final Tables tables;
+
+  private ScratchStore(Path folder) throws IOException, RocksDBException {
+    this.folder = folder;
+    this.rocks = new Rocks(folder, Rocks.Access.CREATE, AbsoluteConsistency);
+    Faults faults = new Faults(new StoreFolder(folder, /* onlyCopy= */ true));
+    this.tables = new RocksTables(rocks, new Compactor(rocks), new DiskReserve(folder), faults);
+  }
+
+  public static ScratchStore in(Path parent) throws IOException {
+    try {
+      return new ScratchStore(Files.createTempDirectory(parent, ".flotilla-scratch"));
+    } catch (RocksDBException e) {
+      throw new IOException("cannot make a scratch store in " + parent + ": " + e.getMessage(), e);
+    }
+  }
+
+  public void write(Batch batch) {
+    tables.write(batch);
+  }
+
+  @Override
+  public byte @Nullable [] get(Space space, byte[] key) {
+    return tables.get(space, key);
+  }
+
+  @Override
+  public Scan scan(Space space, byte[] from, byte[] until) {
+    return tables.scan(space, from, until);
+  }
+
+  @Override
+  public void close() throws IOException {
+    rocks.close();
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}

@@ -1,0 +1,139 @@
+package dev.flotilla.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.catalog.Changes;
+import dev.flotilla.catalog.Digests;
+import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Command;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shard as its backup left it, and what the catalog has come to since. */
+class CatchUpTest {
+  private static final int SHARD = 1000;
+
+  private ScratchStore store;
+  private ShardReplay shard;
+  private long index;
+  private long cursor;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    store = ScratchStore.in(folder);
+    shard = new ShardReplay(store, SHARD);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void deleteThatHasBeenTrimmedHoldsAndLeavesTheNameToItsHeir() {
+    Database kept = database("kept", 1);
+    Database deleted = database("app", 2);
+    Database heir = database("app", 9);
+    backUp(created(kept), created(deleted));
+
+    catchUp(created(kept), created(heir));
+
+    assertThat(shard.state.records.find(kept.getRoute())).isPresent();
+    assertThat(shard.state.records.get(2)).isEmpty();
+    assertThatThrownBy(() -> shard.state.records.named(7, "app")).hasMessageContaining("lost");
+    assertThat(shard.state.summary().getDigest())
+        .isEqualTo(Digests.of(kept.getRoute()) ^ Digests.of(heir.getRoute()));
+  }
+
+  @Test
+  void databaseThatCameAndWentLeavesNothing() {
+    Database brief = database("brief", 3);
+
+    catchUp(created(brief), entry(4).setDatabaseDeleted(brief).build());
+
+    assertThat(shard.state.summary().getDatabases()).isZero();
+    assertThat(shard.state.summary().getLost()).isZero();
+  }
+
+  @Test
+  void moveThatIsOpenGoesOnAndOneThatEndedIsLost() {
+    Database begun = database("begun", 1);
+    Database unseen = database("unseen", 2);
+    Database open = database("open", 3);
+    backUp(moving(begun));
+
+    catchUp(
+        moving(begun),
+        moving(unseen),
+        moving(open),
+        entry(5).setDatabaseChanged(begun).build(),
+        entry(6).setDatabaseChanged(unseen).build());
+
+    assertThat(shard.state.moves.openArrivals()).containsExactly(3L);
+    assertThat(shard.state.records.get(1).orElseThrow().getLost()).isTrue();
+    assertThat(shard.state.records.get(2).orElseThrow().getLost()).isTrue();
+    assertThat(shard.state.summary().getDatabases()).isEqualTo(3);
+  }
+
+  private void backUp(Entry... entries) {
+    for (Entry entry : entries) {
+      apply(entry.toBuilder().setPreviousInShard(cursor).build());
+      cursor = entry.getSequence();
+    }
+  }
+
+  /** {@code log} is all that the catalog still has for the shard. */
+  private void catchUp(Entry... log) {
+    ShardFeed feed =
+        ShardFeed.newBuilder()
+            .addAllLive(Changes.liveRoutes(List.of(log)))
+            .addAllEntries(Stream.of(log).filter(it -> it.getSequence() > cursor).toList())
+            .setLast(100)
+            .build();
+    new CatchUp(store, SHARD, cursor, feed).entries().forEach(this::apply);
+  }
+
+  private void apply(Entry entry) {
+    shard.apply(++index, Command.newBuilder().setEntry(entry).build().toByteString());
+  }
+
+  private static Database database(String name, long sequence) {
+    return Database.newBuilder()
+        .setAccount(7)
+        .setName(name)
+        .setRoute(
+            Route.newBuilder()
+                .setId(new UUID(0, sequence).toString())
+                .setShard(SHARD)
+                .setSequence(sequence))
+        .build();
+  }
+
+  private static Entry created(Database database) {
+    return entry(database.getRoute().getSequence()).setDatabaseCreated(database).build();
+  }
+
+  private static Entry moving(Database database) {
+    Route here = database.getRoute();
+    return entry(here.getSequence())
+        .setMoveStarted(
+            database.toBuilder().setRoute(here.toBuilder().setShard(SHARD + 1)).setMovingTo(here))
+        .build();
+  }
+
+  private static Entry.Builder entry(long sequence) {
+    return Entry.newBuilder().setShard(SHARD).setSequence(sequence);
+  }
+}

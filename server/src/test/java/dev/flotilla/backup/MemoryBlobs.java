@@ -1,0 +1,66 @@
+package dev.flotilla.backup;
+
+import dev.flotilla.runtime.Failure.Code;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+
+/** A store that can be down, and has a clock of its own. */
+final class MemoryBlobs implements BlobStore {
+  final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  private final Map<String, Long> written = new HashMap<>();
+  long nowMillis;
+  boolean isDown;
+
+  /** The next put stores its object, and fails all the same. */
+  boolean losesNextAnswer;
+
+  @Override
+  public void put(String folder, String name, byte[] content) {
+    checkUp();
+    objects.put(folder + "/" + name, content);
+    written.put(folder + "/" + name, nowMillis);
+    if (losesNextAnswer) {
+      losesNextAnswer = false;
+      throw Code.UNAVAILABLE.because("no answer");
+    }
+  }
+
+  @Override
+  public byte[] get(String folder, String name) {
+    checkUp();
+    return Optional.ofNullable(objects.get(folder + "/" + name))
+        .orElseThrow(() -> Code.NOT_FOUND.because("the backup lacks " + name));
+  }
+
+  @Override
+  public Stream<Listed> list(String folder, String after) {
+    checkUp();
+    return objects.subMap(folder + "/" + after, false, folder + "0", false).entrySet().stream()
+        .map(it ->
+            new Listed(
+                it.getKey().substring(folder.length() + 1),
+                it.getValue().length,
+                written.getOrDefault(it.getKey(), 0L)));
+  }
+
+  @Override
+  public void delete(String folder, List<String> names) {
+    checkUp();
+    names.forEach(name -> objects.remove(folder + "/" + name));
+  }
+
+  List<String> names(String part) {
+    return objects.keySet().stream().filter(name -> name.contains(part)).toList();
+  }
+
+  private void checkUp() {
+    if (isDown) {
+      throw Code.UNAVAILABLE.because("the store is down");
+    }
+  }
+}

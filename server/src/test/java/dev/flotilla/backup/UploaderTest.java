@@ -1,0 +1,301 @@
+package dev.flotilla.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.feed.Stretch;
+import dev.flotilla.wire.raft.Position;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An uploader, step by step, on a log whose state is the list of its entries. */
+class UploaderTest {
+  private static final Duration RETENTION = Duration.ofHours(8);
+
+  private final MemoryBlobs store = new MemoryBlobs();
+  private final Backup backup = new Backup(store, "fleet", RETENTION);
+  private final Archive archive = backup.shard(1000);
+  private final Clock clock = new Clock();
+  private final FakeSource source = new FakeSource();
+  private Uploader uploader = newLeader();
+
+  @Test
+  void manyEntriesShareOneObjectAndAnIdleLogMakesNone() {
+    run(1);
+    IntStream.range(0, 1_000).forEach(_ -> source.append());
+    run(3);
+    assertThat(store.names("/log/")).isEmpty();
+    assertThat(source.released).isZero();
+
+    run(60);
+    assertThat(store.names("/log/")).hasSize(1);
+    assertThat(source.released).isEqualTo(1_000);
+    assertThat(uploader.completeAsOfMillis()).isEqualTo(clock.wallMillis());
+    assertRestoresAll();
+  }
+
+  @Test
+  void claimsNothingThatTheStoreLacks() {
+    run(2);
+    long before = clock.wallMillis();
+    store.isDown = true;
+    source.append();
+    run(30);
+    assertThat(uploader.completeAsOfMillis()).isEqualTo(before);
+    assertThat(uploader.problem()).isEqualTo("the store is down");
+
+    store.isDown = false;
+    run(6);
+    assertThat(archive.snapshots()).hasSize(1);
+    assertRestoresAll();
+  }
+
+  @Test
+  void goesOnAfterLostAnswerAndUnderNewLeader() {
+    write(2);
+    store.losesNextAnswer = true;
+    write(10);
+    source.term++;
+    uploader = newLeader();
+    write(10);
+    run(6);
+    assertThat(archive.snapshots()).hasSize(1);
+    assertRestoresAll();
+  }
+
+  @Test
+  void twoLeadersOverlapWithNoEntryTwice() {
+    write(2);
+    Uploader deposed = uploader;
+    uploader = newLeader();
+    for (int second = 0; second < 20; second++) {
+      write(1);
+      assertThat(deposed.step()).isTrue();
+    }
+    run(6);
+    assertThat(
+            archive
+                .segmentsAfter(archive.snapshots().getFirst())
+                .mapToLong(it -> it.end().index() - it.previous().getIndex())
+                .sum())
+        .isGreaterThan(source.entries.size());
+    assertRestoresAll();
+  }
+
+  @Test
+  void beginsAnewOnceTheLogHasGoneOn() {
+    write(10);
+    store.isDown = true;
+    write(10);
+    source.base = source.entries.size();
+    store.isDown = false;
+    write(10);
+    run(6);
+    assertThat(archive.snapshots()).hasSize(2);
+    assertThat(archive.chainFrom(archive.snapshots().getFirst()).end().index())
+        .isLessThan(source.base);
+    assertRestoresAll();
+  }
+
+  @Test
+  void historyThatWasGivenUpIsNeverJoinedToTheNewOne() {
+    write(10);
+    run(6);
+    source.entries.subList(5, 10).clear();
+    source.term = 1L << 32;
+    source.append();
+    source.base = 6;
+    uploader = newLeader();
+    write(10);
+    run(6);
+    assertThat(archive.chainFrom(archive.snapshots().getFirst()).end().position())
+        .isEqualTo(Point.position(1, 10));
+    assertRestoresAll();
+  }
+
+  @Test
+  void leavesLaterHistoryAlone() {
+    write(10);
+    run(6);
+    List<String> before = store.names("");
+    source.entries.subList(5, 10).clear();
+    uploader = newLeader();
+    run(10);
+    assertThat(uploader.problem()).contains("a later history");
+    assertThat(store.names("")).isEqualTo(before);
+  }
+
+  @Test
+  void keepsTheRetentionAndAtMostQuarterMore() {
+    for (int minute = 0; minute < 24 * 60; minute++) {
+      clock.advance(59_000);
+      write(1);
+    }
+    run(6);
+    Point oldest = archive.snapshots().getFirst();
+    assertThat(Duration.ofMillis(clock.wallMillis() - oldest.timeMillis()))
+        .isBetween(RETENTION, RETENTION.plusHours(3));
+    assertThat(store.names("/parts/")).hasSameSizeAs(archive.snapshots());
+    assertThat(restoredFrom(oldest)).isEqualTo(source.contents());
+
+    // A clock that jumps ahead.
+    archive.expire(clock.wallMillis() + Duration.ofDays(365).toMillis(), RETENTION);
+    assertThat(Duration.ofMillis(clock.wallMillis() - archive.snapshots().getFirst().timeMillis()))
+        .isGreaterThanOrEqualTo(RETENTION);
+  }
+
+  @Test
+  void objectThatIsDamagedOrInAnothersPlaceIsNotRead() {
+    write(20);
+    List<String> log = store.names("/log/");
+    byte[] first = requireNonNull(store.objects.get(log.getFirst()));
+    for (byte[] wrong :
+        List.of(
+            new byte[0],
+            Arrays.copyOf(first, first.length - 1),
+            requireNonNull(store.objects.get(log.getLast())))) {
+      store.objects.put(log.getFirst(), wrong);
+      assertThatThrownBy(this::assertRestoresAll)
+          .hasMessageContaining(log.getFirst() + " fails its checksum");
+    }
+  }
+
+  private Uploader newLeader() {
+    return new Uploader(source, backup, clock, Runnable::run);
+  }
+
+  private void write(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      source.append();
+      run(1);
+    }
+  }
+
+  private void run(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      clock.advance(1_000);
+      var _ = uploader.step();
+    }
+  }
+
+  private void assertRestoresAll() {
+    assertThat(restoredFrom(archive.snapshots().getLast())).isEqualTo(source.contents());
+  }
+
+  private List<ByteString> restoredFrom(Point snapshot) {
+    return Stream.concat(
+            archive.parts(snapshot).flatMap(part -> part.getValuesList().stream()),
+            archive.entries(archive.chainFrom(snapshot)).map(Archive.Logged::bytes))
+        .toList();
+  }
+
+  /** A loop that runs its tasks at once. */
+  private final class Clock implements Loop {
+    private long millis = 1;
+
+    void advance(long more) {
+      millis += more;
+      store.nowMillis += more;
+    }
+
+    @Override
+    public long nanoTime() {
+      return millis * 1_000_000;
+    }
+
+    @Override
+    public long wallMillis() {
+      return millis;
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+  }
+
+  private static final class FakeSource implements Source {
+    final List<Position> entries = new ArrayList<>();
+    long term = 1;
+    long base;
+    long released;
+
+    void append() {
+      entries.add(Point.position(term, entries.size() + 1L));
+    }
+
+    List<ByteString> contents() {
+      return entries.stream().map(Position::toByteString).toList();
+    }
+
+    @Override
+    public Archive archiveIn(Backup backup) {
+      return backup.shard(1000);
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return true;
+    }
+
+    @Override
+    public Position last() {
+      return entries.isEmpty() ? Point.position(1, 0) : entries.getLast();
+    }
+
+    @Override
+    public boolean continues(Position position) {
+      return position.getIndex() >= base
+          && (position.getIndex() == 0 || entries.contains(position));
+    }
+
+    @Override
+    public Stretch read(Position after) {
+      return new Stretch(contents().subList((int) after.getIndex(), entries.size()), last());
+    }
+
+    @Override
+    public void release(Position through) {
+      released = through.getIndex();
+    }
+
+    @Override
+    public Copy copy() {
+      Iterator<Part> parts = List.of(Part.newBuilder().addAllValues(contents()).build()).iterator();
+      return new Copy() {
+        @Override
+        public Manifest manifest() {
+          return Manifest.getDefaultInstance();
+        }
+
+        @Override
+        public CompletableFuture<Optional<Part>> next(int maxBytes) {
+          return completedFuture(parts.hasNext() ? Optional.of(parts.next()) : Optional.empty());
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+  }
+}
