@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,9 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 
@@ -22,8 +26,8 @@ import org.rocksdb.Slice;
  * to, so a quiet store would keep deleted records for ever.
  *
  * <p>It estimates the deleted bytes of each group of keys (those that share a shard, a tag and an
- * id) and of each shard. A range is compacted once they are a good part of it, which bounds the
- * bytes rewritten for each one freed.
+ * id), of each shard and of each space. A range is compacted once they are a good part of the
+ * tables that hold it, which bounds the bytes rewritten for each one freed.
  */
 final class Compactor {
   /** One delete in this many is looked up, to learn how much it frees. */
@@ -35,6 +39,8 @@ final class Compactor {
   private static final int RATIO = 8;
 
   private static final int URGENT_RATIO = 64;
+
+  private static final byte[] LAST_KEY = {-1};
 
   /** The keys of a space that share a prefix. */
   private record Group(Space space, ByteString prefix) {
@@ -66,7 +72,7 @@ final class Compactor {
       switch (change) {
         case Batch.Delete(Space space, byte[] key)
             when space == Space.STATE && ThreadLocalRandom.current().nextInt(SAMPLE) == 0 -> {
-          byte[] value = rocks.db().get(rocks.family(space), key);
+          byte[] value = flushedValue(space, key);
           long bytes = value == null ? 0 : (long) SAMPLE * (key.length + value.length);
           found.merge(Group.of(space, key, key.length), bytes, Long::sum);
         }
@@ -82,6 +88,13 @@ final class Compactor {
     return () -> found.forEach((group, bytes) -> garbage.merge(group, bytes, Long::sum));
   }
 
+  /** A value that is deleted before its memtable is flushed never reaches the disk. */
+  private byte @Nullable [] flushedValue(Space space, byte[] key) throws RocksDBException {
+    try (ReadOptions options = new ReadOptions()) {
+      return rocks.db().get(rocks.family(space), options.setReadTier(ReadTier.PERSISTED_TIER), key);
+    }
+  }
+
   /** Compacts what is worth it. It blocks, and is for one thread at a time. */
   void sweep(boolean isUrgent) throws RocksDBException {
     for (Group group : List.copyOf(garbage.keySet())) {
@@ -94,6 +107,10 @@ final class Compactor {
         tryCompact(group, isUrgent);
       }
     }
+    // Shards that are smaller than a table may be worth it only together.
+    for (Space space : List.of(Space.STATE, Space.LOG)) {
+      tryCompact(new Group(space, ByteString.EMPTY), isUrgent);
+    }
   }
 
   /** The length of the prefix that every key of a range has. */
@@ -104,13 +121,19 @@ final class Compactor {
   }
 
   private boolean tryCompact(Group group, boolean isUrgent) throws RocksDBException {
-    long deleted = garbage.getOrDefault(group, 0L);
+    Map<Group, Long> inside =
+        group.prefix.isEmpty()
+            ? Map.copyOf(Maps.filterKeys(garbage, other -> other.space == group.space))
+            : Map.of(group, garbage.getOrDefault(group, 0L));
+    long deleted = inside.values().stream().mapToLong(Long::longValue).sum();
     if (deleted < WORTHWHILE_BYTES) {
       return false;
     }
     byte[] from = group.prefix.toByteArray();
-    byte[] until = group.prefix.isEmpty() ? new byte[] {-1} : Key.after(from);
-    if (deleted * (isUrgent ? URGENT_RATIO : RATIO) < size(group.space, from, until)) {
+    byte[] until = group.prefix.isEmpty() ? LAST_KEY : Key.after(from);
+    long oneTable = Math.min(rocks.tableBytes(), size(group.space, new byte[0], LAST_KEY));
+    long rewritten = Math.max(oneTable, size(group.space, from, until));
+    if (deleted * (isUrgent ? URGENT_RATIO : RATIO) < rewritten) {
       return false;
     }
     try (CompactRangeOptions options = new CompactRangeOptions()) {
@@ -119,7 +142,8 @@ final class Compactor {
           .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       rocks.db().compactRange(rocks.family(group.space), from, until, options);
     }
-    garbage.computeIfPresent(group, (_, bytes) -> bytes > deleted ? bytes - deleted : null);
+    inside.forEach((part, freed) ->
+        garbage.computeIfPresent(part, (_, bytes) -> bytes > freed ? bytes - freed : null));
     return true;
   }
 

@@ -76,6 +76,10 @@ final class Rocks implements AutoCloseable {
     }
   }
 
+  long tableBytes() {
+    return settings.tableBytes();
+  }
+
   RocksDB db() {
     return db;
   }

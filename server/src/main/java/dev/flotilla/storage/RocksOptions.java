@@ -40,6 +40,10 @@ final class RocksOptions implements AutoCloseable {
     this.tableBytes = Math.clamp(capacityBytes / 256, 4 * MIB, 64 * MIB);
   }
 
+  long tableBytes() {
+    return tableBytes;
+  }
+
   DBOptions database() {
     Properties withoutSetters = new Properties();
     // A log file that has gone missing is then corruption, and not a silent hole in the history.

@@ -21,6 +21,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,24 @@ final class Bodies {
   private static final Map<Class<?>, String> EXPECTED =
       Map.of(String.class, "a string", Boolean.class, "true or false", List.class, "a list");
 
+  private record Field(String name, Method accessor, boolean isRequired) {
+    static Field of(RecordComponent component) {
+      return new Field(
+          NAMES.translate(component.getName()),
+          component.getAccessor(),
+          !component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+    }
+  }
+
+  /** The JDK makes a record's components anew each time, which costs far more than the parsing. */
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return Arrays.stream(type.getRecordComponents()).map(Field::of).toList();
+        }
+      };
+
   private Bodies() {}
 
   /** An empty body has no fields. Throws a {@code BAD_REQUEST} that names what is wrong. */
@@ -89,18 +108,17 @@ final class Bodies {
   }
 
   private static void checkRequired(Record body, String prefix) {
-    for (RecordComponent field : body.getClass().getRecordComponents()) {
-      String name = prefix + NAMES.translate(field.getName());
+    for (Field field : FIELDS.get(body.getClass())) {
       Object value;
       try {
-        value = field.getAccessor().invoke(body);
+        value = field.accessor.invoke(body);
       } catch (ReflectiveOperationException e) {
         throw new LinkageError("a body's record must be visible in this package", e);
       }
       if (value instanceof Record inner) {
-        checkRequired(inner, name + ".");
-      } else if (value == null && !field.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-        throw Code.BAD_REQUEST.because("the body needs the field \"" + name + "\"");
+        checkRequired(inner, prefix + field.name + ".");
+      } else if (value == null && field.isRequired) {
+        throw Code.BAD_REQUEST.because("the body needs the field \"" + prefix + field.name + "\"");
       }
     }
   }
