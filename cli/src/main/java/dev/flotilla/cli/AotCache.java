@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The JDK's cache of linked classes and method profiles, with which a node starts sooner and is
+ * The JDK's cache of linked classes and of the methods that run, with which a node starts sooner and is
  * slow for less long. It fits one build of the program and of the JDK, so it is made where it is
  * used, by a second JVM that records a {@link Rehearsal}.
  */
@@ -84,8 +84,9 @@ record AotCache(Path file) {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.matches("(-XX:[+-]|-Xmx|--|-Dio\\.netty).*"))
         .forEach(command::add);
-    // Recorded with the optimising compiler, every node would run that at once, when CPU is scarce.
-    command.add("-XX:TieredStopAtLevel=3");
+    // This level records which methods run, but no profiles. With those, a node would optimise all
+    // that was hot here at once, when CPU is scarce. Now it waits for a method's 50,000th call.
+    command.add("-XX:TieredStopAtLevel=2");
     // JDK 25 can confuse two of the adapters that it saves, and then warns at every start.
     Collections.addAll(command, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
     Collections.addAll(command, "-XX:AOTCacheOutput=" + next, "-Djava.io.tmpdir=" + work);
