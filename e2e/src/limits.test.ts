@@ -4,7 +4,7 @@ import { gzipSync } from "node:zlib";
 import { Cluster } from "./support/cluster.js";
 import type { StmtResult } from "./support/hrana.js";
 import { ok } from "./support/http.js";
-import { eventually, isWaiting, sleep, times } from "./support/wait.js";
+import { eventually, sleep, times } from "./support/wait.js";
 
 // The limits whose defaults take too long to reach, on the smallest cluster.
 const limits = [
@@ -28,8 +28,12 @@ describe("an operator's limits", () => {
     const neighbour = await cluster.newDatabase("CREATE TABLE t (x)");
     const sql = `${ENDLESS} INSERT INTO t SELECT i FROM n WHERE i < 10`;
     const endless = database.stream().failure(sql);
-    await times(10, () => neighbour.column("INSERT INTO t VALUES (1)"));
-    assert.ok(await isWaiting(endless));
+    const node = cluster.node("site-1-a");
+    await eventually(async () => {
+      assert.ok((await node.metric("flotilla_objects_heavy_requests_total")) > 0);
+    });
+    const writes = times(10, () => neighbour.column("INSERT INTO t VALUES (1)"));
+    assert.equal(await Promise.race([writes.then(() => "neighbour"), endless]), "neighbour");
     assert.match((await endless).message, /4,?000 ms|4 s/);
     assert.deepEqual(await database.column("SELECT x FROM t"), []);
   });

@@ -21,7 +21,7 @@ async function assertShutOut(store: string, reason: RegExp): Promise<void> {
   await eventually(async () => {
     await second.load();
     assert.match(ok(await second.admin<Status>("/status")).stuck.join(), reason);
-  }, 40_000);
+  });
   assertError(await second.admin("/organizations", { body: { slug: "second" } }), 503);
   await second.down();
   await up;

@@ -3,7 +3,7 @@ import { describe, it } from "node:test";
 import type { Account } from "../support/account.js";
 import { flotilla } from "../support/cluster.js";
 import { assertError, ok } from "../support/http.js";
-import { eventually, sleep } from "../support/wait.js";
+import { eventually } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
 async function branch(account: Account, name: string, source: string, expiration?: string) {
@@ -43,13 +43,13 @@ describe("a database's branches", () => {
     await branch(account, "kept", "app", "3s");
     const never = { method: "PATCH", body: { expiration: "never" } };
     ok(await account.call("/databases/kept/configuration", never));
+    const asked = performance.now();
     await branch(account, "brief", "app", "3s");
-    await sleep(1_000);
-    assert.deepEqual(await account.names(), ["app", "brief", "kept", "week"]);
 
     await eventually(async () => {
       assert.deepEqual(await account.names(1), ["app", "kept", "week"]);
     });
+    assert.ok(performance.now() - asked >= 3_000, "it expired early");
     assert.match(await db("branches", "app"), /\nkept .* never\nweek .*Z +\d{4}-.*Z/);
     assertError(await account.call("/databases", { body: { name: "a", expiration: "0s" } }), 400);
   });

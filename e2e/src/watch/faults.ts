@@ -77,8 +77,10 @@ describe("as nodes fail", () => {
     const reply = await database.probe(0);
     assertError(reply, 503);
     const id = reply.headers.get("x-request-id");
-    const line = (await logOf(first.name)).find((it) => it.request_id === id);
-    assert.deepEqual([line?.level, line?.status], ["WARN", 503]);
+    await eventually(async () => {
+      const line = (await logOf(first.name)).find((it) => it.request_id === id);
+      assert.deepEqual([line?.level, line?.status], ["WARN", 503]);
+    });
   });
 
   it("an edge is not ready while no routing replica has the catalog", async () => {
