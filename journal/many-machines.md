@@ -1,6 +1,6 @@
 # Loading a fleet of many machines
 
-The figures are in [Scale](../docs/operate/scale.md). The first full run is [here](first-full-load.md), and the [second round](#the-second-round) is at the end. Four early requests for machines were refused. Starting six and adding the rest worked.
+The figures are in [Scale](../docs/operate/scale.md). The first full run is [here](first-full-load.md), and the [second round](#the-second-round) and [a thousand machines](#a-thousand-machines) are at the end. Four early requests for machines were refused. Starting six and adding the rest worked.
 
 ## The generator
 
@@ -138,3 +138,42 @@ The generator's stalls were probably its first touches of a 3 GiB heap, which ar
 - **A restart of everything under load** took two minutes at 160,000 queries a second. The earlier build had answered 99% of 300,000 after 24 s, with nodes of 2 cores and easier traffic. The cores were full
   for a minute, and most failures were time-outs: nodes probably spent that time on queries whose clients had given up, and on new connections, since a client closes the one that timed out.
   It was not profiled. These JVMs had not touched their heaps first.
+
+## A thousand machines
+
+The aim was 250,000 queries and 3,000 creates a second on 1,000 nodes with a core each, at commit a6b384f8. **No query was sent.** We could pay for 22 minutes of these 1,122 cores.
+
+| What took the time | Seconds |
+|---|---|
+| Starting the machines | 700 |
+| Setting the delays, and copying 60 MB to each machine | 350 |
+| The fleet's start, which did not finish | 157 |
+| Collecting the logs | 80 |
+
+The copy had taken about 10 s on 20 machines, and we had allowed a minute for it. So even a fleet that was ready at once would have had under two minutes of load.
+
+**The rehearsal was the wrong one.** Twenty nodes in six sites were ready in 20 s. They gave 185,355 right answers and no wrong one, at up to 3,300 a second and through both faults.
+That tested the scripts. It had 6 routing replicas and 12 hosts, and what failed grows with both numbers. The earlier [1,000 nodes](first-full-load.md#a-thousand-nodes) had founded their shards
+in 80 s, but there the tunnel had other cores to run on. The simulator founds such a fleet too, since its tasks take no time.
+
+**Bottlenecks,** none of them mended:
+
+1. **Hosts crowd the replicas that have no map.** Such a replica answers as if it were down, so that a caller goes on to the next. That was added so that a region whose replicas are behind asks the others.
+   In a new fleet none has a map, and every call goes on until its 2 s are over. The median replica served 236 requests for placements and 110 heartbeats a second, from 918 hosts. The parts of the hosts' logs that we kept name a median of 31 replicas that they had lost or found.
+2. **A slow replica is dialled again at once.** A node drops a link that falls silent, and redials with no growing pause. Nothing bounds the handshakes that a node accepts. The logs that we kept have over 140,000 lines
+   each of "has fallen silent" and "is within reach". Ten replicas' machines were never idle, and one loop's timers ran 7, 12, 38 and then 58 s late. It was not profiled.
+3. **The slowest replicas hold up all.** In a new fleet a replica counts only when all but a few of the 79 others answer one poll within 1 s, in each of three polls. The polls themselves brought each replica 160 calls a second.
+   At the end 74 said that they needed more answers, and the other six did not answer `/ready` in a second. The control nodes counted none as ready, and needed 70. A power cut everywhere ends in the same wait, though the replicas then have maps.
+4. **The tunnel shares the one core.** The median replica's process used 15% of it, and the machine 75%. So a real network might have borne the same crowd.
+
+From second 122 the generators also began to ask for their accounts, and their retries brought each control node 1,700 calls a second. The stalls had begun 100 s before that.
+
+| Option | Verdict |
+|---|---|
+| A call tries the 10 nearest replicas and 6 of the rest | Written, and dropped. We had guessed that each call tried all 80. Its test, on 48 replicas, passed without the change: the time-out already ends a call after about 20, so 16 gains little. |
+| A host's periodic calls stay in its region until one has been answered | Reasoned only. A replica would have 115 callers, most of them near. |
+| A new replica gathers answers over several polls | Reasoned only. It removes the third bottleneck, but the argument for the fence's safety must be made again. |
+| A growing pause before each redial | Reasoned only. It would slow the return of a node that restarts. |
+| Start the replicas and control nodes first | Not tried. It is the cheapest way to reach the load, and mends nothing. |
+
+Next time, try the start alone first, with 80 replicas on machines of one core and the hosts packed on a few large ones.
