@@ -26,6 +26,7 @@ final class Compiler {
   private final StatementCache cache;
   private final Freshness freshness;
   private final Limits limits;
+  private final Planning planning;
 
   Compiler(
       Connection connection,
@@ -38,6 +39,7 @@ final class Compiler {
     this.cache = cache;
     this.freshness = freshness;
     this.limits = limits;
+    this.planning = new Planning(connection);
   }
 
   /** The one statement of a text that is not in the cache, to be run. */
@@ -135,10 +137,16 @@ final class Compiler {
     if (script.isFinished()) {
       return null;
     }
-    Traits traits = sandbox.guard().beginCompiling(applySettings, freshness.schema());
+    Schema schema = freshness.schema();
+    planning.beforeCompiling(freshness.isAheadOfSchema() ? Schema.UNKNOWN : schema);
+    Traits traits = sandbox.guard().beginCompiling(applySettings, schema);
     try {
       Statement statement = connection.prepareNext(script, keep);
-      return statement == null ? null : new Prepared(statement, traits);
+      if (statement == null) {
+        return null;
+      }
+      planning.afterCompiling(statement, traits, schema);
+      return new Prepared(statement, traits);
     } catch (SqliteException e) {
       if (e.code() == ResultCode.TOOBIG) {
         throw SQLITE_TOOBIG.because(

@@ -50,6 +50,11 @@ final class Freshness {
     return bucket.schema;
   }
 
+  /** Whether the connection may have other tables and indexes than {@link #schema} describes. */
+  boolean isAheadOfSchema() {
+    return strayed || defined;
+  }
+
   /** Starts a stream. The connection was in this bucket, or among its blanks. */
   void attach(Bucket wanted) {
     bucket = wanted;

@@ -40,6 +40,9 @@ final class SchemaReader {
   /** By the table's name in lower case. That of a virtual table is 0. */
   private final Map<String, Integer> rootPages = new HashMap<>();
 
+  private boolean mayHavePartialIndex;
+  private boolean mayIgnoreCase;
+
   private SchemaReader(Backing backing) {
     this.backing = backing;
   }
@@ -77,7 +80,11 @@ final class SchemaReader {
     ImmutableSet<String> virtualTables = found.build();
     boolean plain = virtualTables.isEmpty() && pagesRead.isEmpty();
     return new Schema(
-        plain ? hasher.hash() : null, virtualTables, ImmutableSet.copyOf(pagesRead)::contains);
+        plain ? hasher.hash() : null,
+        virtualTables,
+        ImmutableSet.copyOf(pagesRead)::contains,
+        mayHavePartialIndex,
+        mayIgnoreCase);
   }
 
   /** Of the modules that a connection has, FTS5 alone keeps settings that change its answers. */
@@ -87,7 +94,7 @@ final class SchemaReader {
             && rootPages.getOrDefault(table.substring(0, table.lastIndexOf('_')), -1) == 0);
   }
 
-  /** A row starts with its type, name, table and root page. */
+  /** A row starts with its type, name, table and root page, and ends with its SQL. */
   private void noteSchemaRow(ByteBuffer row, Charset charset) {
     hasher.putInt(row.remaining()).putBytes(row.duplicate());
     int type = (int) varint(row);
@@ -95,7 +102,12 @@ final class SchemaReader {
     int table = name + textBytes(varint(row));
     int root = table + textBytes(varint(row));
     long rootBytes = varint(row);
-    if (charset.decode(row.slice(type, name - type)).toString().equals("table")) {
+    String kind = charset.decode(row.slice(type, name - type)).toString();
+    int sql = root + (rootBytes <= Integer.BYTES ? (int) rootBytes : 0);
+    String text = Ascii.toUpperCase(charset.decode(row.slice(sql, row.limit() - sql)));
+    mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
+    mayIgnoreCase |= text.contains("NOCASE");
+    if (kind.equals("table")) {
       int rootPage = 0;
       // Serial types 1 to 4 are integers of that many bytes, and 0 and 8 stand for NULL and zero.
       for (int at = 0; rootBytes <= Integer.BYTES && at < rootBytes; at++) {

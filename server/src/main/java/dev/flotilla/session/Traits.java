@@ -45,6 +45,9 @@ final class Traits {
   private boolean hasPragma;
   private boolean readsTable;
   private boolean callsCount;
+  private boolean callsLike;
+  private boolean callsGlob;
+  private boolean makesLikeExact;
   private boolean writesMain;
   private boolean writesTemporary;
   private boolean analyzes;
@@ -64,6 +67,16 @@ final class Traits {
 
   boolean callsCount() {
     return callsCount;
+  }
+
+  /** Whether it has a pattern whose fixed start an index of this schema might serve. */
+  boolean mayIndexPattern(Schema schema) {
+    return callsGlob || (callsLike && schema.mayIgnoreCase());
+  }
+
+  /** Whether it is the PRAGMA after which any index may serve a LIKE. */
+  boolean makesLikeExact() {
+    return makesLikeExact;
   }
 
   boolean usesVirtualTable() {
@@ -93,6 +106,7 @@ final class Traits {
       case PRAGMA -> {
         // Full-text tables read pragmas of their own while a statement on them compiles.
         hasPragma = true;
+        makesLikeExact |= Ascii.equalsIgnoreCase(subject, "case_sensitive_like");
         if (!detail.isEmpty()) {
           decide(Kind.PRAGMA);
         }
@@ -108,7 +122,11 @@ final class Traits {
             });
       }
       case TRIGGERED_WRITE -> hasTriggeredWrites = true;
-      case FUNCTION -> callsCount |= detail.equals("count");
+      case FUNCTION -> {
+        callsCount |= detail.equals("count");
+        callsLike |= detail.equals("like");
+        callsGlob |= detail.equals("glob");
+      }
       case ATTACH, OTHER -> {}
     }
   }

@@ -47,6 +47,7 @@ public final class Connection implements AutoCloseable {
   private static final int DBCONFIG_ENABLE_TRIGGER = 1003;
   private static final int DBCONFIG_ENABLE_FTS3_TOKENIZER = 1004;
   private static final int DBCONFIG_ENABLE_LOAD_EXTENSION = 1005;
+  private static final int DBCONFIG_ENABLE_QPSG = 1007;
   private static final int DBCONFIG_DEFENSIVE = 1010;
   private static final int DBCONFIG_WRITABLE_SCHEMA = 1011;
   private static final int DBCONFIG_DQS_DML = 1013;
@@ -165,6 +166,14 @@ public final class Connection implements AutoCloseable {
     enter();
     configure(DBCONFIG_DEFENSIVE, false);
     defineFunction(Unistr.NAME, 1, Unistr.BODY);
+  }
+
+  /**
+   * Whether SQLite plans a statement once for all arguments, and not again for each set. No
+   * statement may be running, since a change has all of them compiled again.
+   */
+  public void setStablePlans(boolean stable) {
+    configure(DBCONFIG_ENABLE_QPSG, stable);
   }
 
   public void setLimit(Limit limit, int value) {
