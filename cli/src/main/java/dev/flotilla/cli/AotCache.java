@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The JDK's cache of linked classes and of the methods that run, with which a node starts sooner and is
- * slow for less long. It fits one build of the program and of the JDK, so it is made where it is
- * used, by a second JVM that records a {@link Rehearsal}.
+ * The JDK's cache of linked classes and of the methods that run, with which a node starts sooner
+ * and is slow for less long. It fits one build of the program and of the JDK, so it is made where
+ * it is used, by a second JVM that records a {@link Rehearsal}.
  */
 record AotCache(Path file) {
   /** Where the launcher keeps the cache, whether or not there is one yet. */
