@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Replica.Outcome;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -84,8 +85,7 @@ final class Member implements Replica {
   @Override
   public Failure notLeader() {
     String leader = raft.role().leader();
-    return new Failure(
-        Code.NOT_LEADER,
+    return Failure.notLeader(
         context.name() + " does not lead shard " + shard(),
         leader.equals(context.name()) ? "" : leader);
   }

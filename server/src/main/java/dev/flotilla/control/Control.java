@@ -273,7 +273,7 @@ public final class Control {
     if (standby != null && !standby.obstacle().isEmpty()) {
       return Code.NOT_READY.because("the central region cannot take changes now");
     }
-    String hint = standby == null ? "" : standby.sequencer();
-    return new Failure(Code.NOT_LEADER, "this node is not the sequencer", hint);
+    String sequencer = standby == null ? "" : standby.sequencer();
+    return Failure.notLeader("this node is not the sequencer", sequencer);
   }
 }

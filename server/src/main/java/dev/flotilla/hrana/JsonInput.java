@@ -9,6 +9,7 @@ import dev.flotilla.hrana.JsonTape.Kind;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -20,9 +21,6 @@ import java.util.HexFormat;
 final class JsonInput implements AutoCloseable {
   static final int ROOT = 0;
   static final int ABSENT = -1;
-
-  /** The hint of a failure that an app's data causes, and not its client library. */
-  static final String BAD_TEXT = "bad text";
 
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_BYTES = 6;
@@ -204,7 +202,7 @@ final class JsonInput implements AutoCloseable {
       if (!goesOn || !Character.isSurrogatePair(first, charAt(end))) {
         Failure invalid =
             invalid(value, "the string has an unpaired surrogate, which UTF-8 cannot hold");
-        throw new Failure(invalid.code(), invalid.getMessage(), BAD_TEXT);
+        throw invalid.code().because(invalid.getMessage(), Redirect.Advice.KEEP_CONNECTION);
       }
       codePoint = Character.toCodePoint(first, charAt(end));
       end += UNICODE_ESCAPE_BYTES;

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.hrana.JsonInput.Word;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Redirect;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.hrana.SocketWire.CursorPage;
 import dev.flotilla.wire.hrana.SqlError;
@@ -83,7 +84,7 @@ final class JsonMessages {
     try {
       return new ClientMessage.Request(id, operation(in, requests, in.required(ROOT, REQUEST)));
     } catch (Failure failure) {
-      if (failure.hint().equals(JsonInput.BAD_TEXT)) {
+      if (failure.redirect() == Redirect.Advice.KEEP_CONNECTION) {
         return new ClientMessage.Unusable(id, failure);
       }
       throw failure;

@@ -30,13 +30,13 @@ public final class Failure extends RuntimeException {
     UNAVAILABLE(10, 503),
     /** The request never left this node, so another node may be tried. */
     UNREACHABLE(11, 503),
-    /** The node does not lead that shard, or is not the active sequencer. See {@link #hint}. */
+    /** The node does not lead that shard, or is not the active sequencer. See {@link Redirect}. */
     NOT_LEADER(12, 503),
     OUTCOME_UNKNOWN(13, 504),
     INTERNAL(14, 500),
     /** A later attempt of the same edge has been settled, so this one needs a new number. */
     FENCED(20, 503),
-    /** The database is on another shard, which the hint names. */
+    /** The database is on another shard, which a {@link Redirect} names. */
     MOVED(25, 503),
     /** The central region takes no change at this moment, but may in the next. */
     NOT_READY(26, 503);
@@ -64,19 +64,23 @@ public final class Failure extends RuntimeException {
 
     /** A failure of this kind. {@code message} is for the user: it names the cause. */
     public Failure because(String message) {
-      return new Failure(this, message, "");
+      return because(message, Redirect.Advice.NONE);
+    }
+
+    public Failure because(String message, Redirect redirect) {
+      return new Failure(this, message, redirect);
     }
   }
 
   private final Code code;
   private final String reason;
-  private final String hint;
+  private final transient Redirect redirect;
 
-  public Failure(Code code, String reason, String hint) {
+  private Failure(Code code, String reason, Redirect redirect) {
     super(reason, null, false, false);
     this.code = code;
     this.reason = reason;
-    this.hint = hint;
+    this.redirect = redirect;
   }
 
   /** The failure behind a future's exception. Any other exception is a bug, and is logged. */
@@ -100,9 +104,19 @@ public final class Failure extends RuntimeException {
     return reason;
   }
 
+  /** {@code leader} is the node to try next, or empty. */
+  public static Failure notLeader(String message, String leader) {
+    return Code.NOT_LEADER.because(
+        message, leader.isEmpty() ? Redirect.Advice.NONE : new Redirect.ToNode(leader));
+  }
+
+  public Redirect redirect() {
+    return redirect;
+  }
+
   /** The node to try next, or empty. */
-  public String hint() {
-    return hint;
+  public String leader() {
+    return redirect instanceof Redirect.ToNode(String name) ? name : "";
   }
 
   public boolean mayHaveApplied() {

@@ -99,7 +99,7 @@ public abstract class LeaderSearch {
       }
     }
     leaders.forget(shard, node);
-    String hint = failure.hint();
+    String hint = failure.leader();
     if (failure.code() == Code.NOT_LEADER && now - sentNanos > HELD_NANOS) {
       searchStartNanos = now;
     }

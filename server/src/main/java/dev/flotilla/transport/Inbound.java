@@ -6,7 +6,6 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.wire.transport.Failed;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
@@ -147,13 +146,7 @@ final class Inbound implements Connection.Owner, Network.Replies {
 
   @Override
   public void fail(long tag, Failure failure) {
-    Failed failed =
-        Failed.newBuilder()
-            .setCode(failure.code().number())
-            .setReason(failure.getMessage())
-            .setHint(failure.hint())
-            .build();
-    connection.write(Connection.FAILED, tag, 0, failed);
+    connection.write(Connection.FAILED, tag, 0, Failures.encode(failure));
   }
 
   @Override

@@ -2,8 +2,6 @@ package dev.flotilla.transport;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.transport.Failed;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -173,7 +171,8 @@ final class Link {
     }
     switch (kind) {
       case Connection.ANSWER -> call.onAnswer(body);
-      case Connection.FAILED -> call.onFailure(toFailure(body));
+      case Connection.FAILED ->
+          call.onFailure(Failures.decode(Messages.parse(Failed.parser(), body)));
       default -> throw new IOException("it sent a frame of unknown kind " + kind);
     }
     calls.remove(tag);
@@ -231,15 +230,5 @@ final class Link {
     held = new ArrayList<>();
     heldBytes = 0;
     return taken;
-  }
-
-  private static Failure toFailure(Buffer body) throws IOException {
-    Failed failed = Messages.parse(Failed.parser(), body);
-    for (Code code : Code.values()) {
-      if (code.number() == failed.getCode()) {
-        return new Failure(code, failed.getReason(), failed.getHint());
-      }
-    }
-    return Code.OUTCOME_UNKNOWN.because(failed.getReason());
   }
 }

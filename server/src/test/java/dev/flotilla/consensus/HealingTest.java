@@ -55,7 +55,7 @@ final class HealingTest {
       rig.reboot(removed);
       assertThat(rig.state(removed, SHARD)).isEmpty();
       assertThat(rig.status(removed).getReplicasList()).isEmpty();
-      assertThat(rig.driver(removed).notLeader(SHARD).hint()).isEqualTo("d");
+      assertThat(rig.driver(removed).notLeader(SHARD).leader()).isEqualTo("d");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
@@ -38,7 +39,7 @@ class PinsTest {
 
     Failure refusal = rig.world.awaitFailure(rig.send(branch));
     assertThat(refusal.code()).isEqualTo(Code.MOVED);
-    branch.getSeedBuilder().setShard(Integer.parseInt(refusal.hint()));
+    branch.getSeedBuilder().setShard(((Redirect.ToShard) refusal.redirect()).shard());
 
     assertThat(rig.shards.of(rig.world.await(rig.send(branch))).members)
         .startsWith("west-1-a")

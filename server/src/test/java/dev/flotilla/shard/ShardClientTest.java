@@ -43,7 +43,7 @@ class ShardClientTest implements ShardClient.Directory {
                   asked++;
                   return context.name().equals(leader)
                       ? reply
-                      : failedFuture(new Failure(Code.NOT_LEADER, "", hint));
+                      : failedFuture(Failure.notLeader("", hint));
                 }));
     client = new ShardClient(world.context("edge"), this);
   }

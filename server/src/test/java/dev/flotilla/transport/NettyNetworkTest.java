@@ -57,9 +57,9 @@ class NettyNetworkTest {
 
     CompletableFuture<BytesValue> redirected = a.call(name, HOLD, HELLO);
     CompletableFuture<BytesValue> held = server.held.take();
-    server.onLoop(() -> held.completeExceptionally(new Failure(Code.NOT_LEADER, "not me", "c")));
+    server.onLoop(() -> held.completeExceptionally(Failure.notLeader("not me", "c")));
     assertThat(failure(redirected))
-        .extracting(Failure::code, Failure::getMessage, Failure::hint)
+        .extracting(Failure::code, Failure::getMessage, Failure::leader)
         .containsExactly(Code.NOT_LEADER, "not me", "c");
 
     var late = a.onLoop(() -> a.network.call(name, HOLD, HELLO, Duration.ofMillis(10)));

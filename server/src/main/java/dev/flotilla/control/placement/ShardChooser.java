@@ -9,8 +9,8 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.CreateDatabase;
@@ -59,10 +59,9 @@ public final class ShardChooser {
         throw Code.BAD_REQUEST.because("the seed names no data shard");
       }
       if (!pinned.isEmpty() && !shardsFor(pinned).contains(shard)) {
-        throw new Failure(
-            Code.MOVED,
+        throw Code.MOVED.because(
             "the source has not been copied to " + pinned + " yet",
-            Integer.toString(at(pinned)));
+            new Redirect.ToShard(at(pinned)));
       }
       if (hostReports.load(shard).getOutOfDisk()) {
         throw Code.UNAVAILABLE.because("a disk of the source's shard is nearly full");

@@ -15,6 +15,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
@@ -95,11 +96,8 @@ public final class Databases {
     return createFrom(branch.seed(), request, deadline)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
-          return failure.code() == Code.MOVED && request.hasSeed()
-              ? createFrom(
-                  branch.seedInstead(request.getSeed(), Integer.parseInt(failure.hint())),
-                  request,
-                  deadline)
+          return failure.redirect() instanceof Redirect.ToShard(int shard) && request.hasSeed()
+              ? createFrom(branch.seedInstead(request.getSeed(), shard), request, deadline)
               : failedFuture(failure);
         });
   }
