@@ -7,6 +7,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
+import dev.flotilla.host.state.Stays;
 import dev.flotilla.object.Activity;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Hours;
@@ -43,6 +44,7 @@ final class Billing {
   private final ReadTally reads;
   private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
   private int scans;
+  private boolean started;
   private boolean askingTime;
   private @Nullable StaySweep sweep;
   private int nextSweepHour;
@@ -55,6 +57,20 @@ final class Billing {
     this.members = members;
     this.load = load;
     this.reads = new ReadTally(leader::propose);
+  }
+
+  /**
+   * Call it ahead of the term's first feed entry, or at once if the shard has had one. Until then
+   * the shard must log nothing, or its founding could not be abandoned.
+   */
+  void start() {
+    if (!started) {
+      started = true;
+      if (hour() == 0) {
+        leader.propose(DataCommand.newBuilder().setHour(Stays.UNKNOWN_HOUR));
+      }
+      keepTime();
+    }
   }
 
   /** For any thread. */
@@ -85,8 +101,8 @@ final class Billing {
   }
 
   /** The hour never goes back, so it must not follow one wrong clock ahead. */
-  void keepTime() {
-    if (askingTime || Hours.of(context.loop().wallMillis()) == hour()) {
+  private void keepTime() {
+    if (!started || askingTime || Hours.of(context.loop().wallMillis()) == hour()) {
       return;
     }
     askingTime = true;

@@ -138,6 +138,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
+  protected void beforeFeedEntry() {
+    leadership().billing.start();
+  }
+
+  @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
     state.apply(index, Records.parse(DataCommand.parser(), command), batch);
   }
@@ -146,7 +151,9 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onLeading() {
     super.onLeading();
     leadership = new Leadership(services, this);
-    leadership.billing.keepTime();
+    if (cursor() > 0) {
+      leadership.billing.start();
+    }
     leadership.adoptStreams(handed);
     handed = HandedStreams.getDefaultInstance();
     reportTotals();

@@ -63,6 +63,9 @@ public abstract class Shard implements StateMachine {
   /** Applies the shard's next feed entry. The store shows the effects of all earlier ones. */
   protected abstract void applyEntry(long index, Entry entry, Batch batch);
 
+  /** On the leader, which is about to propose a feed entry. */
+  protected void beforeFeedEntry() {}
+
   /** Applies a command that was given to {@link #propose}. */
   protected abstract void applyOwn(long index, ByteString command, Batch batch);
 
@@ -85,6 +88,7 @@ public abstract class Shard implements StateMachine {
     for (Entry entry : entries) {
       checkState(entry.getShard() == replica.shard(), "given another shard's entry");
       if (entry.getPreviousInShard() == proposedCursor) {
+        beforeFeedEntry();
         proposedCursor = entry.getSequence();
         lastProposal = replica.propose(Command.newBuilder().setEntry(entry).build().toByteString());
       }

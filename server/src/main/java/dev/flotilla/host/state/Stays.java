@@ -30,6 +30,9 @@ import dev.flotilla.wire.usage.DatabaseUsage;
  * Nothing is stored until the shard has an hour, so entries of format 1 apply as they always did.
  */
 public final class Stays {
+  /** A shard's first hour, which lasts until its members have agreed on the time. */
+  public static final int UNKNOWN_HOUR = 1;
+
   static final char MARK = 'u';
   static final char ENDED = 'f';
 
@@ -65,6 +68,7 @@ public final class Stays {
   void end(ObjectRecord last, Batch batch) {
     if (summary.getHour() != 0 && !last.hasArrival()) {
       Stay.Builder stay = of(last).toBuilder();
+      stay.setLastHour(summary.getHour() > UNKNOWN_HOUR ? stay.getLastHour() : stay.getFirstHour());
       DatabaseUsage.Builder database = stay.getDatabaseBuilder();
       database.setDeleted(!ObjectRecords.isFrozen(last));
       database.setUsage(Usages.withSizes(database.getUsage(), Usages.NONE));
@@ -98,7 +102,8 @@ public final class Stays {
                 .setCreatedAtMillis(database.getCreatedAtMillis())
                 .setUsage(frozen ? Usages.withSizes(own, Usages.NONE) : own))
         .setSequence(database.getRoute().getSequence())
-        .setFirstHour(firstHour != 0 ? firstHour : Hours.of(database.getCreatedAtMillis()))
+        .setFirstHour(
+            firstHour > UNKNOWN_HOUR ? firstHour : Hours.of(database.getCreatedAtMillis()))
         .setLastHour(record.getLastHour())
         .setMoved(frozen || record.hasInherited())
         .build();
