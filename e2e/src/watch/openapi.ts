@@ -127,7 +127,7 @@ async function provoke(operation: Operation, status: string): Promise<Changes> {
     case "400":
       return operation.requestBody
         ? { body: "[" }
-        : { parameters: { limit: "0", expiration: "soon" } };
+        : { parameters: { limit: "0", expiration: "soon", to: "soon" } };
     case "401":
       return { token: "nonsense" };
     case "403":
