@@ -1,5 +1,6 @@
 package dev.flotilla.bench;
 
+import dev.flotilla.bench.scenario.RollingRestart;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.flotilla.bench.load.Audit;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Option;
       MassRestart.class,
       BigTenant.class,
       Failover.class,
+      RollingRestart.class,
       Moving.class,
       Neighbours.class,
       Overload.class,

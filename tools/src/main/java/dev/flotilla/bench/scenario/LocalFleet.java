@@ -49,6 +49,12 @@ final class LocalFleet implements AutoCloseable {
     await("the nodes to die", () -> nodes.stream().allMatch(this::refusesConnections));
   }
 
+  /** Sends SIGTERM, and waits for the clean stop. */
+  void stop(Node node) throws InterruptedException {
+    process(node).destroy();
+    await("the node to stop", () -> refusesConnections(node));
+  }
+
   private boolean refusesConnections(Node node) {
     return http.getText(node.metricsUrl(), CALL).join().status() == Reply.NOT_SENT;
   }
@@ -125,6 +131,13 @@ final class LocalFleet implements AutoCloseable {
 
   private static Stream<JsonNode> shards(JsonNode status) {
     return status.required("shards").valueStream();
+  }
+
+  /** Waits until a load balancer would use every edge. */
+  void awaitEdges() throws InterruptedException {
+    for (ClusterFile.Edge edge : cluster.edges()) {
+      await("an edge to answer", () -> new EdgeClient(http, edge.url(), CALL).health().join().ok());
+    }
   }
 
   /** Waits until every shard has all its replicas, and is led from its home site. */
