@@ -43,7 +43,10 @@ import java.util.function.Function;
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
 public final class Host {
   /** Each leader has a tick a second. They take turns, so that no query waits for all of them. */
-  private static final int PHASES = 7;
+  private static final int PHASES = 10;
+
+  /** A prime, since the shards that one host leads are often numbered in even steps. */
+  private static final int LEADER_PHASES = 7;
 
   private static final Duration TICK = Duration.ofSeconds(1).dividedBy(PHASES);
 
@@ -271,7 +274,7 @@ public final class Host {
     for (Shard shard : shards.values()) {
       if (shard instanceof DataShard data
           && data.replica().isLeading()
-          && data.replica().shard() % PHASES == phase) {
+          && data.replica().shard() % LEADER_PHASES == phase) {
         data.leadership().tick();
       }
     }
