@@ -24,7 +24,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,7 +33,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,9 +44,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
-
-  /** How long a turn runs tasks. With Netty's default, they could delay heartbeats by a second. */
-  private static final long TASK_QUANTUM_MILLIS = 1;
 
   /**
    * Time for the handshakes that have begun to end. It is shorter than a stopping edge's notice.
@@ -73,14 +68,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   public NettyLoop(String name, Consumer<Throwable> halt) {
     this.eventLoop =
-        new SingleThreadIoEventLoop(
-            /* parent= */ null,
-            (ThreadFactory)
-                task -> new FastThreadLocalThread(null, task, name, SqlThread.STACK_BYTES),
-            EPOLL ? WatchedSockets.newFactory() : NioIoHandler.newFactory(),
-            /* maxPendingTasks= */ Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+        new BalancedEventLoop(
+            task -> new FastThreadLocalThread(null, task, name, SqlThread.STACK_BYTES),
+            EPOLL ? WatchedSockets.newFactory() : NioIoHandler.newFactory());
     this.halt = halt;
   }
 

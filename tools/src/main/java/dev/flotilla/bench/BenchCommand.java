@@ -1,6 +1,5 @@
 package dev.flotilla.bench;
 
-import dev.flotilla.bench.scenario.RollingRestart;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.flotilla.bench.load.Audit;
@@ -19,6 +18,7 @@ import dev.flotilla.bench.scenario.MassRestart;
 import dev.flotilla.bench.scenario.Moving;
 import dev.flotilla.bench.scenario.Neighbours;
 import dev.flotilla.bench.scenario.Overload;
+import dev.flotilla.bench.scenario.RollingRestart;
 import dev.flotilla.bench.scenario.Turnover;
 import dev.flotilla.bench.scenario.Wakes;
 import dev.flotilla.bench.site.Fill;
