@@ -30,9 +30,9 @@ final class BalancedEventLoop extends SingleThreadIoEventLoop {
   protected int runIo() {
     // With tasks waiting, the loop does not sleep, so all of this time is work.
     boolean hasBacklog = hasTasks();
-    long startNanos = hasBacklog ? System.nanoTime() : 0;
+    long startNanos = hasBacklog ? ticker().nanoTime() : 0;
     int handled = super.runIo();
-    socketsNanos = hasBacklog ? System.nanoTime() - startNanos : 0;
+    socketsNanos = hasBacklog ? ticker().nanoTime() - startNanos : 0;
     return handled;
   }
 
