@@ -24,6 +24,9 @@ final class Follower implements Role {
   /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
   private long earlierCommit;
 
+  /** How often this role has deleted the state, which ends any snapshot that was arriving. */
+  private int discards;
+
   Follower(Raft raft, String leader) {
     this.raft = raft;
     this.log = raft.log;
@@ -97,7 +100,10 @@ final class Follower implements Role {
     }
   }
 
-  /** Decides whether to take a snapshot. If so, the old state goes, and the log stays. */
+  /**
+   * Decides whether to take a snapshot. If so, the log stays, and so does any part of an earlier
+   * snapshot. Other state goes.
+   */
   boolean acceptSnapshot(SnapshotChunk.Header header) {
     if (header.getTerm() != raft.term()) {
       return false;
@@ -107,8 +113,14 @@ final class Follower implements Role {
         || (raft.condition() == Condition.SOUND && log.has(header.getLogBase()))) {
       return false;
     }
-    raft.setCondition(Condition.ABSENT);
+    if (raft.condition() != Condition.ABSENT) {
+      raft.setCondition(Condition.ABSENT);
+    }
     return true;
+  }
+
+  int discards() {
+    return discards;
   }
 
   private void follow(String from) {
@@ -168,6 +180,7 @@ final class Follower implements Role {
         raft.shard,
         index);
     raft.discardAll(log.committedMembership());
+    discards++;
     return true;
   }
 

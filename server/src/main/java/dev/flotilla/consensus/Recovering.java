@@ -169,6 +169,8 @@ final class Recovering implements Role {
     if (best.isPresent() && raft.condition() == Condition.ABSENT) {
       // Its log would only make it refuse the candidates that can serve.
       raft.discardAll(committed);
+    } else if (raft.condition() == Condition.ABSENT) {
+      raft.setCondition(Condition.ABSENT); // It may be founded anew, and not on half a snapshot.
     }
     if (committed.hasPosition()) {
       finish(HardState.firstTermOfNextEra(highestTerm), best.orElse(Positions.NONE));

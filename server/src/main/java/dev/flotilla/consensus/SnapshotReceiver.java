@@ -17,12 +17,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes snapshots straight into place. The batch that deletes the old state marks it absent, and
  * the batch with the last chunk marks it sound, so a crash between them leaves nothing that counts.
+ *
+ * <p>It does leave keys. The next transfer, from whichever leader, sends a hash of each chunk for
+ * as far as they reach, and the chunk itself only if it differs.
  */
 final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
 
-  /** It lasts only as long as the role that accepted it, which ends with the leader's term. */
-  private record Transfer(long id, SnapshotChunk.Header header, Role role) {}
+  private static final CompletableFuture<SnapshotReply> REFUSAL =
+      completedFuture(SnapshotReply.getDefaultInstance());
 
   private final NodeContext context;
   private final Map<Integer, Transfer> transfers = new HashMap<>();
@@ -31,37 +34,107 @@ final class SnapshotReceiver {
     this.context = context;
   }
 
-  /** The reply waits for the disk, which paces the sender. */
   CompletableFuture<SnapshotReply> receive(Member member, SnapshotChunk chunk) {
-    Raft raft = member.raft;
     if (chunk.hasHeader()
-        && raft.role() instanceof Follower follower
+        && member.raft.role() instanceof Follower follower
         && follower.acceptSnapshot(chunk.getHeader())) {
       member.beyondRepair.clear();
-      transfers.put(raft.shard, new Transfer(chunk.getTransfer(), chunk.getHeader(), follower));
+      transfers.put(member.shard(), new Transfer(member, follower, chunk));
     }
     member.settle();
-    Transfer transfer = transfers.get(raft.shard);
-    if (transfer == null || transfer.id != chunk.getTransfer() || transfer.role != raft.role()) {
-      return completedFuture(SnapshotReply.getDefaultInstance());
+    Transfer transfer = transfers.get(member.shard());
+    return transfer != null && transfer.expects(chunk) ? transfer.receive(chunk) : REFUSAL;
+  }
+
+  /** It lasts only as long as the role that accepted it, which ends with the leader's term. */
+  private final class Transfer {
+    private final Member member;
+    private final Follower role;
+    private final int discards;
+    private final long id;
+    private final SnapshotChunk.Header header;
+    private long latestNumber;
+
+    Transfer(Member member, Follower role, SnapshotChunk first) {
+      this.member = member;
+      this.role = role;
+      this.discards = role.discards();
+      this.id = first.getTransfer();
+      this.header = first.getHeader();
     }
-    member.beyondRepair.addAll(chunk.getBeyondRepairList());
-    Batch batch = new Batch();
-    raft.writeTo(batch);
-    for (int i = 0; i < chunk.getKeysCount(); i++) {
-      batch.put(Space.STATE, chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray());
+
+    /** A summary that was overtaken would delete what has come since. */
+    boolean expects(SnapshotChunk chunk) {
+      return transfers.get(member.shard()) == this
+          && member.raft.role() == role
+          && role.discards() == discards
+          && chunk.getTransfer() == id
+          && chunk.getNumber() >= latestNumber;
     }
-    if (chunk.getLast()) {
-      transfers.remove(raft.shard);
-      raft.log.restore(transfer.header.getPosition(), transfer.header.getMembership());
+
+    CompletableFuture<SnapshotReply> receive(SnapshotChunk chunk) {
+      latestNumber = chunk.getNumber();
+      Batch pending = new Batch();
+      member.raft.writeTo(pending);
+      context.store().write(pending);
+      if (chunk.hasHeader()) {
+        return context
+            .offload(() -> Leftovers.existFrom(context.store(), shard(), Keys.state(shard())))
+            .thenApply(exist -> more().setHoldsMore(exist).build());
+      }
+      if (chunk.hasSummary()) {
+        return context
+            .offload(() -> Leftovers.compare(context.store(), shard(), chunk.getSummary()))
+            .thenCompose(found -> expects(chunk) ? onCompared(chunk, found) : REFUSAL);
+      }
+      return install(chunk, more());
+    }
+
+    private CompletableFuture<SnapshotReply> onCompared(SnapshotChunk chunk, Leftovers found) {
+      SnapshotReply.Builder reply = more().setHoldsMore(found.goOn());
+      if (!found.differ()) {
+        return install(chunk, reply);
+      }
+      context.store().write(found.removal());
+      return completedFuture(reply.setWantsKeys(true).build());
+    }
+
+    /** The reply to a write waits for the disk, which paces the sender. */
+    private CompletableFuture<SnapshotReply> install(
+        SnapshotChunk chunk, SnapshotReply.Builder reply) {
+      member.beyondRepair.addAll(chunk.getBeyondRepairList());
+      Batch batch = new Batch();
+      for (int i = 0; i < chunk.getKeysCount(); i++) {
+        batch.put(Space.STATE, chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray());
+      }
+      if (chunk.getLast()) {
+        finish(batch);
+        reply.setWantsMore(false);
+      }
+      if (batch.isEmpty()) {
+        return completedFuture(reply.build());
+      }
+      context.store().write(batch);
+      member.settle();
+      return context.store().sync().thenApply(_ -> reply.build());
+    }
+
+    private void finish(Batch batch) {
+      Raft raft = member.raft;
+      transfers.remove(shard());
+      raft.log.restore(header.getPosition(), header.getMembership());
       raft.setCondition(Condition.SOUND);
       raft.writeTo(batch);
-      LOG.info("Installed a snapshot of shard {} at entry {}", raft.shard, raft.log.applied());
+      LOG.info("Installed a snapshot of shard {} at entry {}", shard(), raft.log.applied());
       context.metrics().counter("flotilla.raft.snapshots.installed").increment();
     }
-    context.store().write(batch);
-    member.settle();
-    SnapshotReply reply = SnapshotReply.newBuilder().setWantsMore(!chunk.getLast()).build();
-    return context.store().sync().thenApply(_ -> reply);
+
+    private int shard() {
+      return member.shard();
+    }
+  }
+
+  private static SnapshotReply.Builder more() {
+    return SnapshotReply.newBuilder().setWantsMore(true);
   }
 }

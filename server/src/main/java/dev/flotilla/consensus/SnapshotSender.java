@@ -1,5 +1,10 @@
 package dev.flotilla.consensus;
 
+import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import dev.flotilla.wire.raft.SnapshotReply;
+import com.google.protobuf.ByteString;
+import com.google.common.hash.Hasher;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.flotilla.fleet.NodeContext;
@@ -14,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Streams the state of the shards that this node leads to followers that the log cannot help. One
- * chunk of a transfer is under way at a time, and one that is lost is sent again. A transfer starts
- * from nothing only in a new term, after a restart, or after a long silence.
+ * chunk of a transfer is under way at a time, and one that is lost is sent again. A new transfer, in a
+ * new term or after a restart, skips what the {@link SnapshotReceiver} still has from the last.
  */
 final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
@@ -60,6 +65,9 @@ final class SnapshotSender {
             && leader.followers().stream().allMatch(Progress::needsSnapshot));
   }
 
+  /** One step's keys, and their hash if the follower may have them already. */
+  private record Piece(StateReader.Step step, SnapshotChunk keys, ByteString sha256) {}
+
   private final class Transfer {
     private final Member member;
     private final Leader leader;
@@ -67,6 +75,11 @@ final class SnapshotSender {
     private final StateReader reader;
     private final boolean isLastResort;
     private final long id = context.random().nextLong();
+    private long messages;
+    private boolean followerHoldsMore = true;
+
+    /** The next piece is read while the last one travels. */
+    private CompletableFuture<Piece> next;
 
     Transfer(Member member, Leader leader, String follower) {
       this.member = member;
@@ -74,76 +87,128 @@ final class SnapshotSender {
       this.follower = follower;
       this.reader = member.reader();
       this.isLastResort = member.raft.condition() == Condition.DAMAGED || member.isOnlyVoter();
+      this.next = read();
     }
 
     void start() {
       Log log = member.raft.log;
+      SnapshotChunk.Header.Builder header =
+          SnapshotChunk.Header.newBuilder()
+              .setTerm(member.raft.term())
+              .setPosition(log.positionAt(log.applied()))
+              .setMembership(log.membershipAt(log.applied()))
+              .setLogBase(log.base());
       send(
-          chunk()
-              .setHeader(
-                  SnapshotChunk.Header.newBuilder()
-                      .setTerm(member.raft.term())
-                      .setPosition(log.positionAt(log.applied()))
-                      .setMembership(log.membershipAt(log.applied()))
-                      .setLogBase(log.base())));
+          SnapshotChunk.newBuilder().setHeader(header),
+          reply -> {
+            followerHoldsMore = reply.getHoldsMore();
+            sendNext();
+          });
     }
 
-    private SnapshotChunk.Builder chunk() {
-      return SnapshotChunk.newBuilder().setShard(member.shard()).setTransfer(id);
+    private CompletableFuture<Piece> read() {
+      SnapshotChunk.Builder keys = SnapshotChunk.newBuilder();
+      Hasher hasher = Leftovers.newHasher();
+      boolean hashes = followerHoldsMore;
+      return reader
+          .step(
+              chunkBytes,
+              (key, value) -> {
+                keys.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
+                if (hashes) {
+                  StateReader.hash(hasher, key, value);
+                }
+              })
+          .thenApply(step -> new Piece(step, keys.build(), unsafeWrap(hasher.hash().asBytes())));
     }
 
-    private void send(SnapshotChunk.Builder chunk) {
-      send(chunk.build(), context.loop().nanoTime());
+    private void sendNext() {
+      Futures.on(context.loop(), next, this::onRead);
     }
 
-    private void send(SnapshotChunk chunk, long firstSentNanos) {
+    private void onRead(Piece piece) {
+      if (!isLastResort && !member.beyondRepair.containsAll(piece.step.damaged())) {
+        // Passed on, the damage would outvote the last sound copy at the next scrub.
+        if (member.raft.role() == leader) {
+          member.markDamaged();
+        }
+        end();
+        return;
+      }
+      if (!piece.step.isLast()) {
+        next = read();
+      }
+      if (followerHoldsMore) {
+        sendSummary(piece);
+      } else {
+        sendKeys(piece);
+      }
+    }
+
+    private void sendSummary(Piece piece) {
+      SnapshotChunk.Summary.Builder summary =
+          SnapshotChunk.Summary.newBuilder()
+              .setFrom(piece.step.from())
+              .setUntil(piece.step.until())
+              .setSha256(piece.sha256);
+      send(
+          describe(piece).setSummary(summary),
+          reply -> {
+            followerHoldsMore = reply.getHoldsMore();
+            if (reply.getWantsKeys()) {
+              sendKeys(piece);
+            } else {
+              sendNext();
+            }
+          });
+    }
+
+    private void sendKeys(Piece piece) {
+      send(describe(piece).mergeFrom(piece.keys), _ -> sendNext());
+    }
+
+    private static SnapshotChunk.Builder describe(Piece piece) {
+      return SnapshotChunk.newBuilder()
+          .addAllBeyondRepair(piece.step.damaged())
+          .setLast(piece.step.isLast());
+    }
+
+    private void send(SnapshotChunk.Builder chunk, Consumer<SnapshotReply> onWantsMore) {
+      chunk.setShard(member.shard()).setTransfer(id).setNumber(messages++);
+      call(chunk.build(), context.loop().nanoTime(), onWantsMore);
+    }
+
+    private void call(
+        SnapshotChunk chunk, long firstSentNanos, Consumer<SnapshotReply> onWantsMore) {
       Futures.on(
           context.loop(),
           context.network().call(follower, PeerCalls.SNAPSHOT, chunk, CHUNK_TIMEOUT),
           reply -> {
             if (reply.getWantsMore() && member.raft.role() == leader) {
-              readNext();
+              onWantsMore.accept(reply);
             } else {
               end();
             }
           },
-          _ -> onLost(chunk, firstSentNanos));
-    }
-
-    /** Keys can arrive twice. A header cannot: a late one would delete what had come since. */
-    private void onLost(SnapshotChunk chunk, long firstSentNanos) {
-      if (!chunk.hasHeader()
-          && member.raft.role() == leader
-          && context.loop().nanoTime() - firstSentNanos < PATIENCE.toNanos()) {
-        context.loop().schedule(RETRY_PAUSE, () -> send(chunk, firstSentNanos));
-      } else {
-        LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
-        end();
-      }
-    }
-
-    private void readNext() {
-      SnapshotChunk.Builder chunk = chunk();
-      Futures.on(
-          context.loop(),
-          reader.step(
-              chunkBytes,
-              (key, value) -> chunk.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value))),
-          step -> {
-            if (isLastResort || member.beyondRepair.containsAll(step.damaged())) {
-              send(chunk.addAllBeyondRepair(step.damaged()).setLast(step.isLast()));
+          _ -> {
+            if (mayRepeat(chunk, firstSentNanos)) {
+              context.loop().schedule(RETRY_PAUSE, () -> call(chunk, firstSentNanos, onWantsMore));
             } else {
-              // Passed on, the damage would outvote the last sound copy at the next scrub.
-              if (member.raft.role() == leader) {
-                member.markDamaged();
-              }
+              LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
               end();
             }
           });
     }
 
+    /** A header cannot arrive twice: a late one would begin the transfer again. */
+    private boolean mayRepeat(SnapshotChunk chunk, long firstSentNanos) {
+      return !chunk.hasHeader()
+          && member.raft.role() == leader
+          && context.loop().nanoTime() - firstSentNanos < PATIENCE.toNanos();
+    }
+
     private void end() {
-      reader.close();
+      Futures.on(context.loop(), next, _ -> reader.close());
       busy.remove(new Destination(member.shard(), follower));
       if (member.raft.role() == leader) {
         leader.forget(follower);

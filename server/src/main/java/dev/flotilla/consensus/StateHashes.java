@@ -34,7 +34,7 @@ final class StateHashes {
     }
 
     void add(byte[] key, byte[] value) {
-      hasher.putInt(key.length).putBytes(key).putInt(value.length).putBytes(value);
+      StateReader.hash(hasher, key, value);
     }
   }
 

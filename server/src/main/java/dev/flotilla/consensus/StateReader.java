@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Key;
@@ -16,8 +17,11 @@ final class StateReader implements AutoCloseable {
   /** What a key costs beyond its bytes, so that a step of tiny records is short too. */
   private static final int OVERHEAD_BYTES = 128;
 
-  /** What one step found. {@code damaged} has the keys of the records that failed their check. */
-  record Step(boolean isLast, List<ByteString> damaged) {}
+  /**
+   * What one step found in the range that it covered. {@code damaged} has the keys of the records
+   * that failed their check.
+   */
+  record Step(ByteString from, ByteString until, boolean isLast, List<ByteString> damaged) {}
 
   private final NodeContext context;
   private final StateMachine.Factory checker;
@@ -41,12 +45,17 @@ final class StateReader implements AutoCloseable {
     return context.offload(() -> read(maxBytes, sink));
   }
 
+  static void hash(Hasher hasher, byte[] key, byte[] value) {
+    hasher.putInt(key.length).putBytes(key).putInt(value.length).putBytes(value);
+  }
+
   @Override
   public void close() {
     snapshot.close();
   }
 
   private Step read(int maxBytes, BiConsumer<byte[], byte[]> sink) {
+    ByteString start = ByteString.copyFrom(from);
     List<ByteString> damaged = new ArrayList<>();
     try (View.Scan scan = snapshot.scan(Space.STATE, from, until)) {
       long bytes = 0;
@@ -60,10 +69,10 @@ final class StateReader implements AutoCloseable {
         bytes += key.length + value.length + OVERHEAD_BYTES;
         if (bytes >= maxBytes) {
           from = Key.next(key);
-          return new Step(false, damaged);
+          return new Step(start, ByteString.copyFrom(from), false, damaged);
         }
       }
-      return new Step(true, damaged);
+      return new Step(start, ByteString.copyFrom(until), true, damaged);
     }
   }
 }

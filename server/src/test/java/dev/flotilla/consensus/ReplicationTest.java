@@ -1,5 +1,8 @@
 package dev.flotilla.consensus;
 
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Batch;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static dev.flotilla.consensus.Rig.carries;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -198,6 +201,62 @@ final class ReplicationTest {
     assertThat(rig.state("c", SHARD)).isNotEmpty();
     assertThat(rig.tally("c", SHARD)).isEmpty();
     rig.awaitAgreement("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void aSnapshotGoesOnWhereItStoppedWhenEitherEndRestarts(String node) {
+    Rig rig = Rig.ofThree();
+    rig.write(50);
+    int held = interruptSnapshot(rig);
+    List<SnapshotChunk> sent = new ArrayList<>();
+    rig.world
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof SnapshotChunk chunk) {
+            sent.add(chunk);
+          }
+        });
+
+    rig.reboot(node);
+    rig.loseNoMessages();
+
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(sent)
+        .filteredOn(chunk -> chunk.getTransfer() == sent.getLast().getTransfer())
+        .flatMap(SnapshotChunk::getKeysList)
+        .hasSize(rig.state("a", SHARD).size() - held);
+  }
+
+  @Test
+  void aSnapshotThatGoesOnReplacesWhatHasChangedOrGoneMeanwhile() {
+    Rig rig = Rig.ofThree();
+    rig.write(50);
+    interruptSnapshot(rig);
+    Batch gone = new Batch();
+    for (int i = 0; i < 100; i++) {
+      gone.put(Space.STATE, new Key().int32(SHARD).tag('z').int32(i).bytes(), new byte[1]);
+    }
+    gone.put(Space.STATE, Key.next(Tally.slotKey(SHARD, 20)), new byte[1]);
+    rig.world.context("c").store().write(gone);
+    rig.world.await(rig.world.context("c").store().sync());
+    rig.write(30);
+
+    rig.machine("c").restart();
+    rig.loseNoMessages();
+
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(rig.state("c", SHARD)).hasSize(41);
+  }
+
+  /** Leaves c with part of a snapshot, and gives the number of its keys. */
+  private static int interruptSnapshot(Rig rig) {
+    rig.restartEmpty("c");
+    rig.world.runUntil(() -> rig.state("c", SHARD).size() > 25);
+    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
+    rig.world.await(rig.world.context("c").store().sync());
+    assertThat(rig.tally("c", SHARD)).isEmpty();
+    return rig.state("c", SHARD).size();
   }
 
   @Test
