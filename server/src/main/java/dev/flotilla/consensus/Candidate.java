@@ -54,6 +54,13 @@ final class Candidate implements Role {
         && raft.node.name().compareTo(rival) < 0;
   }
 
+  /** The rival may have been holding its vote when it was asked, and evidently no longer is. */
+  void onLesserRival(String rival) {
+    if (request.getPreVote() && raft.isEligible()) {
+      raft.send(rival, raft.message().setVoteRequest(request));
+    }
+  }
+
   @Override
   public void tick() {
     ticks++;

@@ -90,13 +90,11 @@ final class Follower implements Role {
     return log.applied() >= earlierCommit && !log.isMemoryTight();
   }
 
-  /**
-   * The node has very likely died, so if it leads there is no need to sit out the silence. Votes
-   * are still held until its lease has ended.
-   */
-  void onGone(String node) {
-    if (node.equals(leader)) {
-      silentTicks = electionTicks;
+  /** There is no need to sit out the silence, but votes are still held until the lease has ended. */
+  void onLeaderGone() {
+    silentTicks = electionTicks;
+    if (!raft.isHoldingVotes() && raft.isEligible()) {
+      Candidate.canvass(raft);
     }
   }
 
@@ -124,7 +122,7 @@ final class Follower implements Role {
   }
 
   private void follow(String from) {
-    raft.onLeaderHeard();
+    raft.onElected();
     if (!from.equals(leader)) {
       leader = from;
       electionTicks = raft.drawElectionTicks();
@@ -186,6 +184,7 @@ final class Follower implements Role {
 
   /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */
   private void onHeartbeat(Heartbeat heartbeat) {
+    raft.holdVotes();
     if (log.has(heartbeat.getCommit())) {
       log.commitTo(heartbeat.getCommit().getIndex());
     }

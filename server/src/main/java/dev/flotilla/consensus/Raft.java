@@ -123,6 +123,14 @@ final class Raft {
     }
   }
 
+  /** The process of {@code peer} has very likely died. */
+  void onGone(String peer, long now) {
+    this.now = now;
+    if (role instanceof Follower follower && peer.equals(follower.leader())) {
+      follower.onLeaderGone();
+    }
+  }
+
   /** What {@link #drain} gave out in {@code term}, with the log up to {@code index}, is on disk. */
   void onSynced(long term, long index, long now) {
     this.now = now;
@@ -296,9 +304,13 @@ final class Raft {
     return now < votesHeldUntil || role instanceof Leader;
   }
 
-  void onLeaderHeard() {
+  long votesHeldUntil() {
+    return votesHeldUntil;
+  }
+
+  /** Call it before a reply that renews a lease. */
+  void holdVotes() {
     votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
-    onElected();
   }
 
   /** The group has a leader, this replica or another. */
@@ -428,6 +440,9 @@ final class Raft {
       boolean outranked = role instanceof Candidate own && own.outranks(from, request.getLast());
       reply.setGranted(deserves && !outranked);
       send(from, message().setTerm(Math.max(term, term())).setVoteReply(reply));
+      if (!reply.getGranted() && term == term() && role instanceof Candidate own) {
+        own.onLesserRival(from);
+      }
       return;
     }
     observe(term);

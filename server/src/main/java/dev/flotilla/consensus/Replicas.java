@@ -333,10 +333,17 @@ public final class Replicas {
     }
   }
 
+  /** Its followers stand the moment that their votes are free, and not at the tick after that. */
   private void onGone(String peer) {
     for (Member member : members.values()) {
-      if (member.raft.role() instanceof Follower follower) {
-        follower.onGone(peer);
+      if (peer.equals(member.raft.role().leader())) {
+        long heldNanos = Math.max(0, member.raft.votesHeldUntil() - driver.now());
+        Runnable tell =
+            () -> {
+              member.raft.onGone(peer, driver.now());
+              member.settle();
+            };
+        context.loop().schedule(Duration.ofNanos(heldNanos), tell);
       }
     }
   }

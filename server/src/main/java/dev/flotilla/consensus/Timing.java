@@ -10,17 +10,21 @@ final class Timing {
   /** A leader sends a heartbeat on every tick. */
   static final Duration TICK = Duration.ofMillis(100);
 
-  /** A lease lasts this long from the sending of a heartbeat that a quorum answered. */
-  static final long LEASE_NANOS = Duration.ofMillis(500).toNanos();
+  /**
+   * A lease lasts this long from the sending of a heartbeat that a quorum answered. Nothing proves
+   * that a leader is dead, so every failover waits it out. If it lapses, reads wait for the next
+   * answer, and nothing else happens.
+   */
+  static final long LEASE_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
-   * A member supports no candidate for this long after it hears from a leader, or starts. The
+   * A member supports no candidate for this long after a heartbeat, or its own start. The
    * margin over the lease lets one clock run a fifth faster than another.
    */
-  static final long VOTE_HOLD_NANOS = Duration.ofMillis(600).toNanos();
+  static final long VOTE_HOLD_NANOS = Duration.ofMillis(240).toNanos();
 
-  static final int MIN_ELECTION_TICKS = 8;
-  static final int MAX_ELECTION_TICKS = 9;
+  static final int MIN_ELECTION_TICKS = 7;
+  static final int MAX_ELECTION_TICKS = 8;
 
   /** A leader gives up on a follower, or on its quorum, after this much silence. */
   static final int SILENCE_TICKS = 15;

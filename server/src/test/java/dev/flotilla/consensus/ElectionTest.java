@@ -13,20 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ElectionTest {
   private final Rig rig = Rig.ofThree();
-
-  @Test
-  void aLeaderWhoseProcessHasDiedIsReplacedAsSoonAsItsLeaseHasEnded() {
-    Rig died = Rig.ofThree();
-    died.write(1);
-    long start = died.world.nanos();
-    died.machine("a").crash();
-    died.awaitLeaderOtherThan("a");
-    assertThat(Duration.ofNanos(died.world.nanos() - start).toMillis()).isBetween(500L, 720L);
-  }
 
   @Test
   void thePreferredFounderLeadsWithoutWaitingForATimeOut() {
@@ -35,8 +25,8 @@ final class ElectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLostLeaderIsReplacedInAboutASecond(boolean paused) {
+  @CsvSource({"false, 280", "true, 850"})
+  void aLostLeaderIsReplacedSoonAndADeadOneOnceItsLeaseHasEnded(boolean paused, long mostMillis) {
     List<Long> millis = new ArrayList<>();
     for (int seed = 0; seed < 100; seed++) {
       Rig run = Rig.ofThree(seed, Rig.SMALL);
@@ -51,9 +41,8 @@ final class ElectionTest {
       run.write(1);
       millis.add((run.world.nanos() - start) / 1_000_000);
     }
-    Collections.sort(millis);
-    assertThat(millis.get(50)).isLessThan(1_000);
-    assertThat(millis.getLast()).isLessThan(1_300);
+    assertThat(Collections.min(millis)).isGreaterThan(100);
+    assertThat(Collections.max(millis)).isLessThan(mostMillis);
   }
 
   @Test

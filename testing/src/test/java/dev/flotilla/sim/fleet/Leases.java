@@ -15,7 +15,7 @@ import java.util.Map;
  */
 final class Leases {
   /** What a leader counts on, even if its clock is slow. */
-  private static final Duration LEASE = Duration.ofMillis(530);
+  private static final Duration LEASE = Duration.ofMillis(212);
 
   private record Heartbeat(String leader, long sentNanos) {}
 

@@ -36,7 +36,7 @@ enum PlantedBug {
   LEASE_OUTLASTS_ELECTION(
       "consensus/Progress",
       "getSentNanos() + Timing.LEASE_NANOS",
-      "getSentNanos() + 4 * Timing.LEASE_NANOS"),
+      "getSentNanos() + 10 * Timing.LEASE_NANOS"),
   RESTART_FORGETS_LEASE(
       "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),
