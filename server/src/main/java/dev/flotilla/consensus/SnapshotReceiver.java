@@ -69,11 +69,11 @@ final class SnapshotReceiver {
           && member.raft.role() == role
           && role.discards() == discards
           && chunk.getTransfer() == id
-          && chunk.getNumber() >= latestNumber;
+          && (!chunk.hasSummary() || chunk.getNumber() >= latestNumber);
     }
 
     CompletableFuture<SnapshotReply> receive(SnapshotChunk chunk) {
-      latestNumber = chunk.getNumber();
+      latestNumber = Math.max(latestNumber, chunk.getNumber());
       Batch pending = new Batch();
       member.raft.writeTo(pending);
       context.store().write(pending);

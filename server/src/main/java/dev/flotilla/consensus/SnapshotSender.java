@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
 import java.util.concurrent.CompletableFuture;
 import dev.flotilla.wire.raft.SnapshotReply;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams the state of the shards that this node leads to followers that the log cannot help. One
- * chunk of a transfer is under way at a time, and one that is lost is sent again. A new transfer, in a
+ * Streams the state of the shards that this node leads to followers that the log cannot help. A few
+ * chunks of a transfer are under way at a time, and one that is lost is sent again. A new transfer, in a
  * new term or after a restart, skips what the {@link SnapshotReceiver} still has from the last.
  */
 final class SnapshotSender {
@@ -27,7 +28,10 @@ final class SnapshotSender {
   private static final int MAX_TRANSFERS = 4;
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+  /** A chunk's answer takes a round trip, a sync, and several turns of two busy loops. */
+  private static final int WINDOW_CHUNKS = 4;
 
   /** A transfer holds one of a few places, so it waits only this long for a silent follower. */
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -76,10 +80,14 @@ final class SnapshotSender {
     private final boolean isLastResort;
     private final long id = context.random().nextLong();
     private long messages;
+    private int unanswered;
     private boolean followerHoldsMore = true;
+    private boolean ended;
 
-    /** The next piece is read while the last one travels. */
-    private CompletableFuture<Piece> next;
+    /** It has been read, and waits for room in the window. */
+    private @Nullable Piece waiting;
+
+    private CompletableFuture<Piece> reading = new CompletableFuture<>();
 
     Transfer(Member member, Leader leader, String follower) {
       this.member = member;
@@ -87,8 +95,7 @@ final class SnapshotSender {
       this.follower = follower;
       this.reader = member.reader();
       this.isLastResort = member.raft.condition() == Condition.DAMAGED || member.isOnlyVoter();
-      this.next = read();
-    }
+      }
 
     void start() {
       Log log = member.raft.log;
@@ -100,18 +107,15 @@ final class SnapshotSender {
               .setLogBase(log.base());
       send(
           SnapshotChunk.newBuilder().setHeader(header),
-          reply -> {
-            followerHoldsMore = reply.getHoldsMore();
-            sendNext();
-          });
+          reply -> followerHoldsMore = reply.getHoldsMore());
+      read();
     }
 
-    private CompletableFuture<Piece> read() {
+    private void read() {
       SnapshotChunk.Builder keys = SnapshotChunk.newBuilder();
       Hasher hasher = Leftovers.newHasher();
       boolean hashes = followerHoldsMore;
-      return reader
-          .step(
+      reading = reader.step(
               chunkBytes,
               (key, value) -> {
                 keys.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
@@ -120,13 +124,13 @@ final class SnapshotSender {
                 }
               })
           .thenApply(step -> new Piece(step, keys.build(), unsafeWrap(hasher.hash().asBytes())));
-    }
-
-    private void sendNext() {
-      Futures.on(context.loop(), next, this::onRead);
+      Futures.on(context.loop(), reading, this::onRead);
     }
 
     private void onRead(Piece piece) {
+      if (ended) {
+        return;
+      }
       if (!isLastResort && !member.beyondRepair.containsAll(piece.step.damaged())) {
         // Passed on, the damage would outvote the last sound copy at the next scrub.
         if (member.raft.role() == leader) {
@@ -135,8 +139,20 @@ final class SnapshotSender {
         end();
         return;
       }
+      waiting = piece;
+      advance();
+    }
+
+    /** What follows a summary depends on its answer, and the last chunk vouches for all others. */
+    private void advance() {
+      Piece piece = waiting;
+      if (piece == null
+          || unanswered >= (followerHoldsMore || piece.step.isLast() ? 1 : WINDOW_CHUNKS)) {
+        return;
+      }
+      waiting = null;
       if (!piece.step.isLast()) {
-        next = read();
+        read();
       }
       if (followerHoldsMore) {
         sendSummary(piece);
@@ -157,14 +173,12 @@ final class SnapshotSender {
             followerHoldsMore = reply.getHoldsMore();
             if (reply.getWantsKeys()) {
               sendKeys(piece);
-            } else {
-              sendNext();
-            }
+}
           });
     }
 
     private void sendKeys(Piece piece) {
-      send(describe(piece).mergeFrom(piece.keys), _ -> sendNext());
+      send(describe(piece).mergeFrom(piece.keys), _ -> {});
     }
 
     private static SnapshotChunk.Builder describe(Piece piece) {
@@ -175,6 +189,7 @@ final class SnapshotSender {
 
     private void send(SnapshotChunk.Builder chunk, Consumer<SnapshotReply> onWantsMore) {
       chunk.setShard(member.shard()).setTransfer(id).setNumber(messages++);
+      unanswered++;
       call(chunk.build(), context.loop().nanoTime(), onWantsMore);
     }
 
@@ -184,8 +199,10 @@ final class SnapshotSender {
           context.loop(),
           context.network().call(follower, PeerCalls.SNAPSHOT, chunk, CHUNK_TIMEOUT),
           reply -> {
-            if (reply.getWantsMore() && member.raft.role() == leader) {
+            unanswered--;
+            if (reply.getWantsMore() && isCurrent()) {
               onWantsMore.accept(reply);
+              advance();
             } else {
               end();
             }
@@ -193,7 +210,7 @@ final class SnapshotSender {
           _ -> {
             if (mayRepeat(chunk, firstSentNanos)) {
               context.loop().schedule(RETRY_PAUSE, () -> call(chunk, firstSentNanos, onWantsMore));
-            } else {
+            } else if (!ended) {
               LOG.info("A snapshot of shard {} did not reach {}", member.shard(), follower);
               end();
             }
@@ -202,13 +219,20 @@ final class SnapshotSender {
 
     /** A header cannot arrive twice: a late one would begin the transfer again. */
     private boolean mayRepeat(SnapshotChunk chunk, long firstSentNanos) {
-      return !chunk.hasHeader()
-          && member.raft.role() == leader
+      return !chunk.hasHeader() && isCurrent()
           && context.loop().nanoTime() - firstSentNanos < PATIENCE.toNanos();
     }
 
+    private boolean isCurrent() {
+      return !ended && member.raft.role() == leader;
+    }
+
     private void end() {
-      Futures.on(context.loop(), next, _ -> reader.close());
+      if (ended) {
+        return;
+      }
+      ended = true;
+      Futures.on(context.loop(), reading, _ -> reader.close());
       busy.remove(new Destination(member.shard(), follower));
       if (member.raft.role() == leader) {
         leader.forget(follower);

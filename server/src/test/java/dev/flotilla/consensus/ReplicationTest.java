@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import static java.time.Duration.ofHours;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Batch;
@@ -171,6 +172,21 @@ final class ReplicationTest {
     rig.runSeconds(15);
     assertThat(rig.counter("c", "snapshots.installed")).isEqualTo(1);
     assertThat(rig.tally("c").count()).isGreaterThan(rig.tally("a").count() - 5);
+  }
+
+  @Test
+  void aSnapshotDoesNotWaitForTheDiskAfterEachChunk() {
+    Rig rig = Rig.ofThree(1, new Tuning(600, 2_000, 5_000, 800, 3_000, 3, 40, 1, ofHours(1)));
+    rig.write(50);
+    rig.restartEmpty("c");
+    rig.machine("c").disk().setSyncTime(Duration.ofMillis(100));
+    long start = rig.world.nanos();
+
+    rig.awaitAgreement("a", "b", "c");
+
+    assertThat(Duration.ofNanos(rig.world.nanos() - start))
+        .as("41 chunks")
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   @Test

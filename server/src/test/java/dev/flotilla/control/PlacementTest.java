@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
@@ -155,6 +156,20 @@ class PlacementTest {
     fleet.drain(List.of("site-2-a", "site-3-a"));
     assertThat(rig.shards.shards.values())
         .allMatch(it -> !it.members.contains("site-2-a") && !it.members.contains("site-3-a"));
+  }
+
+  @Test
+  void aDrainBeginsItsNextCopiesAsSoonAsTheLastHaveEnded() {
+    Node spare = ElasticRig.site("new-1", "region-1");
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));
+    fleet.add(List.of(spare));
+    long start = fleet.world.nanos();
+
+    fleet.drain(List.of("site-3-a"));
+
+    assertThat(Duration.ofNanos(fleet.world.nanos() - start))
+        .as("15 shards, two at a time")
+        .isLessThan(Duration.ofSeconds(12));
   }
 
   @Test

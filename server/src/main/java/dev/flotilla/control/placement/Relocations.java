@@ -29,10 +29,12 @@ final class Relocations {
 
   private final Epoch epoch;
   private final Sequencer sequencer;
+  private final Runnable onFinished;
   private final Set<Integer> driven = new HashSet<>();
   private final Set<Integer> unpublished = new HashSet<>();
 
-  Relocations(Epoch epoch, Sequencer sequencer) {
+  Relocations(Epoch epoch, Sequencer sequencer, Runnable onFinished) {
+    this.onFinished = onFinished;
     this.epoch = epoch;
     this.sequencer = sequencer;
   }
@@ -92,7 +94,8 @@ final class Relocations {
           if (members.getSettled() && mayBegin(shard) && entry.equals(entry(shard))) {
             driven.remove(shard);
             Placement.Builder done = entry.getPlacement().toBuilder();
-            publish(done.clearMembers().addAllMembers(wanted).clearWantedMembers());
+            done.clearMembers().addAllMembers(wanted).clearWantedMembers();
+            epoch.after(publish(done), _ -> onFinished.run());
           } else {
             epoch.after(PAUSE, () -> drive(entry(shard)));
           }

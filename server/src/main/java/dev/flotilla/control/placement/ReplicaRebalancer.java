@@ -1,5 +1,8 @@
 package dev.flotilla.control.placement;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.flotilla.runtime.SharedRun;
+import java.time.Duration;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -35,13 +38,17 @@ final class ReplicaRebalancer {
   /** One shard for so many hosts may be moving for the sake of balance alone. */
   private static final int HOSTS_PER_IMPROVEMENT = 10;
 
+  private static final Duration REVIEW_PAUSE = Duration.ofMillis(250);
+
   private final Epoch epoch;
   private final ShardFeeder shardFeeder;
   private final HostReports hostReports;
   private final Policy policy;
   private final Pins pins;
   private final Relocations relocations;
+  private final SharedRun<Void> reviews;
   private long nextBalanceNanos;
+  private boolean isRepairing;
 
   ReplicaRebalancer(
       Epoch epoch, Sequencer sequencer, HostReports hostReports, Policy policy, Pins pins) {
@@ -50,7 +57,8 @@ final class ReplicaRebalancer {
     this.shardFeeder = sequencer.shardFeeder();
     this.hostReports = hostReports;
     this.policy = policy;
-    this.relocations = new Relocations(epoch, sequencer);
+    this.relocations = new Relocations(epoch, sequencer, this::onMoved);
+    this.reviews = new SharedRun<>(epoch.context.loop(), REVIEW_PAUSE, this::reviewNow);
     this.nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
   }
 
@@ -116,6 +124,20 @@ final class ReplicaRebalancer {
 
   /** Call it after a host poll. It completes once the changes that it began are published. */
   CompletableFuture<Void> review() {
+    return reviews.join();
+  }
+
+  /** A repair takes the turn that has come free, without waiting for the next host poll. */
+  private void onMoved() {
+    if (isRepairing) {
+      reviews.join();
+    }
+  }
+
+  private CompletableFuture<Void> reviewNow() {
+    if (epoch.isOver()) {
+      return completedFuture(null);
+    }
     Review review = new Review();
     if (!review.leaving.isEmpty()) {
       review.repair();
@@ -123,6 +145,7 @@ final class ReplicaRebalancer {
     if (review.begun.isEmpty()) {
       review.widen();
     }
+    isRepairing = !review.leaving.isEmpty() || !review.begun.isEmpty();
     if (review.begun.isEmpty() && epoch.nanoTime() - nextBalanceNanos >= 0) {
       review.improve();
       if (review.begun.isEmpty() && review.underWay == 0) {
