@@ -62,6 +62,7 @@ Each file gives the state of things when it was written, under the names that th
 - [A log in files of its own, and state that follows it](log-files.md)
 - [The restart rule, and what the fault test did to it](restart-rule.md)
 - [Silent voters](silent-voters.md)
+- [Failover within a second](failover.md)
 - [Telling a whole store from an old, torn or corrupt one](store-recovery.md)
 - [The page store](page-store.md)
 - [The hosts' state](hosts-state.md)

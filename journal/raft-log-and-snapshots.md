@@ -34,6 +34,23 @@ disk. That node sent a snapshot, and the next scrub condemned the only sound cop
 one. Snapshots and scrubs now check each record that has a checksum of its own. Records without one
 still rest on RocksDB's block checksums, which see damage on disk but not in memory.
 
+## Going on after an interruption
+
+A restart of either end, or a new leader, began a copy of up to 16 GiB from nothing. A node that returns also takes its shards back, so leaders change most just when copies run.
+
+| Option | Verdict |
+|---|---|
+| The receiver stores its place, and the sender keeps its view of the store open | It covers only the receiver's restart, and the view holds disk space for a node that may never return. |
+| Go on from that place with a newer view, and replay the log over the older part | Applying is not idempotent, and one entry touches both parts. |
+| The receiver keeps its keys, and the next sender sends a SHA-256 of each chunk for as far as they reach | Chosen. It stores nothing, covers every case, and is right whatever the disk holds. It costs a read of that part on both sides. |
+
+A sound copy that has merely fallen behind the log is still deleted first. Part of it may be staged and not logged, so a chunk that matched could be gone after a crash.
+
+Soak seed 52 had an emptied host that was not back in 90 s. With seven nodes on four contended cores, we saw loops stand still for 0.5 to 3 s, again and again. A chunk took
+several turns of both loops and a sync, one chunk at a time, and each such stall also reset the link and cost a pause of 1 s. Four chunks are now under way, the next is read meanwhile, and the pause is 250 ms.
+
+Drains were slow for another reason: small shards were copied in 0.5 s, but the next two began only at the placer's next poll. In the simulator a drain of 15 shards took 19.7 s, and now takes under 12.
+
 ## Idle shards
 
 A heartbeat lists every shard that the sender leads, at about 30 bytes each, in one message for each
@@ -56,3 +73,5 @@ and 1.17 s at worst, in 100 simulated runs of each (`ElectionTest`, virtual time
 would have to shorten the lease, which has to outlast a few heartbeats across a region. A
 refused connection could start the election sooner, but votes are held for 0.6 s in any case, so it
 would save about 0.3 s. That was not built.
+
+[Failover](failover.md) has what became of that.

@@ -90,7 +90,9 @@ final class Follower implements Role {
     return log.applied() >= earlierCommit && !log.isMemoryTight();
   }
 
-  /** There is no need to sit out the silence, but votes are still held until the lease has ended. */
+  /**
+   * There is no need to sit out the silence, but votes are still held until the lease has ended.
+   */
   void onLeaderGone() {
     silentTicks = electionTicks;
     if (!raft.isHoldingVotes() && raft.isEligible()) {

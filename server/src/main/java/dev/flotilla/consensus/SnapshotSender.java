@@ -1,27 +1,28 @@
 package dev.flotilla.consensus;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.wire.raft.SnapshotReply;
-import com.google.protobuf.ByteString;
-import com.google.common.hash.Hasher;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.common.hash.Hasher;
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.SnapshotChunk;
+import dev.flotilla.wire.raft.SnapshotReply;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Streams the state of the shards that this node leads to followers that the log cannot help. A few
- * chunks of a transfer are under way at a time, and one that is lost is sent again. A new transfer, in a
- * new term or after a restart, skips what the {@link SnapshotReceiver} still has from the last.
+ * chunks of a transfer are under way at a time, and one that is lost is sent again. A new transfer,
+ * in a new term or after a restart, skips what the {@link SnapshotReceiver} still has from the
+ * last.
  */
 final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
@@ -95,7 +96,7 @@ final class SnapshotSender {
       this.follower = follower;
       this.reader = member.reader();
       this.isLastResort = member.raft.condition() == Condition.DAMAGED || member.isOnlyVoter();
-      }
+    }
 
     void start() {
       Log log = member.raft.log;
@@ -115,15 +116,18 @@ final class SnapshotSender {
       SnapshotChunk.Builder keys = SnapshotChunk.newBuilder();
       Hasher hasher = Leftovers.newHasher();
       boolean hashes = followerHoldsMore;
-      reading = reader.step(
-              chunkBytes,
-              (key, value) -> {
-                keys.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
-                if (hashes) {
-                  StateReader.hash(hasher, key, value);
-                }
-              })
-          .thenApply(step -> new Piece(step, keys.build(), unsafeWrap(hasher.hash().asBytes())));
+      reading =
+          reader
+              .step(
+                  chunkBytes,
+                  (key, value) -> {
+                    keys.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
+                    if (hashes) {
+                      StateReader.hash(hasher, key, value);
+                    }
+                  })
+              .thenApply(
+                  step -> new Piece(step, keys.build(), unsafeWrap(hasher.hash().asBytes())));
       Futures.on(context.loop(), reading, this::onRead);
     }
 
@@ -173,7 +177,7 @@ final class SnapshotSender {
             followerHoldsMore = reply.getHoldsMore();
             if (reply.getWantsKeys()) {
               sendKeys(piece);
-}
+            }
           });
     }
 
@@ -219,7 +223,8 @@ final class SnapshotSender {
 
     /** A header cannot arrive twice: a late one would begin the transfer again. */
     private boolean mayRepeat(SnapshotChunk chunk, long firstSentNanos) {
-      return !chunk.hasHeader() && isCurrent()
+      return !chunk.hasHeader()
+          && isCurrent()
           && context.loop().nanoTime() - firstSentNanos < PATIENCE.toNanos();
     }
 

@@ -18,8 +18,8 @@ final class Timing {
   static final long LEASE_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
-   * A member supports no candidate for this long after a heartbeat, or its own start. The
-   * margin over the lease lets one clock run a fifth faster than another.
+   * A member supports no candidate for this long after a heartbeat, or its own start. The margin
+   * over the lease lets one clock run a fifth faster than another.
    */
   static final long VOTE_HOLD_NANOS = Duration.ofMillis(240).toNanos();
 

@@ -1,14 +1,14 @@
 package dev.flotilla.consensus;
 
-import static java.time.Duration.ofHours;
-import dev.flotilla.storage.Space;
-import dev.flotilla.storage.Key;
-import dev.flotilla.storage.Batch;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static dev.flotilla.consensus.Rig.carries;
+import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sim.SimNetwork;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.flotilla.control;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
@@ -14,6 +13,7 @@ import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.routing.Heartbeat;
 import dev.flotilla.wire.routing.HeartbeatReply;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

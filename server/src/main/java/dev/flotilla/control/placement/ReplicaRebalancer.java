@@ -1,8 +1,7 @@
 package dev.flotilla.control.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.flotilla.runtime.SharedRun;
-import java.time.Duration;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -15,8 +14,10 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
