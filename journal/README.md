@@ -92,6 +92,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Import and export](import-export.md)
 - [Expiry, and usage by period](expiry-and-periods.md)
 - [Seeing the fleet](seeing-the-fleet.md)
+- [A create during a brief stall](brief-stalls.md)
 
 ### Measuring, checking and the code
 

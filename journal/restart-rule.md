@@ -73,6 +73,19 @@ Two options were only reasoned about. Not waiting for nodes that the catalog cal
 the rule's safety on the catalog. Ending a change once followers *say* that they know of the commit
 would need the commit index synced, which it never is.
 
+## A disk and a fleet file from a fleet of one host
+
+Such a host knew nobody to ask, led at once, and refused the later nodes' connections as strangers'. Three options were only reasoned about.
+
+| Option | Why not |
+|---|---|
+| Wait for a control node | A query would wait on the centre, and a node with every role has nobody to wait for. |
+| Recognise a copied folder by its inodes | An image of the disk keeps them, and an honest restore of a fleet of one would need an operator. |
+| Wait for an operator after each reboot | A power cut would stop every small fleet. |
+
+So a node introduces itself with its published record, and a lone voter listens for 3 s. What remains cannot be closed: a host that
+nobody reaches has exactly the inputs of a true fleet of one, which must serve. If a member reaches it later, it gives its copy up.
+
 ## The override
 
 It moves the term up by 2^32. That puts the new history above any term that an absent member can
