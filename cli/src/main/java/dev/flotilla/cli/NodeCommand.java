@@ -5,6 +5,7 @@ import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.core.joran.spi.JoranException;
 import dev.flotilla.node.Crashes;
 import dev.flotilla.node.Node;
+import dev.flotilla.node.OptimizingCompiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -48,6 +49,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
     Crashes.watch();
+    OptimizingCompiler.giveWay();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
     if (AotCache.ofThisJvm().isPresent() && !AotCache.isInUse()) {

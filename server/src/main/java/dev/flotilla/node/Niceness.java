@@ -25,7 +25,11 @@ final class Niceness {
 
   /** Of the calling thread. */
   Niceness() {
-    threadId = Libc.call(GET_THREAD_ID);
+    this(Libc.call(GET_THREAD_ID));
+  }
+
+  Niceness(int threadId) {
+    this.threadId = threadId;
   }
 
   /** Makes threads of which this many weigh as much as one ordinary thread. */
