@@ -118,3 +118,11 @@ groups:
         annotations:
           summary: "Usage from {{ $labels.instance }} is not reaching the ledger, so limits lag."
           runbook: A stuck shard
+
+      - alert: BackupBehind
+        expr: flotilla_backup_lag_seconds > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup of what {{ $labels.instance }} leads is more than 10 s behind."
+          runbook: A backup that is behind

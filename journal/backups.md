@@ -1,41 +1,42 @@
-# Backups: a design that is not built yet
+# Backups
 
-**Problem.** A shard's three replicas share a region, and there is no other copy. A backup must be at most 10 s behind, cost under a tenth
-of the peak, never delay a query, and make requests by the shard and not by the database. All below is reasoning; nothing was measured.
+**Problem.** A shard's three replicas share a region, and there was no other copy. A backup must be at most 10 s behind, cost under a tenth
+of the peak, never delay a query, and make requests by the shard and not by the database. The [manual](../docs/operate/backups.md) has what was built.
 
 ## What to copy
+
+Only the chosen option was built. The verdicts on the others are reasoning.
 
 | Option | Verdict |
 |---|---|
 | Each database as a SQLite file and its changes | The requests follow the 800,000 databases that are active in a day. |
 | Each node's RocksDB, by its backup engine | Three copies of everything, bound to nodes that come and go, and behind by a flush. |
-| Each shard's committed log, over a snapshot of its keys | Proposed. Both already exist to feed a follower, with checksums and a format version. A move or a branch needs nothing more. |
+| Each shard's committed log, over a snapshot of its keys | Chosen. Both already exist to feed a follower. A move, a branch or an hour of usage needs nothing more. |
 | A learner in another region | It is a fourth replica, which applies a wrong delete as faithfully as a right one. |
 
-## The shape
+## Where the first design was wrong
 
-- **One follower of each shard uploads,** from its log files and off the loop, up to the commit index. Committed entries are the same on every
-  member, so two uploaders after a failover write the same bytes, and need no fence.
-- **A segment is named by what it holds:** the fleet's id, the shard, its era, and the first and last index. It ends with the term of its last entry,
-  and the next names that term, so a chain that an override has forked shows as a fork.
-- **A segment leaves every 5 s if the shard has changed.** With 2,000 busy shards that is 400 requests a second. If that costs too much, a host can join
-  its shards' segments in one object, at the price of an index and of expiring them together.
-- **A new snapshot** is taken once the segments since the last are as large as the shard. That bounds the upload at about twice the log, and a restore at
-  twice the shard. Retention drops whole chains, by the store's clock and the node's together.
-- **A slow store holds the log back only to the bound for a silent member.** Past it the chain breaks, a snapshot starts another, and status gives the gap.
-- **The catalog's feed and the ledger are backed up the same way.** The ledger's hours cannot be made again from the data shards.
+| It said | What was built, and why |
+|---|---|
+| A follower uploads, from its log files | The leader uploads, from memory. It already tells the followers how much log to keep, so the backup is one more `min` in its heartbeat, and a new leader has what the old one had not uploaded. A follower would have needed a message, and an election of its own. |
+| A segment leaves every 5 s | Every 4 s, or at 512 KiB. Entries wait in the 32 MiB that all of a node's logs share, and beyond that every replica would spill them to RocksDB. |
+| Trimming of the feed must wait for the shards' backups | That would let a dead bucket grow the catalog. The sequencer instead lists the routes that a shard should hold, and the restore removes the rest before the shard is founded. |
+| A restored shard's totals start a new source | They get new versions. The era of a refounded shard already puts its indexes above all earlier ones, so the ledger takes the lower counts. |
+| Segments name their terms, so a fork shows | Not enough: a segment that began before an override and ended after it would join the history that was given up. No segment crosses an era, and a new era starts with a snapshot. |
+| The restored fleet is the same fleet | It gets a new id. A drill beside production would otherwise have written later terms over production's backup. |
 
-## Restores
+Three more things came up only while writing the restores:
 
-| Of | How | What is lost |
-|---|---|---|
-| A database, a deleted one too | A tool replays its shard's chain into a scratch store, to a time, and uploads the pages as a new database. The backed-up feed says which shard held it then. | Nothing up to that time |
-| A shard | It is founded anew from the chain, and then follows the feed from its old cursor, so a known delete is repeated before it serves. | Its last 10 s. Databases that were created or moved in since are marked lost. |
-| A fleet | The feed first, and then each shard, but no further than the feed's backup has got. The signing keys are the operator's to keep. | The last 10 s, deletes among them |
+- **An account's id is a sequence number of the feed.** After a fleet's restore, a new account would have taken the id of one that was lost with the last
+  seconds, and that one's token would have opened it. The restored catalog skips 2^24 numbers. A log may have gaps only where it is trimmed, so it is trimmed as it is written.
+- **One member loads the backup, not three.** Three would have had to see the same catalog to end with the same bytes. The others are founded with no state, and take an ordinary snapshot.
+  The first version told the loader first and the others afterward; a slow sync on the loader would then have left it alone for good. All are told at once.
+- **A move's target may have copied commits that the restored source never had.** The source refuses any move that began before its restore, unless it had frozen.
 
-## What is still hard
+## What is left
 
-- The feed is trimmed once shards have applied it. It must wait for their *backups*, or a restored shard must be compared with the map before it serves.
-- A move that was cut over in the last 10 s can leave a database frozen in one backup and absent from the other. The restore must thaw the source.
-- A restored shard's totals have lower versions and counts than the ledger has seen. They must start a new source, or writes would go uncounted.
-- Replaying a whole shard for one small database is slow. A snapshot needs an index of its keys, so that a database's pages can be read by range.
+- A database's restore replays its whole shard. Parts of a snapshot are in key order, so an index in the manifest would let it read only that database's pages.
+- A move in the lost seconds can leave its account's `databases` and `storage_bytes` off. A trimmed feed cannot tell a move from a delete.
+- If the source and the target of a move are both lost after the handover and before the catalog ends it, the source serves its old copy until the target is restored too. Writes in between are lost.
+- The simulator does not run the uploader, which blocks. `UploaderTest` steps it against a fake log, and `LeaderLogTest` runs Raft's side in the simulator.
+- Objects are not compressed or encrypted.

@@ -50,6 +50,14 @@ async function restoredRows(name: string, copy: string, ...options: string[]): P
   return new Database(account, copy, "", token).column(ROWS);
 }
 
+/** Routing replicas with new disks may not be able to vouch for a 404 yet. */
+async function assertGone(database: Database): Promise<void> {
+  assertError(await database.probe(), [404, 503]);
+  await eventually(async () => {
+    assertError(await database.probe(), 404);
+  });
+}
+
 /** A time that is after every commit so far, and before every later one. */
 async function moment(): Promise<string> {
   await sleep(2);
@@ -60,6 +68,7 @@ async function moment(): Promise<string> {
 
 describe("a database in the backup", () => {
   it("comes back as a new one, as of any time, also after a failover and its delete", async () => {
+    await backedUp();
     const first = await account.create("shop", TABLE);
     const early = await moment();
     const leader = await cluster.leaderOf(first);
@@ -109,7 +118,7 @@ describe("shards whose three disks are lost", () => {
     await Promise.all(hosts.map((host) => host.start()));
     await flotilla("shard", "restore", "--accept-data-loss", "--dir", cluster.dir);
 
-    assertError(await deleted.probe(), 404);
+    await assertGone(deleted);
     assertError(await rotated.probe(), 401);
     assertError(await young.probe(), 503, /lost/);
     assert.deepEqual(await kept.column(ROWS), [1]);
@@ -161,7 +170,7 @@ describe("a fleet that is lost", () => {
     const again = new Database(heir, app.name, app.id, app.token);
     assert.deepEqual(await again.column(ROWS), [1]);
     assert.equal((await successor.locate(again)).id, app.id);
-    assertError(await new Database(heir, gone.name, gone.id, gone.token).probe(), 404);
+    await assertGone(new Database(heir, gone.name, gone.id, gone.token));
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });

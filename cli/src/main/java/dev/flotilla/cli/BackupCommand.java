@@ -11,7 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.OffsetDateTime;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -47,15 +48,19 @@ final class BackupCommand {
         names = "--at",
         paramLabel = "TIME",
         description = "As it was then, in RFC 3339 (default: its last state).")
-    private @Nullable OffsetDateTime at;
+    private @Nullable String at;
 
     DatabaseRestore.Restored writeTo(Path file, Target target) throws IOException {
       return DatabaseRestore.toFile(
-          backupOf(target),
-          target.slug(),
-          name,
-          Optional.ofNullable(at).map(OffsetDateTime::toInstant),
-          file);
+          backupOf(target), target.slug(), name, Optional.ofNullable(at).map(Wanted::time), file);
+    }
+
+    private static Instant time(String text) {
+      try {
+        return Instant.parse(text);
+      } catch (DateTimeParseException e) {
+        throw new IllegalArgumentException("--at must be a time such as 2027-01-06T09:30:00Z", e);
+      }
     }
   }
 

@@ -82,8 +82,7 @@ final class LocalCluster {
   void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
     await(http, cluster, status -> status.hasNonNull("sequencer"));
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
-    ShardRestores restores = new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken()));
-    var _ = restores.run(restores.awaitLeaderless());
+    new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken())).restoreAll();
   }
 
   void awaitReady(Http http, ClusterFile cluster) throws IOException, InterruptedException {

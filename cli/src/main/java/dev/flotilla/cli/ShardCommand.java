@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,7 +58,7 @@ final class ShardCommand {
       @Parameters(
               paramLabel = "SHARD",
               arity = "0..*",
-              description = "Their numbers (default: all that have no leader).")
+              description = "Their numbers (default: all that have no copy).")
           @Nullable List<Integer> shards,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
       @Mixin Target target)
@@ -65,7 +66,8 @@ final class ShardCommand {
     checkArgument(
         accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
     ShardRestores restores = new ShardRestores(target.admin());
-    List<JsonNode> answers = restores.run(shards == null ? restores.awaitLeaderless() : shards);
+    Collection<JsonNode> answers =
+        shards == null ? restores.restoreAll() : restores.restore(shards);
     target.print(
         Api.object().putPOJO("shards", answers),
         "Restored " + answers.size() + " shards. `flotilla status` names what they have lost.");

@@ -1,68 +1,92 @@
 package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Restores shards from the backup, all at once, by repeating the call until each is done. */
-record ShardRestores(Api admin) {
+final class ShardRestores {
   private static final Duration POLL = Duration.ofMillis(250);
 
-  /** How long a fleet may go without a sequencer, as a new one does while it reads its catalog. */
-  private static final Duration PATIENCE = Duration.ofMinutes(30);
+  /** How long it bears refusals and lost answers in a row. Hosts that load backups are busy. */
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  /** The shards that have no leader, once the fleet has a sequencer and every edge's map. */
-  List<Integer> awaitLeaderless() throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (System.nanoTime() - deadline < 0) {
-      JsonNode status = admin.at("status").get();
-      if (status.hasNonNull("sequencer")
-          && !status.path("shards").isEmpty()
-          && status.path("feed_lag").asLong() == 0) {
-        return leaderless(status);
-      }
-      Thread.sleep(POLL);
-    }
-    throw new IOException("the fleet has no sequencer; `flotilla status` says why");
+  private final Api admin;
+  private final Map<Integer, JsonNode> restored = new TreeMap<>();
+  private long progressNanos = System.nanoTime();
+
+  ShardRestores(Api admin) {
+    this.admin = admin;
   }
 
   /** Gives the last answer for each shard. */
-  List<JsonNode> run(List<Integer> shards) throws InterruptedException {
-    Map<Integer, JsonNode> answers = new TreeMap<>();
-    Set<Integer> open = new TreeSet<>(shards);
-    while (!open.isEmpty()) {
-      for (int shard : List.copyOf(open)) {
-        JsonNode answer = ask(shard);
-        answers.put(shard, answer);
-        if (answer.path("done").asBoolean()) {
-          open.remove(shard);
-          System.err.printf(
-              "Restored shard %d, whose last change was backed up at %s.%n",
-              shard, answer.path("as_of").asText());
-        }
-      }
+  Collection<JsonNode> restore(List<Integer> shards) throws InterruptedException {
+    while (!restored.keySet().containsAll(shards)) {
+      shards.stream().filter(shard -> !restored.containsKey(shard)).forEach(this::step);
       Thread.sleep(POLL);
     }
-    return List.copyOf(answers.values());
+    return restored.values();
   }
 
-  private JsonNode ask(int shard) {
-    return admin
-        .at("shards", Integer.toString(shard), "restore")
-        .post(Api.object().put("accept_data_loss", true));
+  /** The same, for every shard of which no member that answers has a copy. */
+  Collection<JsonNode> restoreAll() throws IOException, InterruptedException {
+    List<Integer> lost = lostShards();
+    while (!restored.keySet().containsAll(lost)) {
+      restore(lost);
+      lost = lostShards();
+    }
+    return restored.values();
   }
 
-  private static List<Integer> leaderless(JsonNode status) {
+  private void step(int shard) {
+    try {
+      JsonNode answer =
+          admin
+              .at("shards", Integer.toString(shard), "restore")
+              .post(Api.object().put("accept_data_loss", true));
+      progressNanos = System.nanoTime();
+      if (answer.path("done").asBoolean()) {
+        restored.put(shard, answer);
+        System.err.printf(
+            "Restored shard %d, whose last change was backed up at %s.%n",
+            shard, answer.path("as_of").asText());
+      }
+    } catch (Reply.FailedException e) {
+      if (!(e.reply().unknown() || e.reply().status() == 503) || isOutOfPatience()) {
+        throw e;
+      }
+    }
+  }
+
+  /** New nodes must first copy the catalog, which names the shards. */
+  private List<Integer> lostShards() throws IOException, InterruptedException {
+    JsonNode status = admin.at("status").get();
+    while (!status.hasNonNull("sequencer") || status.path("shards").isEmpty()) {
+      if (isOutOfPatience()) {
+        throw new IOException(
+            "the fleet has no sequencer or no catalog yet; see `flotilla status`");
+      }
+      Thread.sleep(POLL);
+      status = admin.at("status").get();
+    }
     return status
         .path("shards")
         .valueStream()
-        .filter(shard -> !shard.hasNonNull("leader"))
+        .filter(shard ->
+            shard
+                .path("replicas")
+                .valueStream()
+                .allMatch(it -> it.path("applied_index").asLong() == 0))
         .map(shard -> shard.path("shard").asInt())
         .toList();
+  }
+
+  private boolean isOutOfPatience() {
+    return System.nanoTime() - progressNanos > PATIENCE.toNanos();
   }
 }

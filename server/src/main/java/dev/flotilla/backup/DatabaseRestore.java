@@ -89,6 +89,10 @@ public final class DatabaseRestore {
     long layer = stay.route().getSequence();
     Optional<Revision> revision =
         record.flatMap(it -> shard.state.volumes.history(layer, it.getVolume()).at(atMillis));
+    if (revision.isEmpty() && snapshot.timeMillis() > atMillis) {
+      throw Code.NOT_FOUND.because(
+          "the backup of " + archive.title() + " starts at " + snapshot.time());
+    }
     if (revision.isEmpty()) {
       return Optional.empty();
     }

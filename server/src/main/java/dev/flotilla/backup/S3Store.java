@@ -1,7 +1,6 @@
 package dev.flotilla.backup;
 
 import dev.flotilla.runtime.Failure.Code;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -13,7 +12,6 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -75,12 +73,18 @@ final class S3Store implements BlobStore {
             .listObjectsV2Paginator(
                 list -> list.bucket(bucket).prefix(start).startAfter(start + after))
             .iterator();
-    return Stream.generate(() -> pages.hasNext() ? call(start, pages::next) : null)
+    return Stream.generate(
+            () -> pages.hasNext() ? call(start, () -> listed(start, pages.next())) : null)
         .takeWhile(Objects::nonNull)
-        .flatMap(page -> page.contents().stream())
+        .flatMap(List::stream);
+  }
+
+  private static List<Listed> listed(String start, ListObjectsV2Response page) {
+    return page.contents().stream()
         .map(it ->
             new Listed(
-                it.key().substring(start.length()), it.size(), it.lastModified().toEpochMilli()));
+                it.key().substring(start.length()), it.size(), it.lastModified().toEpochMilli()))
+        .toList();
   }
 
   /** One request for each, because stores disagree on the checksum that a batch must carry. */
@@ -101,7 +105,9 @@ final class S3Store implements BlobStore {
       return request.get();
     } catch (NoSuchKeyException e) {
       throw Code.NOT_FOUND.because("the backup lacks " + key);
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (RuntimeException e) {
+      // Whatever a store answers, it must not pass for a bug of ours, which stops the node.
+
       throw Code.UNAVAILABLE.because("the backup bucket " + bucket + " failed: " + e.getMessage());
     }
   }

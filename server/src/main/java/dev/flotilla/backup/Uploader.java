@@ -30,10 +30,10 @@ import org.slf4j.LoggerFactory;
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
 
-  /** An entry waits this long for company, which leaves the store over half of the promised lag. */
-  static final Duration GATHER = Duration.ofSeconds(4);
+  /** The time between two segments, which leaves the store over half of the promised lag. */
+  private static final Duration GATHER = Duration.ofSeconds(4);
 
-  /** Or until there is this much, since all replicas keep it in memory until it is uploaded. */
+  /** This much leaves sooner, since all replicas keep it in memory until it is uploaded. */
   private static final int ENOUGH_BYTES = 512 << 10;
 
   private static final int MAX_OBJECT_BYTES = 4 << 20;
@@ -56,6 +56,7 @@ final class Uploader {
   private final Loop loop;
   private final LoopCalls onLoop;
   private final Executor snapshotThreads;
+  private final Executor expiryThread;
 
   /** The last entry in the store, or null if the store must be asked. */
   private @Nullable Position uploaded;
@@ -65,7 +66,7 @@ final class Uploader {
 
   private Position gatheredThrough = Position.getDefaultInstance();
   private long gatheredBytes;
-  private long gatheringSinceNanos;
+  private long uploadedNanos;
 
   private @Nullable Base base;
   private long logBytes;
@@ -75,13 +76,17 @@ final class Uploader {
   private volatile long completeAsOfMillis;
   private volatile String problem = "";
 
-  Uploader(Source source, Backup backup, Loop loop, Executor snapshotThreads) {
+  Uploader(
+      Source source, Backup backup, Loop loop, Executor snapshotThreads, Executor expiryThread) {
+
     this.source = source;
     this.archive = source.archiveIn(backup);
     this.retention = backup.retention();
     this.loop = loop;
     this.onLoop = new LoopCalls(loop);
     this.snapshotThreads = snapshotThreads;
+    this.expiryThread = expiryThread;
+    this.uploadedNanos = loop.nanoTime() - GATHER.toNanos();
   }
 
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
@@ -132,7 +137,7 @@ final class Uploader {
       logBytes = chain.logBytes();
       completeAsOfMillis = Math.max(completeAsOfMillis, chain.end().timeMillis());
       goOnFrom(chain.end().position());
-      snapshotThreads.execute(this::expire);
+      expiryThread.execute(this::expire);
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
       throw Code.UNAVAILABLE.because(problem);
@@ -157,9 +162,7 @@ final class Uploader {
   private boolean gatherAndUpload() {
     long nowMillis = loop.wallMillis();
     Position last = fromSource(source::last);
-    if (gathered.isEmpty()) {
-      gatheringSinceNanos = loop.nanoTime();
-    }
+
     while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < MAX_OBJECT_BYTES) {
       Source.Stretch stretch = fromSource(this::readOn);
       gathered.addAll(stretch.entries());
@@ -167,8 +170,8 @@ final class Uploader {
       gatheredBytes += stretch.entries().stream().mapToLong(ByteString::size).sum();
     }
     boolean isAtEnd = gatheredThrough.getIndex() >= last.getIndex();
-    if (gatheredBytes >= ENOUGH_BYTES
-        || (!gathered.isEmpty() && isOver(GATHER, gatheringSinceNanos))) {
+    if (gatheredBytes >= ENOUGH_BYTES || (!gathered.isEmpty() && isOver(GATHER, uploadedNanos))) {
+      uploadedNanos = loop.nanoTime();
       // A backlog's segments were not the log's end at any later time than the archive was.
       Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);
       archive.put(new Segment(requireNonNull(uploaded), end, gatheredBytes), gathered);
@@ -196,7 +199,7 @@ final class Uploader {
         throw Failure.of(ended.exceptionNow());
       }
       base = ended.join();
-      snapshotThreads.execute(this::expire);
+      expiryThread.execute(this::expire);
     }
     if (snapshot == null && isSnapshotDue()) {
       logBytes = 0;

@@ -32,6 +32,7 @@ public final class Uploaders {
   private final Backup backup;
   private final ThreadFactory threads;
   private final Executor snapshotThreads;
+  private final Executor expiryThread;
   private final List<Supplier<Stream<Source>>> suppliers = new ArrayList<>();
   private final Map<Source, Running> running = new ConcurrentHashMap<>();
 
@@ -40,6 +41,7 @@ public final class Uploaders {
     this.backup = backup;
     this.threads = threads;
     this.snapshotThreads = Executors.newFixedThreadPool(SNAPSHOTS_AT_ONCE, threads);
+    this.expiryThread = Executors.newSingleThreadExecutor(threads);
   }
 
   /** Call it before any of the replicas can have led. */
@@ -90,7 +92,8 @@ public final class Uploaders {
         .flatMap(Supplier::get)
         .filter(source -> !running.containsKey(source))
         .forEach(source -> {
-          Uploader uploader = new Uploader(source, backup, context.loop(), snapshotThreads);
+          Uploader uploader =
+              new Uploader(source, backup, context.loop(), snapshotThreads, expiryThread);
           running.put(source, new Running(uploader, context.loop().wallMillis()));
           threads.newThread(() -> run(source, uploader)).start();
         });

@@ -1,6 +1,7 @@
 package dev.flotilla.consensus;
 
 import static dev.flotilla.fleet.Role.HOST;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -155,8 +156,9 @@ public final class Replicas {
       Restoration.discardKeys(context.store(), member.raft);
     } else if (restoredEra(member.shard()) == 0) {
       throw Code.CONFLICT.because(node.name() + " no longer has the backup that it loaded");
+    } else {
+      requireNonNull(restorations.get(member.shard())).onFounded();
     }
-    restorations.remove(member.shard());
     Condition state =
         hasLoaded || request.getRestoredBy().isEmpty() ? Condition.SOUND : Condition.ABSENT;
     member.raft.foundAnew(

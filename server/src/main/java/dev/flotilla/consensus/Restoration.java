@@ -20,12 +20,17 @@ public final class Restoration {
   private final int discards;
   private @Nullable StateMachine machine;
   private int era;
+  private boolean isFounded;
 
   Restoration(Store store, StateMachine.Factory factory, Member member) {
     this.store = store;
     this.factory = factory;
     this.member = member;
     discardKeys(store, member.raft);
+    if (member.raft.role() instanceof Follower) {
+      // A snapshot that was on its way ends with the role, and must not go on into these keys.
+      member.raft.become(new Follower(member.raft, ""));
+    }
     this.discards = member.raft.discards();
   }
 
@@ -77,9 +82,13 @@ public final class Restoration {
     era = Math.toIntExact(HardState.era(lastTerm) + 1);
   }
 
-  /** False once the member has found a leader, or has deleted its keys for any reason. */
+  /** False once the member has found a leader elsewhere, or has deleted its keys for any reason. */
   public boolean isUndisturbed() {
-    return member.raft.isEmpty() && member.raft.discards() == discards;
+    return (isFounded || member.raft.isEmpty()) && member.raft.discards() == discards;
+  }
+
+  void onFounded() {
+    isFounded = true;
   }
 
   /** The first era in which the shard may be founded on this state, or 0 if it is not ready. */

@@ -37,14 +37,15 @@ class UploaderTest {
   @Test
   void manyEntriesShareOneObjectAndAnIdleLogMakesNone() {
     run(1);
+    write(1);
     IntStream.range(0, 1_000).forEach(_ -> source.append());
     run(3);
-    assertThat(store.names("/log/")).isEmpty();
-    assertThat(source.released).isZero();
+    assertThat(store.names("/log/")).hasSize(1);
+    assertThat(source.released).isEqualTo(1);
 
     run(60);
-    assertThat(store.names("/log/")).hasSize(1);
-    assertThat(source.released).isEqualTo(1_000);
+    assertThat(store.names("/log/")).hasSize(2);
+    assertThat(source.released).isEqualTo(1_001);
     assertThat(uploader.completeAsOfMillis()).isEqualTo(clock.wallMillis());
     assertRestoresAll();
   }
@@ -176,7 +177,7 @@ class UploaderTest {
   }
 
   private Uploader newLeader() {
-    return new Uploader(source, backup, clock, Runnable::run);
+    return new Uploader(source, backup, clock, Runnable::run, Runnable::run);
   }
 
   private void write(int seconds) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants drift in every replica of a shard, in a whole fleet of the production roles. */
-class DriftTest implements DeafListener {
+class DriftTest implements ShardState.Listener {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final World world = new World(1, Topologies.fleet(3, 1, 1));

@@ -113,7 +113,7 @@ class ShardStateTest {
     assertThat(copy.state.receipts.find(1, "key")).contains(small);
   }
 
-  private static final class Copy implements View, DeafListener {
+  private static final class Copy implements View, ShardState.Listener {
     final MemoryStore store = new MemoryStore();
     final ShardState state;
     final int checkpointEvery;

@@ -1,7 +1,6 @@
 package dev.flotilla.control.placement;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -137,17 +136,10 @@ public final class Refounding {
           .setNode(member)
           .setIncarnation(requireNonNull(answers.get(member)).getIncarnation());
     }
-    // Founders with no state would wait for ever if the one that has it refused.
-    CompletableFuture<?> ready =
-        restoredBy.isEmpty()
-            ? completedFuture(null)
-            : network.call(restoredBy, ShardCalls.FOUND, found.build(), TIMEOUT);
-    return ready
-        .thenCompose(_ ->
-            Futures.all(
-                members.stream()
-                    .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
-                    .toList()))
+    return Futures.all(
+            members.stream()
+                .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
+                .toList())
         .thenRun(() -> {
           if (Shards.isLedger(shard)) {
             recount();

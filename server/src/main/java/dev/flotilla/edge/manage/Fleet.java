@@ -119,42 +119,54 @@ public final class Fleet {
    */
   public CompletableFuture<Loading> restore(int shard) {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard).setFromBackup(true).build();
-    LoadBackup load = LoadBackup.newBuilder().setShard(shard).build();
     return placement(shard)
-        .thenCompose(placed ->
-            checkAllEmpty(placed.getMembersList(), order)
-                .thenCompose(_ ->
-                    Futures.unavailableIfLost(
-                        context
-                            .network()
-                            .call(placed.getMembers(0), BackupCalls.LOAD, load, TIMEOUT))))
-        .thenCompose(loading ->
-            loading.getDone()
-                ? sequencer
-                    .call(FleetCalls.REFOUND, order)
-                    .thenCompose(_ -> awaitLeader(shard, List.of()))
-                    .thenApply(_ -> loading)
-                : completedFuture(loading));
+        .thenApply(Placement::getMembersList)
+        .thenCompose(members ->
+            nodePoll
+                .ask(members, ReplicaCalls.OVERRIDE, order, TIMEOUT)
+                .thenCompose(answers -> restore(order, members, answers)));
   }
 
-  private CompletableFuture<Void> checkAllEmpty(List<String> members, OverrideSafety order) {
-    return nodePoll
-        .ask(members, ReplicaCalls.OVERRIDE, order, TIMEOUT)
-        .thenAccept(answers -> {
-          answers.forEach((member, answer) -> {
-            if (!answer.getEmpty()) {
-              throw Code.CONFLICT.because(
-                  "%s has a copy of shard %d, so its backup is not needed"
-                      .formatted(member, order.getShard()));
-            }
-          });
-          for (String member : members) {
-            if (!answers.containsKey(member)) {
-              throw Code.UNAVAILABLE.because(
-                  member + " does not answer; start it, with an empty folder if its disk is lost");
-            }
+  private CompletableFuture<Loading> restore(
+      OverrideSafety order, List<String> members, Map<String, Overridden> answers) {
+    int shard = order.getShard();
+    boolean isFounded =
+        answers.values().stream().anyMatch(it -> !it.getEmpty() && it.getRestoredEra() > 0);
+    if (!isFounded) {
+      checkAllEmpty(shard, members, answers);
+    }
+    LoadBackup load = LoadBackup.newBuilder().setShard(shard).build();
+    return Futures.unavailableIfLost(
+            context.network().call(members.getFirst(), BackupCalls.LOAD, load, TIMEOUT))
+        .thenCompose(loading -> {
+          if (!loading.getDone()) {
+            return completedFuture(loading);
           }
+          CompletableFuture<?> founded =
+              isFounded ? completedFuture(null) : sequencer.call(FleetCalls.REFOUND, order);
+          return founded
+              .thenCompose(_ ->
+                  Futures.unavailableIfLost(
+                      reads.fromShard(
+                          shard, ShardCalls.FOLLOW, Follow.newBuilder().setShard(shard).build())))
+              .thenApply(_ -> loading);
         });
+  }
+
+  private static void checkAllEmpty(
+      int shard, List<String> members, Map<String, Overridden> answers) {
+    answers.forEach((member, answer) -> {
+      if (!answer.getEmpty()) {
+        throw Code.CONFLICT.because(
+            "%s has a copy of shard %d, so its backup is not needed".formatted(member, shard));
+      }
+    });
+    for (String member : members) {
+      if (!answers.containsKey(member)) {
+        throw Code.UNAVAILABLE.because(
+            member + " does not answer; start it, with an empty folder if its disk is lost");
+      }
+    }
   }
 
   private CompletableFuture<Placement> placement(int shard) {
