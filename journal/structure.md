@@ -18,4 +18,11 @@ files, twelve classes of `host` were one cycle, and the load generator and the c
 - The simulated world and the fakes stay among the server's tests, most of which run on them. `testing` takes them as a test jar.
 - `limits` gathers the rules, and does not merge them. `FairPool` lets one account hold two thirds and `FairShares` half, so one rule
   would change who is refused.
-- The classes that remain in `host`, and those of `object`, still form cycles.
+- `session` is one cycle of 33 classes, and `ShardState` and `MoveState` hold each other.
+- "Try the next node" stays in five places. They share about six lines, and differ in what matters: the sequencer's caller must not resend
+  what may have applied, routing's must, a relay's remembers its detour, a gateway's shuns a way, and a shard's follows redirects
+  and allocates nothing. One caller would take a policy as long as each of them.
+- Queries are matched before the table of management calls, by a cache of whole URLs, so there are two routers and not one.
+
+The cycles of `host` and `object` hung on few edges: one method of `ShardPort` that named the object, and helpers that took `DataShard`
+and `Leadership` where `ShardLeader` would do. The architecture test now keeps both free of them.

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -98,7 +102,30 @@ class ArchitectureTest {
   @Test
   void hostIsLayered() {
     checkLayers(
-        List.of(List.of("host.state"), List.of("host.leader"), List.of("host.move", "host.copy")));
+        List.of(
+            List.of("host.state"),
+            List.of("host.leader"),
+            List.of("host.move", "host.copy", "host.history")));
+  }
+
+  /** A leader's helpers see it as a {@code ShardLeader}, and an object sees a {@code ShardPort}. */
+  @Test
+  void classesOfHostAndObjectFormNoCycle() {
+    Pattern topLevel = Pattern.compile("dev\\.flotilla\\.(object|host(?!\\.state))\\.[^$]+");
+    SliceAssignment byFile =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            Matcher name = topLevel.matcher(type.getName());
+            return name.lookingAt() ? SliceIdentifier.of(name.group()) : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "the files of host and object";
+          }
+        };
+    slices().assignedFrom(byFile).should().beFreeOfCycles().check(PROGRAM);
   }
 
   /** Every replica applies the log, and must come to the same state with no help from others. */

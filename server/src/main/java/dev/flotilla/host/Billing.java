@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.StayScan;
@@ -18,12 +19,10 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,6 @@ final class Billing {
   private final NodeContext context;
   private final HistoryClock clock;
   private final ShardLeader leader;
-  private final Supplier<List<String>> members;
   private final LoadMeter load;
   private final ReadTally reads;
   private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
@@ -50,11 +48,10 @@ final class Billing {
   private int nextSweepHour;
   private boolean sweeping;
 
-  Billing(Services services, ShardLeader leader, Supplier<List<String>> members, LoadMeter load) {
+  Billing(Services services, ShardLeader leader, LoadMeter load) {
     this.context = services.context();
     this.clock = services.historyClock();
     this.leader = leader;
-    this.members = members;
     this.load = load;
     this.reads = new ReadTally(leader::propose);
   }
@@ -107,7 +104,7 @@ final class Billing {
     }
     askingTime = true;
     clock
-        .agreedMillis(members.get())
+        .agreedMillis(leader.replicas())
         .thenAccept(millis -> {
           askingTime = false;
           if (Hours.of(millis) > hour()) {

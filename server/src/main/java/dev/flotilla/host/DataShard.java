@@ -28,7 +28,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   private static final int PAGE_OBJECTS = 500;
 
   final ShardState state;
-  final RecentWrites recentWrites;
+  private final RecentWrites recentWrites;
 
   private final Services services;
   private @Nullable Leadership leadership;
@@ -70,10 +70,6 @@ final class DataShard extends Shard implements ShardState.Listener {
         .schedule(
             StreamHandoff.HAND_OVER.multipliedBy(2),
             () -> handed = handed.equals(offered) ? HandedStreams.getDefaultInstance() : handed);
-  }
-
-  CompletableFuture<Void> propose(DataCommand.Builder command) {
-    return propose(command.build());
   }
 
   CompletableFuture<ObjectPage> listObjects(long after) {
@@ -150,7 +146,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   @Override
   public void onLeading() {
     super.onLeading();
-    leadership = new Leadership(services, this);
+    leadership = new Leadership(services, this, state, recentWrites);
     if (cursor() > 0) {
       leadership.billing.start();
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
@@ -33,29 +34,30 @@ final class Deduplicator {
 
   private final long bytesADay;
   private final Loop clock;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
+  private final RecentWrites recentWrites;
   private long agedNanos;
 
-  Deduplicator(Loop clock, Limits limits, DataShard shard, Leadership leadership) {
+  Deduplicator(Loop clock, Limits limits, ShardLeader leader, RecentWrites recentWrites) {
     this.bytesADay =
         Math.max(
             LEAST_BYTES_A_DAY, LongMath.saturatedMultiply(TIMES_HISTORY, limits.historyBytes()));
     this.clock = clock;
-    this.shard = shard;
-    this.leadership = leadership;
+    this.leader = leader;
+    this.recentWrites = recentWrites;
     this.agedNanos = clock.nanoTime();
   }
 
   void checkNotFenced(QueryCall call) {
-    if (shard.state.receipts.isFenced(call.edge, call.attempt)) {
+    if (leader.state().receipts.isFenced(call.edge, call.attempt)) {
       throw Code.FENCED.because("the request was overtaken during a failover");
     }
   }
 
   /** A key must be remembered for a day, so the only way to bound them is to refuse new ones. */
   void checkRoomForKey(QueryCall call, long account) {
-    if (!call.idempotencyKey.isEmpty() && shard.state.receipts.bytesToday(account) >= bytesADay) {
+    if (!call.idempotencyKey.isEmpty()
+        && leader.state().receipts.bytesToday(account) >= bytesADay) {
       throw Code.OVERLOADED.because(
           "the account has used up this shard's room for a day's idempotency keys; send the request"
               + " without an Idempotency-Key, or wait");
@@ -72,12 +74,11 @@ final class Deduplicator {
         object
             .replyTo(other -> other.idempotencyKey.equals(key))
             .or(() ->
-                shard
-                    .state
+                leader
+                    .state()
                     .receipts
                     .find(call.route.getSequence(), key)
-                    .map(receipt ->
-                        leadership.confirmLeadership().thenApply(_ -> answerIn(receipt))));
+                    .map(receipt -> leader.confirmLeadership().thenApply(_ -> answerIn(receipt))));
     first.ifPresent(reply ->
         Futures.on(clock, reply, answer -> call.succeed(new Buffer().put(answer)), call::fail));
     return first.isPresent();
@@ -88,10 +89,10 @@ final class Deduplicator {
    * earlier leaders logged for it has been applied or lost. It can still be running here.
    */
   CompletableFuture<Settlement> settle(Settle settle) {
-    return shard
+    return leader
         .propose(DataCommand.newBuilder().setFence(settle.getAttempt()))
         .thenCompose(_ ->
-            leadership
+            leader
                 .awake(settle.getRoute().getSequence())
                 .flatMap(object -> object.replyTo(it -> it.toAttempt().equals(settle.getAttempt())))
                 .map(reply ->
@@ -103,7 +104,7 @@ final class Deduplicator {
   void tick() {
     if (clock.nanoTime() - agedNanos >= Receipts.PERIOD.toNanos()) {
       agedNanos = clock.nanoTime();
-      shard.propose(DataCommand.newBuilder().setOlder(true));
+      leader.propose(DataCommand.newBuilder().setOlder(true));
     }
   }
 
@@ -121,8 +122,8 @@ final class Deduplicator {
 
   /** The attempt is not running, and whatever answer it had has reached nobody. */
   private Settlement unanswered(Settle settle) {
-    Settlement settlement = shard.recentWrites.settle(settle.getAttempt());
-    leadership
+    Settlement settlement = recentWrites.settle(settle.getAttempt());
+    leader
         .awake(settle.getRoute().getSequence())
         .ifPresent(object -> {
           object.endStreamLeftBy(settle.getAttempt());

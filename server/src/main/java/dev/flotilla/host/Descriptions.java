@@ -2,21 +2,21 @@ package dev.flotilla.host;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.shard.ObjectInfo;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
 
 /** What a leader says of a database to those who manage it. No object wakes for that. */
-record Descriptions(String leader, DataShard shard, LongUnaryOperator unloggedRowsRead) {
+record Descriptions(String node, ShardLeader leader) {
   CompletableFuture<ObjectInfo> at(Route route) {
-    return shard.readLatest(() -> info(shard.state.records.require(route)));
+    return leader.readLatest(() -> info(leader.state().records.require(route)));
   }
 
   CompletableFuture<ObjectInfo> named(long account, String name) {
-    return shard.readLatest(() -> info(shard.state.records.named(account, name)));
+    return leader.readLatest(() -> info(leader.state().records.named(account, name)));
   }
 
   private ObjectInfo info(ObjectRecord record) {
@@ -24,10 +24,9 @@ record Descriptions(String leader, DataShard shard, LongUnaryOperator unloggedRo
         .setDatabase(record.getDatabase())
         .setUsage(
             ObjectRecords.usage(record).toBuilder()
-                .setRowsRead(
-                    record.getRowsRead() + unloggedRowsRead.applyAsLong(sequenceOf(record))))
-        .setLeader(leader)
-        .addAllReplicas(shard.replica().members())
+                .setRowsRead(record.getRowsRead() + leader.unloggedRowsRead(sequenceOf(record))))
+        .setLeader(node)
+        .addAllReplicas(leader.replicas())
         .setHistoryFromMillis(record.getVolume().getFloor().getTimeMillis())
         .build();
   }

@@ -1,7 +1,9 @@
 package dev.flotilla.host;
 
 import com.google.common.collect.Comparators;
+import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.placer.DiskReport;
@@ -31,10 +33,17 @@ final class DiskWatch {
   /** A report is repeated at each tick, and counts for a few. */
   private static final Duration REPORT_LIFE = Duration.ofSeconds(4);
 
+  /** What one data shard has on this disk, and the hosts that hold the same. */
+  record Share(List<String> members, long historyBytes) {
+    static Share of(Replica replica, ShardState state) {
+      return new Share(replica.members(), state.summary().getHistoryBytes());
+    }
+  }
+
   private record Report(Pressure pressure, long atNanos) {}
 
   private final NodeContext context;
-  private final Supplier<List<DataShard>> shards;
+  private final Supplier<List<Share>> shards;
 
   /** By host, this one included. Any thread reads it. */
   private final Map<String, Report> pressed = new ConcurrentHashMap<>();
@@ -45,7 +54,7 @@ final class DiskWatch {
   private int shardCount;
   private long bytesSinceLook;
 
-  DiskWatch(NodeContext context, Supplier<List<DataShard>> shards) {
+  DiskWatch(NodeContext context, Supplier<List<Share>> shards) {
     this.context = context;
     this.shards = shards;
   }
@@ -60,9 +69,9 @@ final class DiskWatch {
   /** Call it about once a second. */
   void tick() {
     long now = context.loop().nanoTime();
-    List<DataShard> held = shards.get();
+    List<Share> held = shards.get();
     shardCount = held.size();
-    historyBytes = held.stream().mapToLong(it -> it.state.summary().getHistoryBytes()).sum();
+    historyBytes = held.stream().mapToLong(Share::historyBytes).sum();
     if (!look() && own != Pressure.NONE) {
       announce();
     }
@@ -96,9 +105,9 @@ final class DiskWatch {
    * The history that a shard may keep. All shards share a quarter of the disk, or a sixteenth once
    * a replica is short of room. Each is sure of an equal part, and may use what the others leave.
    */
-  long historyAllowance(DataShard shard) {
-    long budget = capacityBytes / (among(shard.replica().members()) == Pressure.NONE ? 4 : 16);
-    long others = historyBytes - shard.state.summary().getHistoryBytes();
+  long historyAllowance(Share shard) {
+    long budget = capacityBytes / (among(shard.members()) == Pressure.NONE ? 4 : 16);
+    long others = historyBytes - shard.historyBytes();
     return Math.max(budget / Math.max(1, shardCount), budget - Math.max(0, others));
   }
 
@@ -146,7 +155,7 @@ final class DiskWatch {
     note(context.name(), own);
     DiskReport report = DiskReport.newBuilder().setPressure(own).build();
     shards.get().stream()
-        .flatMap(shard -> shard.replica().members().stream())
+        .flatMap(shard -> shard.members().stream())
         .filter(member -> !member.equals(context.name()))
         .distinct()
         .forEach(member -> context.network().send(member, FleetCalls.DISK, report));

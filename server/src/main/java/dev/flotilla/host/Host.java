@@ -10,6 +10,8 @@ import dev.flotilla.consensus.StateMachine;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.Workers;
 import dev.flotilla.pages.Volumes;
@@ -83,7 +85,7 @@ public final class Host {
             meter,
             new Retention(context.loop(), routing),
             new HistoryClock(context),
-            new DiskWatch(context, this::dataShards),
+            new DiskWatch(context, this::diskShares),
             new Quarantine(context),
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
@@ -250,6 +252,10 @@ public final class Host {
         .filter(DataShard.class::isInstance)
         .map(DataShard.class::cast)
         .toList();
+  }
+
+  private List<DiskWatch.Share> diskShares() {
+    return dataShards().stream().map(it -> DiskWatch.Share.of(it.replica(), it.state)).toList();
   }
 
   private void recount() {

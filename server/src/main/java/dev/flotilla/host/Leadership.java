@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.copy.Templates;
 import dev.flotilla.host.copy.Uploads;
+import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.move.Moves;
@@ -24,6 +25,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
+import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
@@ -38,6 +40,7 @@ import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +69,8 @@ final class Leadership implements ShardPort, ShardLeader {
   final SlowStatements slowStatements;
 
   private final Services services;
-  private final DataShard shard;
+  private final Shard shard;
+  private final ShardState state;
   private final SharedRun<Long> catchUp;
 
   /** By the sequence number of the create. */
@@ -75,23 +79,27 @@ final class Leadership implements ShardPort, ShardLeader {
   private String outdated = "";
   private boolean ended;
 
-  Leadership(Services services, DataShard shard) {
+  Leadership(Services services, Shard shard, ShardState state, RecentWrites recentWrites) {
     this.services = services;
     this.shard = shard;
+    this.state = state;
     this.restrictions = new Restrictions(services, shard.replica());
     this.gate = new CutOverGate(services.context().loop());
     this.snapshots = new Snapshots(services.context(), this);
     this.templates = new Templates(services.context(), services.shards(), this);
     this.deduplicator =
-        new Deduplicator(services.context().loop(), services.context().limits(), shard, this);
+        new Deduplicator(
+            services.context().loop(), services.context().limits(), this, recentWrites);
     this.uploads = new Uploads(services.context(), services.shards(), this, snapshots, gate);
-    this.descriptions = new Descriptions(services.context().name(), shard, this::unloggedRowsRead);
+    this.descriptions = new Descriptions(services.context().name(), this);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);
-    this.load = new LoadMeter(services.context(), shard.state);
-    this.billing = new Billing(services, this, this::replicas, load);
+    this.load = new LoadMeter(services.context(), state);
+    this.billing = new Billing(services, this, load);
     this.slowStatements = new SlowStatements(services.context().loop());
-    this.reclaimer = new Reclaimer(services, shard, this);
+    this.reclaimer =
+        new Reclaimer(
+            services.context(), this, services.retention(), services.historyClock(), load::onSwept);
     this.totals = new TotalReports(services.context().loop(), services.meter(), reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
@@ -108,7 +116,7 @@ final class Leadership implements ShardPort, ShardLeader {
 
   /** A leader that has been deposed may not know the database, so a refusal is confirmed first. */
   CompletableFuture<Void> upload(UploadPart part) {
-    return confirmLeadership().thenCompose(_ -> shard.leadership().uploads.take(part));
+    return confirmLeadership().thenRun(this::checkLeading).thenCompose(_ -> uploads.take(part));
   }
 
   @Override
@@ -141,7 +149,8 @@ final class Leadership implements ShardPort, ShardLeader {
     }
   }
 
-  boolean hasEnded() {
+  @Override
+  public boolean hasEnded() {
     return ended;
   }
 
@@ -234,12 +243,12 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public ShardState state() {
-    return shard.state;
+    return state;
   }
 
   @Override
   public CompletableFuture<Void> propose(DataCommand.Builder command) {
-    return shard.propose(command);
+    return shard.propose(command.build());
   }
 
   @Override
@@ -345,8 +354,7 @@ final class Leadership implements ShardPort, ShardLeader {
     return outdated;
   }
 
-  @Override
-  public void forget(DatabaseObject object) {
+  private void forget(DatabaseObject object) {
     awake.remove(object.database().getRoute().getSequence(), object);
   }
 
@@ -359,7 +367,7 @@ final class Leadership implements ShardPort, ShardLeader {
     if (isBehind(route.getSequence())) {
       throw Code.UNAVAILABLE.because("the database's create has not reached its shard");
     }
-    ObjectRecord record = shard.state.records.require(route);
+    ObjectRecord record = state.records.require(route);
     if (uploads.holds(route.getSequence())) {
       throw beingUploaded();
     }
@@ -369,9 +377,9 @@ final class Leadership implements ShardPort, ShardLeader {
   private DatabaseObject wake(ObjectRecord record) {
     long sequence = sequenceOf(record);
     Volume volume = record.getVolume();
-    var reader = shard.state.volumes.reader(sequence, volume);
+    var reader = state.volumes.reader(sequence, volume);
     DatabaseObject object =
-        services.awake().wake(this, record.getDatabase(), reader, volume.getHead());
+        services.awake().wake(this, record.getDatabase(), reader, volume.getHead(), this::forget);
     awake.put(sequence, object);
     return object;
   }
@@ -388,8 +396,18 @@ final class Leadership implements ShardPort, ShardLeader {
         .thenCompose(entries -> shard.follow(entries.getEntriesList()));
   }
 
-  /** The oldest version of a database that a stream, a branch or an export is reading. */
-  long oldestSnapshot(long sequence) {
+  @Override
+  public long historyAllowance() {
+    return services.disks().historyAllowance(DiskWatch.Share.of(shard.replica(), state));
+  }
+
+  @Override
+  public void setHoldingHistory(Set<Long> accounts) {
+    restrictions.setHoldingHistory(accounts);
+  }
+
+  @Override
+  public long oldestSnapshot(long sequence) {
     DatabaseObject object = awake.get(sequence);
     return Math.min(
         snapshots.oldest(sequence), object == null ? Long.MAX_VALUE : object.oldestSnapshot());

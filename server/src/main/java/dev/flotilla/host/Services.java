@@ -1,6 +1,8 @@
 package dev.flotilla.host;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.ShardClient;

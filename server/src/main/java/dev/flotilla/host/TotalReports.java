@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.state.Totals;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.usage.Meter;

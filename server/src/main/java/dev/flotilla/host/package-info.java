@@ -3,6 +3,6 @@
  *
  * <p>{@code state} holds what a data shard replicates. {@code Leadership} is everything that only
  * its leader has, and lasts for one term, so being deposed throws all of it away at once. {@code
- * move} and {@code copy} see it only as a {@code leader.ShardLeader}.
+ * move}, {@code copy} and {@code history} see it only as a {@code leader.ShardLeader}.
  */
 package dev.flotilla.host;

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.wire.catalog.Database;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** What a database has answered since it was last asked. Any thread adds to it, in one step. */
 public final class Activity {
@@ -14,17 +15,17 @@ public final class Activity {
   private static final int REQUEST_BITS = 24;
 
   private final Database database;
-  private final ShardPort shard;
+  private final Consumer<Activity> onActive;
   private final AtomicLong counts = new AtomicLong();
 
-  Activity(Database database, ShardPort shard) {
+  Activity(Database database, Consumer<Activity> onActive) {
     this.database = database;
-    this.shard = shard;
+    this.onActive = onActive;
   }
 
   void onAnswer(long rowsRead) {
     if (counts.getAndAdd(rowsRead << REQUEST_BITS | 1) == 0) {
-      shard.onActive(this);
+      onActive.accept(this);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * The objects that are awake on a node, and the budget that puts them to sleep. They sleep by the
@@ -62,10 +63,18 @@ public final class AwakeDatabases {
         it -> it.awake.size() * OBJECT_BYTES + streams.bytes());
   }
 
-  /** Wakes a database. Its pages are not read until its first query runs. */
-  public DatabaseObject wake(ShardPort shard, Database database, PageReader reader, Revision head) {
+  /**
+   * Wakes a database. Its pages are not read until its first query runs. {@code onGone} hears that
+   * the object has stopped and has nothing left in the log.
+   */
+  public DatabaseObject wake(
+      ShardPort shard,
+      Database database,
+      PageReader reader,
+      Revision head,
+      Consumer<DatabaseObject> onGone) {
     makeRoom();
-    DatabaseObject object = new DatabaseObject(node, shard, database, reader, head);
+    DatabaseObject object = new DatabaseObject(node, shard, database, reader, head, onGone);
     awake.addLast(object);
     byId.put(object.database.id(), object.database);
     woken.increment();

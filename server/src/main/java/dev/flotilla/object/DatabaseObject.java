@@ -55,7 +55,7 @@ public final class DatabaseObject {
   private static final long REPLY_MILLIS = 2_000;
 
   private final Node node;
-  private final ShardPort shard;
+  private final Consumer<DatabaseObject> onGone;
   final OpenDatabase database;
   private final Engine engine;
   private final OutputGate gate;
@@ -67,11 +67,17 @@ public final class DatabaseObject {
   private @Nullable IdleStreams idleStreams;
   private @Nullable Failure stopped;
 
-  DatabaseObject(Node node, ShardPort shard, Database record, PageReader reader, Revision head) {
+  DatabaseObject(
+      Node node,
+      ShardPort shard,
+      Database record,
+      PageReader reader,
+      Revision head,
+      Consumer<DatabaseObject> onGone) {
     WorkingCopy pages = new WorkingCopy(reader, head, node.resources.cache);
     Events events = new Events();
     this.node = node;
-    this.shard = shard;
+    this.onGone = onGone;
     this.database =
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
     this.engine = new Engine(node.resources, database, events);
@@ -269,13 +275,13 @@ public final class DatabaseObject {
    * after a new leader wrote, so the lease is checked now, after the read.
    */
   private void confirm(Request request) {
-    if (request.committedInLastTurn || shard.hasLease()) {
+    if (request.committedInLastTurn || database.shard.hasLease()) {
       answer(request);
       return;
     }
     Futures.on(
         node.resources.loop,
-        shard.confirmLeadership(),
+        database.shard.confirmLeadership(),
         _ -> {
           if (request.state != State.ENDED) {
             answer(request);
@@ -366,8 +372,8 @@ public final class DatabaseObject {
     public void onBroken(Throwable cause) {
       stop(
           switch (cause) {
-            case DamagedPageException damage -> shard.reportDamage(damage);
-            case OlderSqliteException older -> shard.reportOutdated(older);
+            case DamagedPageException damage -> database.shard.reportDamage(damage);
+            case OlderSqliteException older -> database.shard.reportOutdated(older);
             default -> Failure.of(cause);
           });
     }
@@ -394,7 +400,7 @@ public final class DatabaseObject {
 
     @Override
     public void onDrained() {
-      shard.forget(DatabaseObject.this);
+      onGone.accept(DatabaseObject.this);
     }
   }
 }

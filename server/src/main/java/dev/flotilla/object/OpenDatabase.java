@@ -30,7 +30,7 @@ final class OpenDatabase implements SqlThread.Subject {
     this.shard = shard;
     this.pages = pages;
     this.lock = lock;
-    this.activity = new Activity(record, shard);
+    this.activity = new Activity(record, shard::onActive);
   }
 
   @Override

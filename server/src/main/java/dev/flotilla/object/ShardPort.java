@@ -47,7 +47,4 @@ public interface ShardPort {
 
   /** The shard's members. Another thread calls it, once, after a crash. */
   List<String> replicas();
-
-  /** The object has stopped and has nothing left in the log, so another may take its place. */
-  void forget(DatabaseObject object);
 }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class Version {
+  /** What one database may have on its way to the log before its writers wait. */
+  static final long DATABASE_BACKLOG_BYTES = 16L << 20;
+
   /**
    * A commit's pages, in rising order. Only the first {@code count} of each array are in use. A
    * page that {@link #isSpilled} is in {@code spill}.
@@ -53,7 +56,7 @@ final class Version {
     this.changes = changes;
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
-    this.weightBytes = spill == null ? bytes : Math.min(bytes, WriteLock.DATABASE_BACKLOG_BYTES);
+    this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
   }
 
   /** Stands in for a page whose bytes are on disk. */

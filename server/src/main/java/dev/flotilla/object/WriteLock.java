@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // A writer is its identity.
 final class WriteLock {
-  static final long DATABASE_BACKLOG_BYTES = 16L << 20;
 
   /** Past this, a database has one commit in the log at a time. Those that have none go on. */
   private static final long NODE_BACKLOG_BYTES = 256L << 20;
@@ -54,7 +53,7 @@ final class WriteLock {
   boolean hasRoomAfter(long unpublishedBytes) {
     long own = backlogBytes + unpublishedBytes;
     return own == 0
-        || (own < DATABASE_BACKLOG_BYTES && nodeBacklogBytes.get() < NODE_BACKLOG_BYTES);
+        || (own < Version.DATABASE_BACKLOG_BYTES && nodeBacklogBytes.get() < NODE_BACKLOG_BYTES);
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.

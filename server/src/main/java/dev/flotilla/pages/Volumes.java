@@ -1,5 +1,6 @@
 package dev.flotilla.pages;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.flotilla.storage.Space.STATE;
 import static java.util.Objects.requireNonNull;
 
@@ -88,6 +89,7 @@ public final class Volumes {
   /** Starts {@code layer} from a revision of its source. */
   public Volume branch(
       long layer, long source, Volume of, Revision at, long nowMillis, Batch batch) {
+    checkState(keeps(of, at), "a branch starts outside its source's history");
     Ancestry ancestry =
         Ancestry.newBuilder()
             .addLayers(source)
@@ -107,6 +109,7 @@ public final class Volumes {
    * before the upgrade, and both must hold the same bytes.
    */
   public void commit(VolumeState volume, CommitEntry commit, Batch batch) {
+    checkState(volume.isContinuedBy(commit), "a commit does not follow the head");
     if (commit.part() == 0) {
       discardStaged(volume.stagedParts(), commit, batch);
     }

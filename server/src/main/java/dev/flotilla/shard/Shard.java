@@ -106,7 +106,7 @@ public abstract class Shard implements StateMachine {
   }
 
   /** See {@link Replica#propose}. */
-  protected final CompletableFuture<Void> propose(MessageLite command) {
+  public final CompletableFuture<Void> propose(MessageLite command) {
     return replica.propose(
         Command.newBuilder().setOwn(command.toByteString()).build().toByteString());
   }

@@ -269,7 +269,7 @@ final class Restore {
     boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
     leader.checkWrite(record.getDatabase().getAccount(), grows);
     if (grows) {
-      Uploads.checkSize(pagesInUse, record.getDatabase(), context.limits());
+      Grants.checkSize(pagesInUse, record.getDatabase(), context.limits());
     }
     return record;
   }

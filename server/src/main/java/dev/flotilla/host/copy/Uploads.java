@@ -3,7 +3,6 @@ package dev.flotilla.host.copy;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
-import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.Grants;
@@ -13,7 +12,6 @@ import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
-import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
@@ -98,16 +96,6 @@ public final class Uploads {
         .thenRun(() -> leader.state().records.require(part.getRoute()));
   }
 
-  static void checkSize(int pages, Database database, Limits limits) {
-    long ownLimit = database.getConfiguration().getSizeLimitBytes();
-    long limit =
-        ownLimit == 0 ? limits.databaseBytes() : Math.min(limits.databaseBytes(), ownLimit);
-    if ((long) pages * Page.BYTES > limit) {
-      throw Code.TOO_LARGE.because(
-          "the file is over the database's size limit of " + limit + " bytes");
-    }
-  }
-
   public void tick() {
     long now = context.loop().nanoTime();
     uploads
@@ -121,7 +109,7 @@ public final class Uploads {
     if (volume.getHead().getPageCount() > 0) {
       throw Code.CONFLICT.because("the database has been written to; upload to a new one");
     }
-    checkSize(part.getPageCount(), record.getDatabase(), context.limits());
+    Grants.checkSize(part.getPageCount(), record.getDatabase(), context.limits());
     Upload earlier = uploads.get(sequence);
     if ((earlier != null && earlier.busy)
         || restores.holds(sequence)

@@ -1,10 +1,12 @@
 package dev.flotilla.host.leader;
 
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.pages.Page;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Grant;
 
-/** Checks what a token says against the database's own record, and throws if they differ. */
+/** Checks a call against the database's own record, and throws if that forbids it. */
 public final class Grants {
   private Grants() {}
 
@@ -29,6 +31,17 @@ public final class Grants {
     }
     if (database.getConfiguration().getBlockWrites()) {
       throw Code.BLOCKED.because("the database's configuration has block_writes set");
+    }
+  }
+
+  /** For a write of a whole file. */
+  public static void checkSize(int pages, Database database, Limits limits) {
+    long ownLimit = database.getConfiguration().getSizeLimitBytes();
+    long limit =
+        ownLimit == 0 ? limits.databaseBytes() : Math.min(limits.databaseBytes(), ownLimit);
+    if ((long) pages * Page.BYTES > limit) {
+      throw Code.TOO_LARGE.because(
+          "the file is over the database's size limit of " + limit + " bytes");
     }
   }
 

@@ -6,16 +6,20 @@ import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * What moves and copies need of a data shard's leader, for one term. A database is named by the
- * sequence number of its create.
+ * What its helpers need of a data shard's leader, for one term. A database is named by the sequence
+ * number of its create.
  */
 public interface ShardLeader {
   int shard();
+
+  List<String> replicas();
 
   ShardState state();
 
@@ -26,6 +30,8 @@ public interface ShardLeader {
 
   /** Encodes a file's next pages off the loop, and replicates them. */
   CompletableFuture<Void> append(FileCommit commit, ByteString pages);
+
+  boolean hasEnded();
 
   /** Throws if this term is over, even though the node may lead again. */
   void checkLeading();
@@ -50,6 +56,15 @@ public interface ShardLeader {
 
   /** Stops the database's object, if it is awake. False while it still has commits in the log. */
   boolean putToSleep(long sequence);
+
+  /** The oldest version of a database that a stream, a branch or an export is reading. */
+  long oldestSnapshot(long sequence);
+
+  /** The bytes of history that the shard's disks have room for. */
+  long historyAllowance();
+
+  /** Refuses the writes of these accounts, whose history is far too large and cannot be cut yet. */
+  void setHoldingHistory(Set<Long> accounts);
 
   /** The rows that this leader has read of a database, and not logged. */
   long unloggedRowsRead(long sequence);

@@ -1,4 +1,4 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * How long each account keeps its databases' history, as a routing replica has it. Answers are in
  * milliseconds, by account. One that cannot be looked up now is left out, so its history is kept.
  */
-final class Retention {
+public final class Retention {
   private static final Duration DEFAULT = Duration.ofDays(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -31,7 +31,7 @@ final class Retention {
   private final RoutingClient routing;
   private final Cache<Long, Long> remembered;
 
-  Retention(Loop clock, RoutingClient routing) {
+  public Retention(Loop clock, RoutingClient routing) {
     this.routing = routing;
     this.remembered =
         Caches.bounded(REMEMBERED_ACCOUNTS)

@@ -1,8 +1,9 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.pages.GarbageFinder;
 import dev.flotilla.pages.GarbageFinder.Position;
@@ -14,6 +15,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.usage.Total;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -21,7 +23,7 @@ import java.util.function.Supplier;
  * logs the removal of the records that deletes and expiry leave unreachable. The searches run in
  * the background, and followers only delete the keys that they are told.
  */
-final class Reclaimer {
+public final class Reclaimer {
   /** Work that starts at a tick, unless its last run has not ended. */
   private static final class Job {
     private final Supplier<CompletableFuture<?>> work;
@@ -45,34 +47,37 @@ final class Reclaimer {
   }
 
   private final NodeContext context;
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
   private final HistoryTrimmer trimmer;
   private final List<Job> jobs;
 
   private Position position;
   private boolean mayHaveGarbage = true;
 
-  Reclaimer(Services services, DataShard shard, Leadership leadership) {
-    this.context = services.context();
-    this.shard = shard;
-    this.leadership = leadership;
-    this.position = Position.start(shard.replica().shard());
-    HistoryFloors floors = new HistoryFloors(shard, leadership);
-    HistorySweeper sweeper = new HistorySweeper(services, shard, floors, leadership);
-    this.trimmer = new HistoryTrimmer(services, shard, floors, leadership.restrictions);
+  public Reclaimer(
+      NodeContext context,
+      ShardLeader leader,
+      Retention retention,
+      HistoryClock clock,
+      Consumer<List<ObjectRecord>> onSwept) {
+    this.context = context;
+    this.leader = leader;
+    this.position = Position.start(leader.shard());
+    HistoryFloors floors = new HistoryFloors(leader);
+    HistorySweeper sweeper = new HistorySweeper(context, leader, retention, clock, floors, onSwept);
+    this.trimmer = new HistoryTrimmer(context, leader, floors);
     this.jobs = List.of(new Job(this::collectIfDue), new Job(sweeper::run), new Job(trimmer::run));
   }
 
-  void onGarbage() {
+  public void onGarbage() {
     mayHaveGarbage = true;
   }
 
-  void onTotal(Total total) {
+  public void onTotal(Total total) {
     trimmer.onTotal(total);
   }
 
-  void tick() {
+  public void tick() {
     jobs.forEach(Job::tick);
   }
 
@@ -87,10 +92,10 @@ final class Reclaimer {
     return context
         .offload(() -> findGarbage(from))
         .thenCompose(found -> {
-          if (leadership.hasEnded() || found.garbage().getSerializedSize() == 0) {
+          if (leader.hasEnded() || found.garbage().getSerializedSize() == 0) {
             return goOn(found);
           }
-          return shard
+          return leader
               .propose(DataCommand.newBuilder().setGarbage(found.garbage()))
               .thenCompose(_ -> goOn(found));
         });
@@ -99,11 +104,11 @@ final class Reclaimer {
   private CompletableFuture<Void> goOn(GarbageFinder.Result found) {
     position = found.next();
     mayHaveGarbage |= found.garbage().getRevisitCount() > 0;
-    return found.exhausted() || leadership.hasEnded() ? completedFuture(null) : collect();
+    return found.exhausted() || leader.hasEnded() ? completedFuture(null) : collect();
   }
 
   private GarbageFinder.Result findGarbage(Position from) {
-    int number = shard.replica().shard();
+    int number = leader.shard();
     try (Store.Snapshot snapshot = context.store().snapshot()) {
       StoredRecords records = new StoredRecords(snapshot, number);
       return new GarbageFinder(

@@ -1,8 +1,8 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.host.HistoryBounds.Holder;
+import dev.flotilla.host.history.HistoryBounds.Holder;
 import dev.flotilla.pages.Page;
 import dev.flotilla.wire.host.ObjectRecord;
 import org.junit.jupiter.api.Test;

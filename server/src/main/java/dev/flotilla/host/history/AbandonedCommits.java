@@ -1,7 +1,8 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitWriter;
@@ -14,20 +15,18 @@ import java.util.List;
  * stopped. They count as nobody's storage, and the database may never be written again.
  */
 final class AbandonedCommits {
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
 
-  AbandonedCommits(DataShard shard, Leadership leadership) {
-    this.shard = shard;
-    this.leadership = leadership;
+  AbandonedCommits(ShardLeader leader) {
+    this.leader = leader;
   }
 
   /** The records may be out of date. */
   void removeAmong(List<ObjectRecord> records) {
     for (ObjectRecord swept : records) {
-      if (hasParts(swept) && !leadership.hasEnded()) {
-        shard
-            .state
+      if (hasParts(swept) && !leader.hasEnded()) {
+        leader
+            .state()
             .records
             .get(sequenceOf(swept))
             .filter(this::isAbandoned)
@@ -46,8 +45,8 @@ final class AbandonedCommits {
     return hasParts(record)
         && !ObjectRecords.isTemplate(record)
         && !ObjectRecords.isLeaving(record)
-        && !leadership.uploads.holds(sequence)
-        && leadership.awake(sequence).map(DatabaseObject::hasNothingInLog).orElse(true);
+        && !leader.isBeingCopiedTo(sequence)
+        && leader.awake(sequence).map(DatabaseObject::hasNothingInLog).orElse(true);
   }
 
   /** The first part of any commit discards those that were staged before it. */
@@ -55,9 +54,9 @@ final class AbandonedCommits {
     Volume volume = record.getVolume();
     CommitWriter writer = new CommitWriter();
     writer.begin(
-        shard.state.volumes.reader(sequenceOf(record), volume),
+        leader.state().volumes.reader(sequenceOf(record), volume),
         CommitWriter.next(volume.getHead(), 0, 0, 0),
         0);
-    leadership.replicate(writer.endPart().command());
+    leader.replicate(writer.endPart().command());
   }
 }

@@ -1,4 +1,4 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 

@@ -1,7 +1,8 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
@@ -18,12 +19,10 @@ final class HistoryFloors {
   /** Applying an entry reads and writes each database's record. */
   private static final int PER_ENTRY = 64;
 
-  private final DataShard shard;
-  private final Leadership leadership;
+  private final ShardLeader leader;
 
-  HistoryFloors(DataShard shard, Leadership leadership) {
-    this.shard = shard;
-    this.leadership = leadership;
+  HistoryFloors(ShardLeader leader) {
+    this.leader = leader;
   }
 
   /**
@@ -38,16 +37,16 @@ final class HistoryFloors {
     while (!rest.isEmpty() && expiry.getFloorsCount() < PER_ENTRY) {
       Map.Entry<Long, Revision> floor = rest.pollFirstEntry();
       long sequence = floor.getKey();
-      if (leadership.oldestSnapshot(sequence) < floor.getValue().getVersion()
-          || shard.state.records.get(sequence).filter(ObjectRecords::isLeaving).isPresent()) {
+      if (leader.oldestSnapshot(sequence) < floor.getValue().getVersion()
+          || leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isPresent()) {
         held.add(sequence);
       } else {
         expiry.putFloors(sequence, floor.getValue());
       }
     }
-    return leadership.hasEnded() || expiry.getFloorsCount() == 0
+    return leader.hasEnded() || expiry.getFloorsCount() == 0
         ? completedFuture(held)
-        : shard
+        : leader
             .propose(DataCommand.newBuilder().setExpiry(expiry))
             .thenCompose(_ -> raise(rest, held));
   }

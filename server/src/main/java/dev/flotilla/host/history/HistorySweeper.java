@@ -1,9 +1,10 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.History;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Goes round a leader's databases, a few at a time, for history that has outlived its period. */
 final class HistorySweeper {
@@ -28,22 +30,28 @@ final class HistorySweeper {
   private final NodeContext context;
   private final Retention retention;
   private final HistoryClock clock;
-  private final DataShard shard;
+  private final ShardLeader leader;
   private final HistoryFloors floors;
-  private final LoadMeter load;
+  private final Consumer<List<ObjectRecord>> onSwept;
   private final AbandonedCommits abandoned;
   private long sweptUpTo;
   private long roundNanos;
   private long restMillis;
 
-  HistorySweeper(Services services, DataShard shard, HistoryFloors floors, Leadership leadership) {
-    this.context = services.context();
-    this.retention = services.retention();
-    this.clock = services.historyClock();
-    this.shard = shard;
+  HistorySweeper(
+      NodeContext context,
+      ShardLeader leader,
+      Retention retention,
+      HistoryClock clock,
+      HistoryFloors floors,
+      Consumer<List<ObjectRecord>> onSwept) {
+    this.context = context;
+    this.retention = retention;
+    this.clock = clock;
+    this.leader = leader;
     this.floors = floors;
-    this.load = leadership.load;
-    this.abandoned = new AbandonedCommits(shard, leadership);
+    this.onSwept = onSwept;
+    this.abandoned = new AbandonedCommits(leader);
     this.roundNanos = context.loop().nanoTime();
   }
 
@@ -53,10 +61,10 @@ final class HistorySweeper {
     }
     long after = sweptUpTo;
     return context
-        .offload(() -> shard.state.records.stored.after(after, SWEPT_PER_RUN))
+        .offload(() -> leader.state().records.stored.after(after, SWEPT_PER_RUN))
         .thenCompose(records -> {
           sweptUpTo = records.size() < SWEPT_PER_RUN ? 0 : sequenceOf(records.getLast());
-          load.onSwept(records);
+          onSwept.accept(records);
           abandoned.removeAmong(records);
           return dueAmong(records.stream().filter(HistorySweeper::hasHistory).toList());
         })
@@ -66,7 +74,8 @@ final class HistorySweeper {
 
   private boolean startRound() {
     long now = context.loop().nanoTime();
-    if (shard.state.summary().getDatabases() == 0 || (now - roundNanos) / 1_000_000 < restMillis) {
+    if (leader.state().summary().getDatabases() == 0
+        || (now - roundNanos) / 1_000_000 < restMillis) {
       return false;
     }
     roundNanos = now;
@@ -91,7 +100,7 @@ final class HistorySweeper {
 
   private CompletableFuture<Map<Long, Revision>> confirm(List<ObjectRecord> due) {
     return clock
-        .agreedMillis(shard.replica().members())
+        .agreedMillis(leader.replicas())
         .thenCompose(now ->
             retention
                 .current(due)
@@ -104,7 +113,7 @@ final class HistorySweeper {
     for (ObjectRecord record : records) {
       Long period = periods.get(record.getDatabase().getAccount());
       Volume volume = record.getVolume();
-      History history = shard.state.volumes.history(sequenceOf(record), volume);
+      History history = leader.state().volumes.history(sequenceOf(record), volume);
       if (period != null
           && history
               .at(now - period - period / SLACK_DIVISOR)

@@ -1,4 +1,4 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * The time by which history expires. No one wall clock can bring it forward: each host's reading
  * follows a jump ahead only slowly, and a shard goes by the second latest of its members'.
  */
-final class HistoryClock {
+public final class HistoryClock {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** A reading gains at most one part in so many on the monotonic clock. */
@@ -26,13 +26,13 @@ final class HistoryClock {
   private double ceilingMillis;
   private long lastNanos;
 
-  HistoryClock(NodeContext context) {
+  public HistoryClock(NodeContext context) {
     this.context = context;
     this.ceilingMillis = (double) context.loop().wallMillis();
     this.lastNanos = context.loop().nanoTime();
   }
 
-  void start() {
+  public void start() {
     context
         .network()
         .serve(
@@ -41,7 +41,7 @@ final class HistoryClock {
   }
 
   /** Call it about once a second, so that no jump hides in a long time between readings. */
-  void tick() {
+  public void tick() {
     long now = context.loop().nanoTime();
     double elapsedMillis = (now - lastNanos) / 1e6;
     lastNanos = now;
@@ -51,7 +51,7 @@ final class HistoryClock {
   }
 
   /** A time that two of the members have reached, or the only one. It is 0 if too few answer. */
-  CompletableFuture<Long> agreedMillis(List<String> members) {
+  public CompletableFuture<Long> agreedMillis(List<String> members) {
     List<CompletableFuture<Long>> readings =
         members.stream()
             .map(member ->

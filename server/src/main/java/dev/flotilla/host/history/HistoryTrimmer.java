@@ -1,11 +1,12 @@
-package dev.flotilla.host;
+package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.HistoryBounds.Holder;
+import dev.flotilla.host.history.HistoryBounds.Holder;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.pages.Volumes;
@@ -32,23 +33,18 @@ final class HistoryTrimmer {
   private record Plan(HistoryBounds bounds, List<Cut> cuts) {}
 
   private final NodeContext context;
-  private final DiskWatch disks;
-  private final DataShard shard;
+  private final ShardLeader leader;
   private final HistoryFloors floors;
-  private final Restrictions restrictions;
 
   /** By account, as of the last pass. The others are taken to have only the base. */
   private Map<Long, Long> bounds = Map.of();
 
   private boolean due;
 
-  HistoryTrimmer(
-      Services services, DataShard shard, HistoryFloors floors, Restrictions restrictions) {
-    this.context = services.context();
-    this.disks = services.disks();
-    this.shard = shard;
+  HistoryTrimmer(NodeContext context, ShardLeader leader, HistoryFloors floors) {
+    this.context = context;
+    this.leader = leader;
     this.floors = floors;
-    this.restrictions = restrictions;
   }
 
   void onTotal(Total total) {
@@ -58,14 +54,14 @@ final class HistoryTrimmer {
   }
 
   CompletableFuture<Void> run() {
-    long allowance = disks.historyAllowance(shard);
-    if (!due && shard.state.summary().getHistoryBytes() <= allowance) {
+    long allowance = leader.historyAllowance();
+    if (!due && leader.state().summary().getHistoryBytes() <= allowance) {
       return completedFuture(null);
     }
     due = false;
     Map<Long, ObjectRecord> latest =
-        shard
-            .state
+        leader
+            .state()
             .records
             .changedWithHistory(NOTABLE_BYTES)
             .collect(toMap(ObjectRecords::sequenceOf, it -> it));
@@ -74,7 +70,7 @@ final class HistoryTrimmer {
 
   private Plan plan(Map<Long, ObjectRecord> latest, long allowance) {
     try (Store.Snapshot snapshot = context.store().snapshot()) {
-      int number = shard.replica().shard();
+      int number = leader.shard();
       StoredRecords records = new StoredRecords(snapshot, number);
       Volumes volumes = new Volumes(snapshot, number);
       HistoryBounds found = new HistoryBounds(context.limits().historyBytes());
@@ -96,7 +92,7 @@ final class HistoryTrimmer {
         .raise(plan.cuts().stream().collect(toMap(Cut::sequence, Cut::floor)))
         .thenAccept(held -> {
           due |= !held.isEmpty();
-          restrictions.setHoldingHistory(
+          leader.setHoldingHistory(
               plan.cuts().stream()
                   .filter(cut -> held.contains(cut.sequence()))
                   .map(Cut::account)
