@@ -22,8 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * turns stay short, and an account waits for its own backlog alone.
  *
  * <p><b>Admission.</b> The loop is overloaded while {@link #CROWD} queries wait, and more keep
- * joining them than its {@link #patience} allows. An account that has its share of the waiting
- * queries is then refused where its queries enter the node, before any work is spent on them.
+ * joining them than its {@link #patience} allows. An account whose line is at least half as long as
+ * the longest is then refused where its queries enter the node, before work is spent on them.
  */
 public final class QueryScheduler {
   /** A query that has been admitted. It is either run or refused, once. */
@@ -91,6 +91,7 @@ public final class QueryScheduler {
   private final Map<Long, Line> lines = new ConcurrentHashMap<>();
   private final Deque<Line> rotation = new ArrayDeque<>();
   private int waiting;
+  private int longest;
   private boolean inTurn;
   private long turnStartNanos;
   private long yieldedNanos;
@@ -150,6 +151,7 @@ public final class QueryScheduler {
       line.queries.addLast(new Waiting(entry, nowNanos));
     }
     line.length = line.queries.size();
+    longest = Math.max(longest, line.queries.size());
     if (++waiting >= CROWD) {
       joinCrowd(nowNanos);
     }
@@ -164,10 +166,9 @@ public final class QueryScheduler {
     updateShare(nowNanos);
   }
 
-  /** It is a little under the mean line. Were the mean allowed, a crowd need not shrink. */
   private void updateShare(long nowNanos) {
     if (waiting >= CROWD && patience.debtNanos(nowNanos) > 0) {
-      share = Math.ceilDiv(9 * waiting, 10 * rotation.size());
+      share = Math.ceilDiv(longest, 2);
     } else if (share != 0) {
       share = 0;
     }
@@ -201,6 +202,10 @@ public final class QueryScheduler {
         line.creditNanos += QUANTUM_NANOS;
         rotation.add(rotation.remove());
       }
+    }
+    longest = 0;
+    for (Line line : rotation) {
+      longest = Math.max(longest, line.queries.size());
     }
     updateShare(nowNanos);
     endTurn();

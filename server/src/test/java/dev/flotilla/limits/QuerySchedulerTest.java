@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -123,6 +124,19 @@ class QuerySchedulerTest implements Loop {
 
     assertThat(greedy.answered + modest.answered).isGreaterThan(30_000);
     assertThat(modest.refused).isZero();
+  }
+
+  @Test
+  void aPauseDuringOneAccountsFloodGetsNoOtherRefused() {
+    List<Account> bystanders = LongStream.range(3, 13).mapToObj(Account::new).toList();
+    offer(19, Duration.ofSeconds(5));
+    assertThat(greedy.refused).isPositive();
+
+    for (Account bystander : bystanders) {
+      bystander.unsent = bystander.id == 12 ? 200 : 10;
+      bystander.send();
+    }
+    assertThat(bystanders).allMatch(it -> it.refused == 0);
   }
 
   @Test
