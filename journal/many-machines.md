@@ -177,3 +177,6 @@ From second 122 the generators also began to ask for their accounts, and their r
 | Start the replicas and control nodes first | Not tried. It is the cheapest way to reach the load, and mends nothing. |
 
 Next time, try the start alone first, with 80 replicas on machines of one core and the hosts packed on a few large ones.
+
+**Since then,** the second and third options have been built, and tried in the simulator only (`ColdStartTest`). Until a replica has answered, a node's periodic calls try the four nearest and one
+other, which changes every 10 s. A recovery's answers add up over passes, each of which asks mostly those that are missing. Its safety never rested on the time-out: an answer that is kept is like one that was delayed.

@@ -61,7 +61,9 @@ final class Heartbeats {
       }
     }
     sent.increment();
-    routing.call(RoutingCalls.HEARTBEAT, heartbeat.build(), PERIOD).thenAccept(this::onReply);
+    routing
+        .callPeriodically(RoutingCalls.HEARTBEAT, heartbeat.build(), PERIOD)
+        .thenAccept(this::onReply);
   }
 
   private void onReply(HeartbeatReply reply) {

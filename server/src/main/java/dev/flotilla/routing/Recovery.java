@@ -8,9 +8,12 @@ import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,6 +52,9 @@ final class Recovery {
    */
   private static final Duration WAIT_ALONE = Duration.ofSeconds(3);
 
+  /** Peers that have answered are asked again this seldom, since they may count by then. */
+  private static final int PASSES_PER_REFRESH = 5;
+
   private final NodeContext context;
   private final long startNanos;
   private final CatalogLog log;
@@ -74,7 +80,7 @@ final class Recovery {
     } else {
       // The first poll fences nobody, so a replica that cannot recover disturbs no sequencer.
       // Catching up with it can take long, so a second finds out whom to warn.
-      poll(0, _ -> poll(0, this::fence));
+      new Poll(0, _ -> new Poll(0, this::fence).ask()).ask();
     }
   }
 
@@ -97,7 +103,7 @@ final class Recovery {
     long epoch = Math.max(first.highestPromise(), voter.status().getPromised()) + 1;
     Consumer<QuorumPoll> recover =
         second -> voter.recover(Math.max(epoch, second.highestPromise()), second.best());
-    Futures.on(context.loop(), warnSequencers(first, epoch), _ -> poll(epoch, recover));
+    Futures.on(context.loop(), warnSequencers(first, epoch), _ -> new Poll(epoch, recover).ask());
   }
 
   /** Safety rests on the fence alone, so it does not matter whether they answer. */
@@ -111,23 +117,48 @@ final class Recovery {
         .exceptionally(_ -> null);
   }
 
-  private void poll(long fence, Consumer<QuorumPoll> next) {
-    Futures.on(
-        context.loop(),
-        QuorumPoll.take(
-                context, rounds.peers(), fence, poll -> isEnough(poll, false), reader::offer)
-            .thenCompose(poll -> reader.drained().thenApply(_ -> poll)),
-        poll -> {
-          boolean overdue = context.loop().nanoTime() - startNanos > WAIT_FOR_ALL.toNanos();
-          if (rounds.hasReached(poll.best())
-              && rounds.knowsPublished(poll)
-              && isEnough(poll, overdue)) {
-            next.accept(poll);
-          } else {
-            retry();
-          }
-        },
-        _ -> retry());
+  /**
+   * One poll, whose answers add up over as many passes as it takes. Nothing rests on how soon they
+   * come, and in a large fleet that is starting, some peer is always too slow for any one pass.
+   */
+  private final class Poll {
+    private final long fence;
+    private final Consumer<QuorumPoll> next;
+    private final Map<String, FeedStatus> answers = new LinkedHashMap<>();
+    private int passes;
+
+    Poll(long fence, Consumer<QuorumPoll> next) {
+      this.fence = fence;
+      this.next = next;
+    }
+
+    void ask() {
+      boolean asksAll = passes++ % PASSES_PER_REFRESH == 0;
+      List<Node> peers =
+          rounds.peers().stream().filter(it -> asksAll || !answers.containsKey(it.name())).toList();
+      Futures.on(
+          context.loop(),
+          QuorumPoll.take(context, peers, fence, pass -> isEnough(with(pass), false), reader::offer)
+              .thenCompose(pass -> reader.drained().thenApply(_ -> with(pass))),
+          this::judge,
+          _ -> retry());
+    }
+
+    private QuorumPoll with(QuorumPoll pass) {
+      answers.putAll(pass.statuses());
+      return new QuorumPoll(answers);
+    }
+
+    private void judge(QuorumPoll poll) {
+      boolean overdue = context.loop().nanoTime() - startNanos > WAIT_FOR_ALL.toNanos();
+      if (!rounds.hasReached(poll.best()) || !rounds.knowsPublished(poll)) {
+        retry(); // The peer that had the best log may be gone, so its answer must not stand.
+      } else if (isEnough(poll, overdue)) {
+        next.accept(poll);
+      } else {
+        context.loop().schedule(PAUSE, this::ask);
+      }
+    }
   }
 
   private boolean isEnough(QuorumPoll poll, boolean overdue) {

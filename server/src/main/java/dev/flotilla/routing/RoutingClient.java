@@ -25,12 +25,18 @@ public final class RoutingClient {
   /** How many replicas one call may put to work, so that a refusal is not multiplied. */
   private static final int MAX_ATTEMPTS = 3;
 
+  private static final int NEAR_REPLICAS = 4;
+  private static final Duration FAR_TURN = Duration.ofSeconds(10);
+
   private final NodeContext context;
+  private final long startNanos;
+  private boolean hasBeenAnswered;
   private List<Node> replicas = List.of();
   private @Nullable Topology sortedFor;
 
   public RoutingClient(NodeContext context) {
     this.context = context;
+    this.startNanos = context.loop().nanoTime();
   }
 
   /**
@@ -38,9 +44,23 @@ public final class RoutingClient {
    */
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       Method<Q, A> method, Q request, Duration timeout) {
-    Call<Q, A> call = new Call<>(method, request, timeout);
-    call.tryNextReplica();
-    return call.result;
+    return new Call<>(nearestFirst(), method, request, timeout).start();
+  }
+
+  /**
+   * The same, for a call that is repeated for ever. In a new fleet no replica can answer, and all
+   * nodes would crowd them all. So until one has, it tries the nearest few and one other in turn.
+   */
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> callPeriodically(
+      Method<Q, A> method, Q request, Duration timeout) {
+    List<Node> all = nearestFirst();
+    if (hasBeenAnswered || all.size() <= NEAR_REPLICAS) {
+      return call(method, request, timeout);
+    }
+    long turn = (context.loop().nanoTime() - startNanos) / FAR_TURN.toNanos();
+    List<Node> few = new ArrayList<>(all.subList(0, NEAR_REPLICAS));
+    few.add(all.get(NEAR_REPLICAS + Math.floorMod(turn, all.size() - NEAR_REPLICAS)));
+    return new Call<>(few, method, request, timeout).start();
   }
 
   /** Those that are draining come last, so that no call is with one when it leaves. */
@@ -60,7 +80,7 @@ public final class RoutingClient {
 
   private final class Call<Q extends MessageLite, A extends MessageLite> {
     private final CompletableFuture<A> result = new CompletableFuture<>();
-    private final List<Node> replicas = nearestFirst();
+    private final List<Node> replicas;
     private final Method<Q, A> method;
     private final Q request;
     private final long deadlineNanos;
@@ -68,13 +88,19 @@ public final class RoutingClient {
     private int attempts;
     private String reason = "no routing replica is within reach";
 
-    Call(Method<Q, A> method, Q request, Duration timeout) {
+    Call(List<Node> replicas, Method<Q, A> method, Q request, Duration timeout) {
+      this.replicas = replicas;
       this.method = method;
       this.request = request;
       this.deadlineNanos = context.loop().nanoTime() + timeout.toNanos();
     }
 
-    void tryNextReplica() {
+    CompletableFuture<A> start() {
+      tryNextReplica();
+      return result;
+    }
+
+    private void tryNextReplica() {
       long leftNanos = deadlineNanos - context.loop().nanoTime();
       if (next == replicas.size() || attempts == MAX_ATTEMPTS || leftNanos <= 0) {
         result.completeExceptionally(Code.UNAVAILABLE.because(reason));
@@ -85,6 +111,7 @@ public final class RoutingClient {
           .call(replicas.get(next++).name(), method, request, Duration.ofNanos(leftNanos))
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
+              hasBeenAnswered = true;
               result.complete(answer);
             } else {
               onFailure(Failure.of(thrown));

@@ -43,13 +43,13 @@ public final class ShardDirectory implements ShardClient.Directory {
   public ShardDirectory(NodeContext context, RoutingClient routing) {
     this.context = context;
     this.routing = routing;
-    this.search = new SharedRun<>(context.loop(), SEARCH_PAUSE, () -> refresh(true));
+    this.search = new SharedRun<>(context.loop(), SEARCH_PAUSE, this::search);
   }
 
   public void start() {
-    refresh(false);
+    refresh();
     Duration phase = Duration.ofNanos(context.random().nextLong(PERIOD.toNanos()));
-    context.loop().repeat(phase, PERIOD, () -> refresh(false));
+    context.loop().repeat(phase, PERIOD, this::refresh);
   }
 
   @Override
@@ -98,9 +98,14 @@ public final class ShardDirectory implements ShardClient.Directory {
             || placement.getWantedMembersList().contains(context.name()));
   }
 
-  private CompletableFuture<Void> refresh(boolean afterRound) {
+  private void refresh() {
+    PlacementsQuery query = PlacementsQuery.newBuilder().setKnownVersion(version).build();
+    routing.callPeriodically(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
+  }
+
+  private CompletableFuture<Void> search() {
     PlacementsQuery query =
-        PlacementsQuery.newBuilder().setKnownVersion(version).setAfterRound(afterRound).build();
+        PlacementsQuery.newBuilder().setKnownVersion(version).setAfterRound(true).build();
     return routing.call(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
   }
 
