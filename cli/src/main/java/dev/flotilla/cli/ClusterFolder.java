@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.node.FleetFile;
 import java.io.IOException;
@@ -69,22 +70,23 @@ record ClusterFolder(Path path) {
     return path.resolve("program");
   }
 
-  /** The command that starts one of a cluster of {@code nodes}. */
-  List<String> command(String node, int nodes) throws IOException {
+  /** The command that starts one node of a fleet that is all on this machine. */
+  List<String> command(String node, FleetFile fleet) throws IOException {
+    int cores = Runtime.getRuntime().availableProcessors();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))
         .forEach(command::add);
-    if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
+    if (fleet.nodes().size() > 2 * cores) {
       // The optimising compilers would take every core after a start, and calls would miss their
       // deadlines.
       command.add("-XX:TieredStopAtLevel=1");
     }
-    if (2 * nodes > Runtime.getRuntime().availableProcessors()) {
-      // Each would take the machine's cores for its own, and start loops that have none to run on.
-      command.add("-Dflotilla.fronts=0");
-    }
+    // Each would take all the cores for its own, and start threads that have none to run on.
+    long hosts = fleet.nodes().stream().filter(it -> it.has(Role.HOST)).count();
+    long share = Math.max(Math.min(2, cores), cores / Math.max(1, hosts));
+    command.add("-XX:ActiveProcessorCount=" + share);
     command.addAll(MemoryBudget.jvmOptions());
     command.addAll(cache().jvmOptions());
     String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");

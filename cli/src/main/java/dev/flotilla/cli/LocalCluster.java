@@ -61,7 +61,7 @@ final class LocalCluster {
       if (fleet.nodesUseTls()) {
         new Authority(fleet, folder.path()).issue(node, folder.path());
       }
-      List<String> command = folder.command(node.name(), fleet.nodes().size());
+      List<String> command = folder.command(node.name(), fleet);
       ProcessBuilder builder = new ProcessBuilder("setsid"); // It execs, so the pid is the JVM's.
       builder.command().addAll(command);
       Process process =
