@@ -1,6 +1,7 @@
 package dev.flotilla.catalog;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -10,6 +11,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Sample;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -24,6 +26,10 @@ public final class CatalogRepairer {
   private static final int NAMES_PER_SAMPLE = 100;
   private static final int MAX_SUSPECTS = 1_000;
 
+  /** The entries and names of one turn. Each takes a few reads of the store, while queries wait. */
+  private static final int STEP = 5;
+
+  private final Loop loop;
   private final Store store;
   private final Space space;
   private final CatalogLog log;
@@ -35,28 +41,45 @@ public final class CatalogRepairer {
   private byte[] nextName = Keys.NAMES;
 
   public CatalogRepairer(NodeContext context, Space space, CatalogLog log) {
+    this.loop = context.loop();
     this.store = context.store();
     this.space = space;
     this.log = log;
     this.mended = context.metrics().counter("flotilla.routing.mended");
   }
 
+  /** Starts on a sample. It takes a few turns of the loop. */
+  public void compare(Sample sample) {
+    compare(sample, 0);
+  }
+
   /**
    * There is no verdict once this log has been trimmed past the sample's time, since it might then
    * have forgotten a later delete.
    */
-  public void compare(Sample sample) {
+  private void compare(Sample sample, int done) {
     if (!log.isWhole()
         || log.published().getSequence() < sample.getThrough()
         || log.horizon().getTrimmed() > sample.getAsOf()) {
       return;
     }
+    if (done >= Math.max(NAMES_PER_SAMPLE, sample.getCurrentCount())) {
+      removeSuspects(sample);
+      return;
+    }
     findSuspects();
     Batch batch = new Batch();
-    sample.getCurrentList().forEach(entry -> restore(entry, sample.getAsOf(), batch));
+    sample.getCurrentList().stream()
+        .skip(done)
+        .limit(STEP)
+        .forEach(entry -> restore(entry, sample.getAsOf(), batch));
     if (!batch.isEmpty()) {
       store.write(batch);
     }
+    loop.schedule(Duration.ZERO, () -> compare(sample, done + STEP));
+  }
+
+  private void removeSuspects(Sample sample) {
     Map<Long, Entry> covered = suspects.subMap(sample.getAfter(), false, sample.getThrough(), true);
     covered.values().stream()
         .filter(suspect -> !sample.getPresentList().contains(suspect.getSequence()))
@@ -95,7 +118,7 @@ public final class CatalogRepairer {
 
   private void findSuspects() {
     try (View.Scan scan = store.scan(space, nextName, Key.after(Keys.NAMES))) {
-      for (int i = 0; i < NAMES_PER_SAMPLE; i++) {
+      for (int i = 0; i < STEP; i++) {
         if (!scan.next()) {
           nextName = Keys.NAMES;
           return;

@@ -18,8 +18,10 @@ public final class Trimmer {
   /** The longest wait for an entry to come of age, since the feed's clock can leap. */
   private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
 
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(4);
-  private static final int STEP_SEQUENCES = 200;
+  private static final Duration BUSY_PAUSE = Duration.ofNanos(600_000);
+
+  /** About half a millisecond of the loop. */
+  private static final int STEP_SEQUENCES = 32;
 
   private final Loop loop;
   private final CatalogLog log;
