@@ -73,6 +73,46 @@ work is over after 5 s. The next 20 s go to the query path itself, in methods th
 | Parse only `node`'s own options | Kept. Without a cache, a start took 7.1 s of CPU against 8.1, as medians of ten in two alternating sets. |
 | Take the shards back over 5 s, and not in one tick | Kept, on reasoning: the first shard's queries have the host's path compiled before the rest come. Its effect on the waits is not measured. |
 
+## A restart of everything under load
+
+**Problem.** Answers took 80 to 120 s to come back, where the first release had taken 24. The guess was deoptimisation, or slow profiled code that waited for C2.
+A host's log of compilations showed neither: 170 deoptimisations in 80 s, and only 100 methods at tier 3 in the first 40. There were two other causes.
+
+**The cache's profiles.** A rehearsal at tier 3 saves its counts. So each method that had run 5,000 times there, even one of the load generator's JSON library or of reading
+manifests, went from tier 2 straight to C2. The section above was wrong to say that they wait for 50,000 calls. C2 then worked from a node's
+first second, in the rehearsal's order and not the traffic's. A rehearsal at tier 2 saves no counts, and that claim becomes true.
+
+**The log.** A killed node applies up to 40 MB of its log again, and leads nothing until it has. That got 0.5 ms of each turn of the loop, while the queries
+that waited for it made the turns long. Each slice also read 256 KiB, which took longer than what it applied. Twenty seconds after a start with C1 alone, the loops were full, nothing
+was answered, and 6% of their time went to applying. A backlog now gets half of the loop, and is read in pieces of 16 KiB.
+
+Five nodes sized for two cores each shared three, and were killed and started together under an open loop with 20 creates a second. Six such clusters ran side by side
+on 32 cores. Each row is one run. The columns are the share of the offered queries that got a right answer, in %, which passes 100 while a backlog clears.
+Nodes listened after about 5 s.
+
+| 7,000 queries a second, 3,000 databases | 5 to 10 s | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 | 35 to 40 | C2's CPU in 40 s |
+|---|---|---|---|---|---|---|---|
+| Rehearsal at tier 3 | 0 | 3 | 3 | 0 | 8 | 41 | 48 s |
+| | 0 | 2 | 5 | 5 | 37 | 71 | 51 s |
+| **Rehearsal at tier 2** | 1 | 22 | 29 | 64 | 100 | 99 | 24 s |
+| | 17 | 57 | 98 | 100 | 99 | 100 | 23 s |
+| That, and C2 only after 200,000 calls | 13 | 39 | 68 | 94 | 99 | 100 | 14 s |
+| | 6 | 78 | 110 | 100 | 99 | 100 | 15 s |
+| After 500,000 | 23 | 62 | 98 | 97 | 102 | 100 | 14 s |
+| Less inlining | 0 | 26 | 75 | 98 | 100 | 100 | 18 s |
+| No profiling while C2 has any queue | 25 | 60 | 99 | 94 | 105 | 100 | 23 s |
+| C2 at nice 10 | 1 | 52 | 96 | 88 | 99 | 100 | 21 s |
+| C1 alone | 42 | 106 | 97 | 103 | 99 | 99 | 0 |
+
+The variants of tier 2 differ by less than its own two runs, so none was kept. A higher threshold also keeps the code of writes and creates slow for longer: at 35 to 40 s
+a query cost 291 to 328 µs with one, 278 to 284 without, and 332 with C1 alone.
+
+An earlier round, at 10,000 a second with a rehearsal at tier 3, showed that neither fix is enough alone. With the log's fix and without it, C2 kept the fleet under 30% for all of 50 s.
+With C1 alone, the fix's own gain was within the noise there, since a small log was left to apply. Ten times the thresholds of tier 4 helped, by hiding the rehearsal's counts, and that gave the clue.
+
+**What is left.** A start costs a node about 2 s of C1 and 1 s of its main thread, and its code is C1's for the first minute. JDK 25 cannot save machine code. So a node that starts on one busy
+core does not reach 80% of its warm peak in 15 s.
+
 ## An idle node
 
 Each periodic timer had a phase of its own. Now they share the process's ticks (`runtime.Ticks`), and the JVM's search for unused locks is rarer.

@@ -66,9 +66,13 @@ final class Engine {
     this.listener = listener;
   }
 
-  /** False if the pipeline is long, or nothing of the database has been read since it woke. */
+  /**
+   * False if the pipeline is long, or is the first since the database woke or changed its schema.
+   * That one has the schema to load and every statement to compile, and would mostly run twice.
+   */
   static boolean mayBeBrief(Buffer requests, WorkingCopy pages) {
-    return requests.size() <= MAX_BRIEF_BYTES && pages.stored().header != null;
+    Version stored = pages.stored();
+    return requests.size() <= MAX_BRIEF_BYTES && stored.header != null && stored.schema.isKnown();
   }
 
   /** Gives a request its next turn. */

@@ -11,6 +11,11 @@ public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
   private volatile boolean indexesMayBeStale;
 
+  /** Whether any stream has used the schema yet. */
+  public boolean isKnown() {
+    return bucket != null;
+  }
+
   /** {@code backing} must hold a snapshot that has this memo. */
   ConnectionPool.Bucket bucket(Backing backing, Sessions.Shared shared) {
     ConnectionPool.Bucket known = bucket;
