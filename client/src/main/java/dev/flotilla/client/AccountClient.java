@@ -100,6 +100,11 @@ public final class AccountClient {
     return get("/usage", json -> usage(json.requiredAt("/organization/usage")));
   }
 
+  /** The sum over the account's databases, deleted ones included, as their shards have it. */
+  public CompletableFuture<Reply<Usage>> usageOfAllDatabases() {
+    return get("/usage/databases?limit=1", json -> usage(json.required("usage")));
+  }
+
   public CompletableFuture<Reply<Usage>> databaseUsage(String name) {
     return get(
         "/databases/" + segment(name) + "/usage",

@@ -51,14 +51,17 @@ final class Fleet implements AutoCloseable {
   /** Its view of the founders' addresses is the catalog's. */
   private Machine firstSequencer;
 
-  Fleet(Layout layout, int firstPort, Path run) throws IOException, InterruptedException {
+  Fleet(Layout layout, int firstPort, Path run, boolean backsUp)
+      throws IOException, InterruptedException {
     List<NodeEntry> nodes = layout.nodes(firstPort);
     store = new CentralStore(firstPort + 3 * nodes.size(), run.resolve("store.log"));
     this.run = run;
-    file =
+    FleetFile plain =
         FleetFile.generate(nodes)
             .with("object_memory_bytes", OBJECT_MEMORY_BYTES)
             .with("host_lost_after_seconds", HOST_LOST_AFTER_SECONDS);
+    file = backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain;
+    file.write(run.resolve(FleetFile.NAME));
     for (NodeEntry node : nodes) {
       String catalogUrl = store.url(network.connect(node.name(), STORE, store.port()));
       FleetFile view = file.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));

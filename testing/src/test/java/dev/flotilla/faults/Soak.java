@@ -62,6 +62,9 @@ final class Soak implements Callable<Integer> {
   @Option(names = "--megabytes", description = "The least size of every sixth database.")
   private int megabytes;
 
+  @Option(names = "--backup", description = "Back the fleet up, and check the backup at the end.")
+  private boolean backsUp;
+
   @Option(names = "--port", description = "The first of up to 37 ports.")
   private int port = 7301;
 
@@ -76,7 +79,7 @@ final class Soak implements Callable<Integer> {
     Path history = run.resolve("history.jsonl");
     Path faults = run.resolve("faults.jsonl");
     boolean survived;
-    try (Fleet fleet = new Fleet(layout, port, run);
+    try (Fleet fleet = new Fleet(layout, port, run, backsUp);
         JsonLines<Fault> windows = new JsonLines<>(faults)) {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
       long start = Micros.now();
@@ -92,14 +95,18 @@ final class Soak implements Callable<Integer> {
         survived = nemesis.join();
         workload.audit();
       }
+      if (backsUp) {
+        Thread.sleep(BackupAudit.LAG);
+      }
     }
-    Report report =
-        Report.of(JsonLines.read(history, Operation.class), JsonLines.read(faults, Fault.class));
+    List<Operation> operations = JsonLines.read(history, Operation.class);
+    boolean backupHolds = !backsUp || new BackupAudit(run).passes(operations);
+    Report report = Report.of(operations, JsonLines.read(faults, Fault.class));
     System.out.println(report);
     if (!survived) {
       System.out.println("FAILED: the fleet did not come through a fault; see above");
     }
-    return survived && report.passed() ? 0 : 1;
+    return survived && backupHolds && report.passed() ? 0 : 1;
   }
 
   private boolean survives(Fleet fleet, Nemesis nemesis) {

@@ -44,6 +44,7 @@ final class Auditor {
       tenant.list(edge);
       deadline.retry(() -> tenant.readUsage(edge), done -> done.exchange().ok());
     }
+    deadline.retry(() -> tenant.readUsageOfAllDatabases(edges.any()), done -> done.exchange().ok());
   }
 
   private void insist(Database database) {

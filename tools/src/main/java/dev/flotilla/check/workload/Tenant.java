@@ -301,6 +301,10 @@ final class Tenant {
     return record("", Edges.send(via, edge -> at(edge).usage()));
   }
 
+  UsageReading readUsageOfAllDatabases(EdgeClient via) {
+    return record("", Edges.send(via, edge -> at(edge).usageOfAllDatabases()));
+  }
+
   void readUsage(EdgeClient via, Database database) {
     String name = database.name().database();
     record(database.id(), Edges.send(via, edge -> at(edge).databaseUsage(name)));
