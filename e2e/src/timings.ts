@@ -136,7 +136,8 @@ async function timeUsage(databases: number) {
   }
 }
 
-for (const megabytes of [1, 40, 400]) {
+// The first round warms the nodes up.
+for (const megabytes of [10, 1, 40, 400]) {
   await timeDatabase(megabytes);
 }
 await timeUsage(10);

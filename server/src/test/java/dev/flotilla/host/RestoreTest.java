@@ -273,6 +273,21 @@ class RestoreTest extends OneDatabase {
     }
   }
 
+  @Test
+  void itHoldsNoHistoryOnceItIsDoneUnlessAnExportDoes() {
+    rig.history = Duration.ofSeconds(4);
+    Snapshot exported = rig.snapshot(database);
+    Snapshot before = rig.snapshot(database);
+    rig.run(database, INSERT);
+    world.await(restore(before));
+    world.runFor(Duration.ofSeconds(30));
+    world.await(restore(exported));
+
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(rig.describe(database).getUsage().getHistoryBytes()).isZero();
+  }
+
   private HashCode bytes(Snapshot snapshot) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     int pages = snapshot.getRevision().getPageCount();

@@ -111,6 +111,8 @@ final class Restore {
           }
           return write(checkedRecord().getVolume());
         })
+        // History that stayed held could block the account's writes, just after a large undo.
+        .thenRun(() -> snapshots.release(request.getContent()))
         .whenComplete((_, _) -> {
           holding = false;
           releaseQueries();
@@ -122,15 +124,15 @@ final class Restore {
     int common =
         volume.getStagedParts() > 0 ? 0 : Math.min(pageCount, volume.getHead().getPageCount());
     differing.set(common + 1, pageCount + 1);
-    Snapshot own =
-        Snapshot.newBuilder().setRoute(request.getRoute()).setRevision(volume.getHead()).build();
+    Snapshot own = snapshots.hold(request.getRoute(), volume.getHead());
     return suspects(volume)
         .thenCompose(known -> {
           BitSet rest = new BitSet();
           rest.set(1, common + 1);
           known.ifPresent(rest::and);
           return Futures.whileTrue(() -> !rest.isEmpty(), () -> compare(own, takeSome(rest)));
-        });
+        })
+        .whenComplete((_, _) -> snapshots.release(own));
   }
 
   /** Empty if any page may differ. */

@@ -14,6 +14,7 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
@@ -42,11 +43,17 @@ public final class Snapshots {
     }
   }
 
+  private static final class Use {
+    long lastNanos;
+
+    /** Those who took the revision in this term, and have not said that they are done. */
+    int holders;
+  }
+
   private final NodeContext context;
   private final ShardLeader leader;
 
-  /** When each was last used, on the monotonic clock. */
-  private final TreeMap<Pin, Long> pins = new TreeMap<>();
+  private final TreeMap<Pin, Use> pins = new TreeMap<>();
 
   public Snapshots(NodeContext context, ShardLeader leader) {
     this.context = context;
@@ -61,9 +68,20 @@ public final class Snapshots {
           request.hasAtMillis()
               ? revisionAt(record, request.getAtMillis())
               : record.getVolume().getHead();
-      pin(sequenceOf(record), revision);
-      return Snapshot.newBuilder().setRoute(request.getRoute()).setRevision(revision).build();
+      return hold(request.getRoute(), revision);
     });
+  }
+
+  Snapshot hold(Route route, Revision revision) {
+    pin(route.getSequence(), revision).holders++;
+    return Snapshot.newBuilder().setRoute(route).setRevision(revision).build();
+  }
+
+  /** Lets a revision expire before its minute is up, unless somebody else holds it too. */
+  void release(Snapshot snapshot) {
+    pins.computeIfPresent(
+        new Pin(snapshot.getRoute().getSequence(), snapshot.getRevision().getVersion()),
+        (_, use) -> --use.holders > 0 ? use : null);
   }
 
   /**
@@ -100,7 +118,7 @@ public final class Snapshots {
 
   public void tick() {
     long now = context.loop().nanoTime();
-    pins.values().removeIf(used -> now - used > PIN.toNanos());
+    pins.values().removeIf(used -> now - used.lastNanos > PIN.toNanos());
   }
 
   private Revision revisionAt(ObjectRecord record, long atMillis) {
@@ -130,8 +148,10 @@ public final class Snapshots {
     return volume;
   }
 
-  private void pin(long sequence, Revision revision) {
-    pins.put(new Pin(sequence, revision.getVersion()), context.loop().nanoTime());
+  private Use pin(long sequence, Revision revision) {
+    Use use = pins.computeIfAbsent(new Pin(sequence, revision.getVersion()), _ -> new Use());
+    use.lastNanos = context.loop().nanoTime();
+    return use;
   }
 
   private static Pages pagesOf(PageReader reader, long version, List<Integer> numbers) {
