@@ -36,3 +36,5 @@ A running sum cannot survive a clock's jump ahead, so the hour is a command in t
 erasing hours. The price of the agreed clock is that it follows a true jump slowly: after a laptop's sleep, the hours lag until a restart.
 
 A shard can rank only the databases that have never moved. It sends the others whole, and the edge adds up their parts.
+**A first version** gave a stay that had moved away no size. The simulator lost a database in one seed of 250, between the freeze and the
+moment that the ledger heard of the target. Now each stay keeps its last sizes, and the edge takes those of the latest that it hears of.

@@ -122,7 +122,7 @@ final class Billing {
     if (scans + weight > MAX_SCANS) {
       throw Code.OVERLOADED.because("a shard is already summing usage for " + MAX_SCANS + " calls");
     }
-    StayScan scan = new StayScan(query, context.store(), leader.state().records, unlogged(query));
+    StayScan scan = new StayScan(query, context.store(), leader.state(), unlogged(query));
     scans += weight;
     return context.offload(scan::run).whenComplete((_, _) -> scans -= weight);
   }

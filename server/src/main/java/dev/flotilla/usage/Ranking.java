@@ -63,12 +63,12 @@ public final class Ranking {
     }
   }
 
-  /** Shards answer at different moments, so both ends of a move may claim the database's size. */
+  /** A stay that a move ended keeps its last sizes, which count until a later stay is heard of. */
   private static DatabaseUsage joinStays(DatabaseUsage one, DatabaseUsage other) {
-    Usage sizes = (one.getUsage().getDatabases() > 0 ? one : other).getUsage();
-    return one.toBuilder()
+    DatabaseUsage later = one.getSequence() > other.getSequence() ? one : other;
+    return later.toBuilder()
         .setDeleted(one.getDeleted() || other.getDeleted())
-        .setUsage(Usages.withSizes(Usages.sum(one.getUsage(), other.getUsage()), sizes))
+        .setUsage(Usages.withSizes(Usages.sum(one.getUsage(), other.getUsage()), later.getUsage()))
         .build();
   }
 

@@ -16,6 +16,7 @@ import dev.flotilla.wire.usage.BreakdownQuery.Order;
 import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,18 @@ class BillingTest extends OneDatabase {
     assertThat(top.getSum().getRowsRead()).isEqualTo(3);
     assertThat(sum(first + 1, first + 2).getWrites()).isOne();
     assertThat(sum(first + 1, first + 2).getDatabases()).isEqualTo(2);
+  }
+
+  @Test
+  void aMovedDatabaseHasItsSizeBeforeItsTargetIsHeardOfAndNoneOnceDeleted() {
+    Database away = new MoveRig(rig).move(database, OTHER_SHARD);
+    BreakdownQuery query = query(0, NEVER).setShard(SHARD).build();
+    Breakdown source = world.await(rig.call(SHARD, ShardCalls.BREAKDOWN, query));
+
+    assertThat(Ranking.join(query, List.of(source)).getSum())
+        .isEqualTo(rig.describe(away).getUsage());
+    rig.delete(away);
+    assertThat(sum(0, NEVER)).isEqualTo(Usage.newBuilder().setWrites(1).build());
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.Optional;
 public final class StayScan {
   private final BreakdownQuery query;
   private final PeriodQuery period;
+  private final int hour;
   private final Store.Snapshot snapshot;
   private final StoredRecords stored;
 
@@ -39,10 +40,11 @@ public final class StayScan {
 
   /** {@code unloggedReads} are rows that belong to the period, by sequence number. */
   public StayScan(
-      BreakdownQuery query, Store store, ObjectRecords records, Map<Long, Long> unloggedReads) {
+      BreakdownQuery query, Store store, ShardState state, Map<Long, Long> unloggedReads) {
     this.query = query;
     this.period = query.getPeriod();
-    this.unstored = records.changed(period.getAccount(), query.getName());
+    this.hour = state.summary().getHour();
+    this.unstored = state.records.changed(period.getAccount(), query.getName());
     this.unloggedReads = unloggedReads;
     this.ranking = new Ranking(query);
     this.snapshot = store.snapshot();
@@ -60,19 +62,32 @@ public final class StayScan {
         Optional.ofNullable(unstored.get(sequence))
             .or(() -> stored.get(sequence))
             .filter(record -> !record.hasArrival())
-            .ifPresent(record -> add(Stays.of(record), marks));
+            .filter(record -> !ObjectRecords.isFrozen(record) || reachesPeriod(Stays.of(record)))
+            .ifPresent(record -> add(Stays.of(record), unlogged(record), marks));
       }
       while (ended.next()) {
         Stay stay = Records.parse(Stay.parser(), ended.value());
-        if (stay.getLastHour() >= period.getFromHour()) {
-          add(stay, marks);
+        if (reachesPeriod(stay)) {
+          add(stay, 0, marks);
         }
       }
     }
     return ranking.result().addAllMoved(moved).build();
   }
 
-  private void add(Stay stay, View.Scan marks) {
+  /** A freeze has logged them. */
+  private long unlogged(ObjectRecord record) {
+    return ObjectRecords.isFrozen(record)
+        ? 0
+        : unloggedReads.getOrDefault(ObjectRecords.sequenceOf(record), 0L);
+  }
+
+  /** For a stay that is over. Shards sweep at different times, and must not differ by that. */
+  private boolean reachesPeriod(Stay stay) {
+    return stay.getLastHour() >= Math.max(period.getFromHour(), hour - Hours.KEPT_HOURS);
+  }
+
+  private void add(Stay stay, long unlogged, View.Scan marks) {
     DatabaseUsage database = stay.getDatabase();
     boolean inGroup = query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup());
     // A later stay adds nothing to the period, but may know that the database has been deleted.
@@ -87,25 +102,24 @@ public final class StayScan {
     Usage during =
         Usages.replace(atEnd, usageBefore(period.getFromHour(), stay, marks), Usages.NONE);
     Usage.Builder usage = Usages.withSizes(during, atEnd).toBuilder();
-    if (atEnd.getDatabases() > 0) {
-      usage.setRowsRead(usage.getRowsRead() + unloggedReads.getOrDefault(stay.getSequence(), 0L));
-    }
+    usage.setRowsRead(usage.getRowsRead() + unlogged);
     DatabaseUsage inPeriod = database.toBuilder().setUsage(usage).build();
     if (stay.getMoved()) {
-      moved.add(inPeriod);
+      boolean hadBegun = stay.getFirstHour() < period.getToHour();
+      moved.add(inPeriod.toBuilder().setSequence(hadBegun ? stay.getSequence() : 0).build());
     } else {
       ranking.add(inPeriod);
     }
   }
 
-  private Usage usageBefore(long hour, Stay stay, View.Scan marks) {
-    if (hour <= stay.getFirstHour()) {
+  private Usage usageBefore(long end, Stay stay, View.Scan marks) {
+    if (end <= stay.getFirstHour()) {
       return Usages.NONE;
     }
-    if (hour > stay.getLastHour()) {
+    if (end > stay.getLastHour()) {
       return stay.getDatabase().getUsage();
     }
-    byte[] key = Stays.markKey(query.getShard(), period.getAccount(), stay.getSequence(), hour);
+    byte[] key = Stays.markKey(query.getShard(), period.getAccount(), stay.getSequence(), end);
     // The last hour has a mark, which only a ledger's wrong clock asks for after it was given up.
     int prefix = key.length - Long.BYTES;
     if (!marks.seek(key) || !Arrays.equals(key, 0, prefix, marks.key(), 0, prefix)) {

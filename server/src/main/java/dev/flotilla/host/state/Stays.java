@@ -53,10 +53,12 @@ public final class Stays {
     record.setFirstHour(summary.getHour()).setLastHour(summary.getHour());
   }
 
-  /** Call it before anything changes the database's usage. */
+  /** Call it before anything changes the database's usage. After a freeze, nothing does. */
   void mark(ObjectState object, Batch batch) {
     int hour = summary.getHour();
-    if (object.lastHour < hour && !ObjectRecords.isTemplate(object.sequence)) {
+    if (object.lastHour < hour
+        && !object.isFrozen()
+        && !ObjectRecords.isTemplate(object.sequence)) {
       Usage sofar = of(object.toRecord()).getDatabase().getUsage();
       batch.put(STATE, markKey(shard, object.account, object.sequence, hour), sofar.toByteArray());
       object.lastHour = hour;
@@ -68,10 +70,10 @@ public final class Stays {
   void end(ObjectRecord last, Batch batch) {
     if (summary.getHour() != 0 && !last.hasArrival()) {
       Stay.Builder stay = of(last).toBuilder();
-      stay.setLastHour(summary.getHour() > UNKNOWN_HOUR ? stay.getLastHour() : stay.getFirstHour());
-      DatabaseUsage.Builder database = stay.getDatabaseBuilder();
-      database.setDeleted(!ObjectRecords.isFrozen(last));
-      database.setUsage(Usages.withSizes(database.getUsage(), Usages.NONE));
+      if (!ObjectRecords.isFrozen(last)) {
+        DatabaseUsage.Builder database = stay.getDatabaseBuilder().setDeleted(true);
+        database.setUsage(Usages.withSizes(database.getUsage(), Usages.NONE));
+      }
       batch.put(STATE, endedKey(last.getDatabase()), stay.build().toByteArray());
     }
   }
@@ -87,12 +89,14 @@ public final class Stays {
     }
   }
 
-  /** The stay so far. A database that is frozen for a move has its size counted by the target. */
+  /** The stay so far. */
   static Stay of(ObjectRecord record) {
     Database database = record.getDatabase();
-    boolean frozen = ObjectRecords.isFrozen(record);
     Usage own = Usages.replace(ObjectRecords.usage(record), record.getInherited(), Usages.NONE);
-    int firstHour = record.getFirstHour();
+    int firstHour =
+        record.getFirstHour() > UNKNOWN_HOUR
+            ? record.getFirstHour()
+            : Hours.of(database.getCreatedAtMillis());
     return Stay.newBuilder()
         .setDatabase(
             DatabaseUsage.newBuilder()
@@ -100,12 +104,11 @@ public final class Stays {
                 .setName(database.getName())
                 .setGroup(database.getGroup())
                 .setCreatedAtMillis(database.getCreatedAtMillis())
-                .setUsage(frozen ? Usages.withSizes(own, Usages.NONE) : own))
+                .setUsage(own))
         .setSequence(database.getRoute().getSequence())
-        .setFirstHour(
-            firstHour > UNKNOWN_HOUR ? firstHour : Hours.of(database.getCreatedAtMillis()))
-        .setLastHour(record.getLastHour())
-        .setMoved(frozen || record.hasInherited())
+        .setFirstHour(firstHour)
+        .setLastHour(Math.max(firstHour, record.getLastHour()))
+        .setMoved(ObjectRecords.isFrozen(record) || record.hasInherited())
         .build();
   }
 

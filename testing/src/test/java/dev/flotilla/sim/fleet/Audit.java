@@ -93,16 +93,15 @@ final class Audit {
                         && reply.value().getStorageBytes() == storageBytes)
             .value();
     EXACT_USAGE.require(Counts.of(usage).atMost(most), "%s exceeds %s", usage, most);
-    eventually(
-        EXACT_USAGE,
-        Tenant.MAX_LAG,
-        () -> management.usageByDatabase(edge(), tenant),
-        reply ->
-            reply.ok()
-                && least.atMost(Counts.of(reply.value()))
-                && Counts.of(reply.value()).atMost(most)
-                && reply.value().getStorageBytes() == storageBytes
-                && reply.value().getDatabases() == live.size());
+    Usage parts = succeed(() -> management.usageByDatabase(edge(), tenant));
+    EXACT_USAGE.require(
+        least.atMost(Counts.of(parts))
+            && Counts.of(parts).atMost(most)
+            && parts.getStorageBytes() == storageBytes
+            && parts.getDatabases() == live.size(),
+        "the databases add up to %s, and their account has %s",
+        parts,
+        usage);
   }
 
   /**
