@@ -26,6 +26,17 @@ public final class Futures {
     return over;
   }
 
+  /** The outcome of {@code step}, or {@code late} after {@code time}. The step itself goes on. */
+  public static <T> CompletableFuture<T> within(
+      Loop loop, Duration time, CompletableFuture<T> step, Supplier<Failure> late) {
+    if (step.isDone()) {
+      return step;
+    }
+    CompletableFuture<T> outcome = step.copy();
+    Loop.Timer timer = loop.schedule(time, () -> outcome.completeExceptionally(late.get()));
+    return outcome.whenComplete((_, _) -> timer.cancel());
+  }
+
   /** For a call that changes nothing, so that a lost answer is only a refusal. */
   public static <T> CompletableFuture<T> unavailableIfLost(CompletableFuture<T> call) {
     return call.exceptionallyCompose(thrown -> {

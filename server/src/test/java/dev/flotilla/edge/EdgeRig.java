@@ -20,6 +20,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
+import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A real edge among fake peers, in virtual time. */
@@ -50,6 +52,9 @@ public final class EdgeRig {
   public final Edge edge;
   public final Service api;
 
+  /** Whether the account is over its limit, as a create hears it. */
+  public Supplier<CompletableFuture<Boolean>> ledgerAnswer = () -> completedFuture(false);
+
   private final NodeContext context = world.context("edge");
   private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
   private final QueryPort port = new QueryPort(context);
@@ -69,7 +74,17 @@ public final class EdgeRig {
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
             port,
-            _ -> false);
+            new Quotas() {
+              @Override
+              public boolean isOverLimit(long account) {
+                return false;
+              }
+
+              @Override
+              public CompletableFuture<Boolean> isOverLimitNow(long account, int ledgerShard) {
+                return ledgerAnswer.get();
+              }
+            });
     routes = new Api(edge);
     ownLoop = ClientLoop.open(edge, List.of(context)).getFirst();
     api = routes.at(ownLoop);

@@ -126,9 +126,7 @@ final class Branches {
                   .setParent(sourceName())
                   .setParentId(snapshot.join().getRoute().getId())
                   .build());
-      Loop.Timer timer =
-          loop.schedule(deadline.until(PATIENCE), () -> seed.completeExceptionally(late.get()));
-      return seed.whenComplete((_, _) -> timer.cancel());
+      return Futures.within(loop, deadline.until(PATIENCE), seed, late);
     }
 
     private String sourceName() {

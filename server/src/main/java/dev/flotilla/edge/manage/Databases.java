@@ -15,6 +15,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Configuration;
@@ -27,6 +28,7 @@ import dev.flotilla.wire.move.MoveDatabase;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.shard.ObjectInfo;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** An account's databases. */
@@ -35,6 +37,8 @@ public final class Databases {
   public static final int MAX_PAGE = 1_000;
 
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
+
+  private static final Duration LEDGER_PAUSE = Duration.ofMillis(100);
 
   private final NodeContext context;
   private final SequencerClient sequencer;
@@ -75,8 +79,7 @@ public final class Databases {
     if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
       request.setConfiguration(wanted.configuration());
     }
-    return quotas
-        .isOverLimitNow(account.account(), account.ledgerShard())
+    return isOverLimit(account, deadline)
         .thenApply(request::setOverLimit)
         .thenCompose(_ ->
             wanted
@@ -88,6 +91,26 @@ public final class Databases {
           locator.remember(name, database.getRoute());
           return database;
         });
+  }
+
+  /** An edge that has just started knows nothing yet, and asks for as long as the call allows. */
+  private CompletableFuture<Boolean> isOverLimit(Claims.Api account, Deadline deadline) {
+    if (deadline.untilLastSend().isZero()) {
+      return failedFuture(Deadline.tooLate());
+    }
+    return Futures.within(
+            context.loop(),
+            deadline.untilLastSend(),
+            quotas.isOverLimitNow(account.account(), account.ledgerShard()),
+            () ->
+                Code.UNAVAILABLE.because(
+                    "the usage ledger did not say in time whether the organization is over its"
+                        + " limit"))
+        .exceptionallyCompose(thrown ->
+            deadline.untilLastSend().compareTo(LEDGER_PAUSE) > 0
+                ? Futures.delay(context.loop(), LEDGER_PAUSE)
+                    .thenCompose(_ -> isOverLimit(account, deadline))
+                : failedFuture(thrown));
   }
 
   private CompletableFuture<Database> branch(

@@ -58,9 +58,14 @@ public final class Deadline {
     return Duration.ofNanos(Math.max(0, arrivedNanos + part.toNanos() - loop.nanoTime()));
   }
 
+  /** How long the steps before the change may still take. */
+  Duration untilLastSend() {
+    return until(LAST_SEND);
+  }
+
   /** Whether the change may be sent now. If so, it counts as sent until {@link #onRefused}. */
   boolean trySend() {
-    return until(LAST_SEND).isPositive() && state.compareAndSet(State.UNSENT, State.SENT);
+    return untilLastSend().isPositive() && state.compareAndSet(State.UNSENT, State.SENT);
   }
 
   /** How long to wait for the reply to a change that is sent now. */

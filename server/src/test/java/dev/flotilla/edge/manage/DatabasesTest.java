@@ -1,5 +1,7 @@
 package dev.flotilla.edge.manage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.EdgeRig;
@@ -55,6 +57,20 @@ class DatabasesTest {
     world.after(Duration.ofSeconds(1), () -> peers.createRefusal = Optional.empty());
     world.await(create());
     assertThat(peers.creates).hasSize(2);
+  }
+
+  @Test
+  void aLedgerThatIsBrieflyOutOfReachCostsACreateOnlyTime() {
+    rig.ledgerAnswer = () -> failedFuture(Code.UNAVAILABLE.because("no leader yet"));
+    world.after(Duration.ofMillis(1_500), () -> rig.ledgerAnswer = () -> completedFuture(false));
+    assertThat(world.await(create()).getName()).isEqualTo("app");
+  }
+
+  @Test
+  void aLedgerThatNeverAnswersHasACreateRefusedInTime() {
+    rig.ledgerAnswer = CompletableFuture::new;
+    assertFailsInTime(create(), Code.UNAVAILABLE);
+    assertThat(peers.creates).isEmpty();
   }
 
   @Test
