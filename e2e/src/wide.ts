@@ -11,7 +11,7 @@ import { eventually, times } from "./support/wait.js";
 // `npm run wide` times each way to use a database, through the real clients, on a small input and
 // on one ten times as large. It is a benchmark, so `npm test` leaves it out.
 
-const cluster = await Cluster.start("wide", ["--object-memory", String(64 << 20)]);
+const cluster = await Cluster.start("wide", ["--object-memory", String(48 << 20)]);
 const RUNS = 5;
 
 type Job = (size: number, database: Database) => Promise<unknown>;
@@ -192,7 +192,7 @@ it("times the list of databases", async () => {
     }
     return median(waits);
   };
-  report("databases in a list", 16_000, await timeAt(16_000), await timeAt(160_000));
+  report("databases in a list", 4_000, await timeAt(4_000), await timeAt(40_000));
 });
 
 it("times the command line", async () => {
