@@ -96,6 +96,11 @@ final class SqlWorkers implements Workers {
   }
 
   @Override
+  public void onBriefQuery(long account) {
+    largeMessages.onQuery(account, loop.nanoTime());
+  }
+
+  @Override
   public Pace pace() {
     Worker worker = requireNonNull(SELF.get());
     Queued task = requireNonNull(worker.current);

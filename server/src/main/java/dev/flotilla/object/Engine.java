@@ -140,6 +140,7 @@ final class Engine {
 
   private void runOnLoop(Request request) {
     beginTurn(request);
+    node.workers.onBriefQuery(database.account);
     request.connection.runUnder(
         node.briefPace.start(/* isAwaited= */ request.granted), /* mayWait= */ false);
     Progress progress;

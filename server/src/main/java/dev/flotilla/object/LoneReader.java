@@ -68,6 +68,7 @@ final class LoneReader implements QueryCall.Reader {
   private boolean run(Connection connection, OpenDatabase database, QueryCall call) {
     long limitNanos = MILLISECONDS.toNanos(node.context.limits().requestMillis());
     connection.beginTurn(database.pages.stored(), /* mayWrite= */ false);
+    node.workers.onBriefQuery(database.account);
     connection.runUnder(pace.start(), /* mayWait= */ false);
     SqlThread thread = SqlThread.current();
     thread.enter(database);

@@ -33,6 +33,9 @@ public interface Workers {
     return 1_000;
   }
 
+  /** Tells of a query that needs no worker. It makes its account a neighbour. For any thread. */
+  default void onBriefQuery(long account) {}
+
   /** For a worker that is about to run a request. */
   default Pace pace() {
     return Pace.FREE;

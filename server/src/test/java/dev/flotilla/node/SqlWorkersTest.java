@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.object.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -41,6 +42,22 @@ class SqlWorkersTest {
 
     assertThat(CompletableFuture.supplyAsync(() -> "light", workers).join()).isEqualTo("light");
     release.complete(null);
+  }
+
+  @Test
+  void aNeighbourWhoseQueriesNeedNoWorkerStillHasLargeAnswersSpacedOut() {
+    CompletableFuture<Boolean> mayGoOn =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try (Workers.Pace pace = pool.pace()) {
+                pool.onBriefQuery(2);
+                pace.takeRation(1L << 40);
+                return pace.takeRation(1);
+              }
+            },
+            workers);
+
+    assertThat(mayGoOn.join()).isFalse();
   }
 
   @Test
