@@ -23,7 +23,7 @@ const [core] =
 await node.kill();
 await node.start([
   ...["prlimit", `--nofile=${DESCRIPTORS}`, "taskset", "--cpu-list", core ?? "0"],
-  ...node.entry.command,
+  ...node.entry.command.filter((option) => !option.startsWith("-XX:ActiveProcessorCount=")),
 ]);
 await cluster.healthy();
 

@@ -1,9 +1,9 @@
 package dev.flotilla.node;
 
-import dev.flotilla.object.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.flotilla.object.Workers;
 import dev.flotilla.runtime.NettyLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
