@@ -25,3 +25,5 @@ Repeats multiply the load on a centre that is in real trouble, by up to 19 passe
 The connection's loop answered 504 for any call that had *begun*, and a cold edge that only asked the ledger for 2.6 s had begun. A
 first patch let creates say for themselves when they began, which still counted a branch's look-up and the pause between repeats. Now
 the `Deadline` travels with the call, and only `SequencerClient` marks it as sent, and as unsent again after a refusal.
+
+The last answer left at 2.6 s. With two fault runs sharing 8 slow cores, one reached its client after 3 s, so it now leaves at 2.4 s.

@@ -16,13 +16,13 @@ import java.util.function.Supplier;
  */
 public final class Deadline {
   /** A change that was sent later would probably end unknown. */
-  private static final Duration LAST_SEND = Duration.ofMillis(2_200);
+  private static final Duration LAST_SEND = Duration.ofMillis(2_100);
 
   /** The node's loop knows better what became of a message, so it gives up first. */
-  private static final Duration LAST_REPLY = Duration.ofMillis(2_500);
+  private static final Duration LAST_REPLY = Duration.ofMillis(2_300);
 
   /** The rest is for a timer that is late, and for the way back. */
-  private static final Duration ANSWER = Duration.ofMillis(2_600);
+  private static final Duration ANSWER = Duration.ofMillis(2_400);
 
   private enum State {
     UNSENT,
