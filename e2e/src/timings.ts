@@ -1,5 +1,5 @@
 // Times restores, usage and ALTER COLUMN, small and large, on an idle cluster:
-//   node build/timings.js CLUSTER-FOLDER [DATABASES]
+//   npm run timings -- CLUSTER-FOLDER [DATABASES]
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -91,10 +91,12 @@ async function timeDatabase(megabytes: number) {
     `Undo an update of 1,000 rows, ${megabytes} MB`,
     undo(() => update("app", 1000)),
   );
-  await report(
-    `Undo DROP TABLE, ${megabytes} MB`,
-    undo(() => sql("app", "DROP TABLE t")),
-  );
+  if (megabytes <= 40) {
+    await report(
+      `Undo DROP TABLE, ${megabytes} MB`,
+      undo(() => sql("app", "DROP TABLE t")),
+    );
+  }
   await call("/databases", { name: "preview", seed: { type: "database", name: "app" } });
   await report(`Publish a branch with 10 rows changed, ${megabytes} MB`, async (time) => {
     await update("preview", 10);

@@ -7,9 +7,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */
 public interface Replica {
-  /** Larger commands would delay the other shards' entries, so callers split them. */
-  int MAX_COMMAND_BYTES = 1 << 20;
-
   /** Hears how a proposal ended, exactly once. */
   interface Outcome {
     /** The command has just been applied. */
@@ -37,7 +34,8 @@ public interface Replica {
    * Appends a command. While this member leads, commands are applied in the order proposed. Once
    * one proposal has failed, all later ones fail until the next {@link StateMachine#onLeading}. The
    * caller bounds what it has in flight. The command is copied, so it may be a view of a buffer
-   * that the caller uses again.
+   * that the caller uses again. One of over 1 MiB would delay the other shards' entries, so callers
+   * split them.
    */
   void propose(ByteString command, Outcome outcome);
 

@@ -29,10 +29,6 @@ public final class Header {
     return ByteBuffer.wrap(page).getInt(FREE_PAGES);
   }
 
-  public static int schemaCookie(byte[] page) {
-    return ByteBuffer.wrap(page).getInt(SCHEMA_COOKIE);
-  }
-
   public static int writerVersion(byte[] page) {
     return ByteBuffer.wrap(page).getInt(WRITER_VERSION);
   }

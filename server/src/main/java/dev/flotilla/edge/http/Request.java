@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -114,10 +113,6 @@ public final class Request {
 
   public String header(CharSequence name) {
     return headers.get(name, "");
-  }
-
-  public Set<String> headerNames() {
-    return headers.names();
   }
 
   public String bearerToken() {
