@@ -53,6 +53,8 @@ final class Connection implements Backing {
   private Workers.Pace pace = Workers.Pace.FREE;
   private boolean mayWait;
   private boolean mayWrite;
+  private boolean isAwaited;
+  private boolean wasKeptWaiting;
   private long seenVersion;
   private long committedBytes;
   private boolean published;
@@ -79,6 +81,12 @@ final class Connection implements Backing {
     latest = version;
     seenVersion = 0;
     committedBytes = 0;
+  }
+
+  /** Says how its request has fared at the write lock. It holds until it is said again. */
+  void setQueueing(boolean isAwaited, boolean wasKeptWaiting) {
+    this.isAwaited = isAwaited;
+    this.wasKeptWaiting = wasKeptWaiting;
   }
 
   /** {@code mayWait} is false on the loop, which must not wait for a disk. */
@@ -208,6 +216,16 @@ final class Connection implements Backing {
   }
 
   @Override
+  public boolean isAwaited() {
+    return isAwaited;
+  }
+
+  @Override
+  public boolean wasKeptWaiting() {
+    return wasKeptWaiting;
+  }
+
+  @Override
   public void onProgress() {
     pace.onProgress();
   }
@@ -260,7 +278,9 @@ final class Connection implements Backing {
     }
     Page spilled = snapshot.fetchUnstored(number);
     try {
-      return spilled != null ? spilled : loader.load(database.pages, snapshot, number, pace);
+      return spilled != null
+          ? spilled
+          : loader.load(database.pages, snapshot, number, pace, isAwaited);
     } catch (DamagedPageException found) {
       damage = found;
       throw Failure.Code.UNAVAILABLE.because("a page is damaged");

@@ -121,6 +121,7 @@ final class Engine {
   void checkDeadline(Request request, long nowNanos) {
     long leftNanos = request.deadlineNanos - nowNanos;
     if (leftNanos <= (request.restartable ? LAST_RUN_NANOS : 0) && parked.remove(request)) {
+      request.onUnparked(nowNanos);
       request.restartable = false;
       runOnWorker(request);
     }
@@ -181,13 +182,23 @@ final class Engine {
     try (Workers.Pace pace = node.workers.pace()) {
       request.connection.runUnder(pace, /* mayWait= */ true);
       Progress progress = advance(request, SqlThread.current(), /* brief= */ false);
-      report = () -> onTurnEnded(request, progress, null);
+      report = () -> onWorkerDone(request, progress, null);
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
-      report = () -> onTurnEnded(request, Progress.FINISHED, bug);
+      report = () -> onWorkerDone(request, Progress.FINISHED, bug);
     }
     request.connection.runUnder(Workers.Pace.FREE, /* mayWait= */ true);
     request.worker = null;
     node.loop.execute(report);
+  }
+
+  /** If the lock passes on, the next writer does not wait behind the loop's other tasks again. */
+  private void onWorkerDone(Request request, Progress progress, @Nullable Throwable bug) {
+    boolean wereDue = grantsDue;
+    grantsDue = true;
+    onTurnEnded(request, progress, bug);
+    if (!wereDue) {
+      runGrantees();
+    }
   }
 
   private Progress advance(Request request, SqlThread thread, boolean brief) {
@@ -212,6 +223,7 @@ final class Engine {
       version = pages.stored();
     }
     request.connection.beginTurn(version, /* mayWrite= */ true);
+    request.connection.setQueueing(request.granted, request.wasKeptWaiting);
     return Math.min(version.number, pages.stored().number);
   }
 
@@ -296,6 +308,7 @@ final class Engine {
       runOnWorker(request);
       return;
     }
+    request.parkedNanos = node.loop.nanoTime();
     parked.add(request, /* first= */ request.granted);
     request.granted = false;
     grantIfFree();
@@ -312,6 +325,7 @@ final class Engine {
     }
     Request next = parked.removeNext();
     lock.passTo(next.connection);
+    next.onUnparked(node.loop.nanoTime());
     next.granted = true;
     next.state = State.READY;
     grantee = next;

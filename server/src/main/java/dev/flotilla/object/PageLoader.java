@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 final class PageLoader {
   private static final int SMALL_DATABASE_PAGES = 16;
   private static final int LONGEST_RUN = 128;
+
+  /**
+   * Up to this size, a writer that others wait for reads ahead for them. After a failover, each
+   * would otherwise take the lock to a worker and back for one page.
+   */
+  private static final int WARMED_DATABASE_PAGES = 1_024;
+
   private static final Page[] NONE = {};
 
   /** The last run, for a snapshot that is too old for the cache. */
@@ -20,7 +27,7 @@ final class PageLoader {
   private @Nullable LongScan scan;
 
   /** The page must not be among the version's unstored changes. */
-  Page load(WorkingCopy pages, Version version, int number, Workers.Pace pace) {
+  Page load(WorkingCopy pages, Version version, int number, Workers.Pace pace, boolean isAwaited) {
     if (contentId != version.contentId) {
       clear();
       contentId = version.contentId;
@@ -39,7 +46,8 @@ final class PageLoader {
     }
     boolean isWake = number == 1 && version.pageCount <= SMALL_DATABASE_PAGES;
     int wanted = isWake ? version.pageCount : follows ? Math.min(LONGEST_RUN, 2 * run.length) : 1;
-    run = pages.load(version, number, wanted);
+    boolean warms = isAwaited && version.pageCount <= WARMED_DATABASE_PAGES;
+    run = pages.load(version, number, warms ? LONGEST_RUN : wanted);
     first = number;
     return run[0];
   }

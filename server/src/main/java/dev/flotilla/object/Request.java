@@ -52,6 +52,12 @@ final class Request {
   /** Whether it has been given the lock, and has committed nothing under it. */
   boolean granted;
 
+  /** When it last began to wait for the lock. */
+  long parkedNanos;
+
+  /** Whether it has waited for the lock for longer than it then had left. */
+  boolean wasKeptWaiting;
+
   /** The version of its first commit that was handed to the log. */
   long firstCommit = NO_COMMIT;
 
@@ -101,6 +107,10 @@ final class Request {
   /** Its answer holds the results of every turn that was kept, and not only of the last. */
   void dependOn(long version) {
     awaitedVersion = Math.max(awaitedVersion, version);
+  }
+
+  void onUnparked(long nowNanos) {
+    wasKeptWaiting |= nowNanos - parkedNanos > deadlineNanos - nowNanos;
   }
 
   /** Throws away all that it has done. */

@@ -76,6 +76,16 @@ public interface Backing {
   /** Gives the write lock back. */
   void endWrite();
 
+  /** Whether the turn has the write lock from a queue, which waits for as long as it takes. */
+  default boolean isAwaited() {
+    return false;
+  }
+
+  /** Whether the pipeline has spent most of its time waiting for the write lock. */
+  default boolean wasKeptWaiting() {
+    return false;
+  }
+
   /** What keeps the database from growing, or from being written but for deletes; or null. */
   @Nullable Restriction restriction();
 

@@ -1,6 +1,5 @@
 package dev.flotilla.session;
 
-import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY_SNAPSHOT;
 import static java.util.Objects.requireNonNull;
 
@@ -98,9 +97,7 @@ final class Execution {
 
   private static void checkPatience(Terms terms) {
     if (terms.isOutOfTime()) {
-      throw SQLITE_BUSY.because(
-          "database is locked: another stream held the write lock until this request ran out of"
-              + " time");
+      throw Terms.lockedOut();
     }
     terms.checkBeforeStatement();
   }

@@ -113,7 +113,12 @@ final class Prepared {
 
   /** Whether a brief turn should not even try it. A virtual table's code is not all watched. */
   boolean needsWorker() {
-    return slow || traits.usesVirtualTable() || kind() == Kind.DEFINE || kind() == Kind.DROP;
+    return traits.usesVirtualTable() || kind() == Kind.DEFINE || kind() == Kind.DROP;
+  }
+
+  /** Whether it has lately overrun a brief turn. On a starved node, any statement may have. */
+  boolean isSlow() {
+    return slow;
   }
 
   void onGaveUp(long nanos) {

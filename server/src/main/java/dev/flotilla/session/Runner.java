@@ -252,7 +252,7 @@ final class Runner {
         }
         sandbox.terms().checkBeforeStatement();
       }
-      if (prepared.needsWorker()) {
+      if (prepared.needsWorker() || (prepared.isSlow() && !sandbox.terms().isAwaited())) {
         sandbox.terms().beforeLongWork();
       }
       if (connection.isAutocommit()) {

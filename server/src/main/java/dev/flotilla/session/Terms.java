@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
 
 import dev.flotilla.runtime.Buffer;
@@ -68,6 +69,11 @@ final class Terms {
     }
   }
 
+  /** See {@link Backing#isAwaited}. */
+  boolean isAwaited() {
+    return backing.isAwaited();
+  }
+
   long account() {
     return backing.account();
   }
@@ -133,10 +139,18 @@ final class Terms {
   private void check(long nanos) {
     checkInterrupt();
     if (nanos - deadlineNanos >= 0) {
-      throw SQLITE_INTERRUPT.because(
-          "interrupted: out of time; the limit on a request's running time is %d ms"
-              .formatted(requestMillis));
+      throw backing.wasKeptWaiting()
+          ? lockedOut()
+          : SQLITE_INTERRUPT.because(
+              "interrupted: out of time; the limit on a request's running time is %d ms"
+                  .formatted(requestMillis));
     }
+  }
+
+  static SqlFailure lockedOut() {
+    return SQLITE_BUSY.because(
+        "database is locked: another stream held the write lock until this request ran out of"
+            + " time");
   }
 
   private void checkInterrupt() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -44,6 +45,41 @@ class WriteLockTest extends OneDatabase {
     world.runFor(Duration.ofMillis(100));
     assertThat(writes).allMatch(CompletableFuture::isDone);
     assertThat(rig.number(database, COUNT)).isEqualTo(200);
+  }
+
+  @Test
+  void aWriteThatGetsTheLockOnlyAsItsTimeRunsOutIsToldThatItWasLocked() {
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    var write = rig.send(rig.query(database, INSERT).setPatienceMillis(2_000));
+    world.runFor(Duration.ofMillis(700));
+
+    world.machine("a").pause();
+    world.runFor(Duration.ofMillis(310));
+    world.machine("a").resume();
+
+    assertThat(world.await(write).getResults(0).getError().getCode()).isEqualTo("SQLITE_BUSY");
+  }
+
+  @Test
+  void afterAFailoverFewOfTheWaitingWritersNeedAWorker() {
+    rig.run(database, fill(60));
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    List<CompletableFuture<Answer>> writes = new ArrayList<>();
+    for (int row = 1; row <= 60; row++) {
+      writes.add(rig.send(rig.query(database, "UPDATE t SET v = upper(v) WHERE rowid = " + row)));
+      world.runFor(Duration.ofMillis(2));
+    }
+
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+    writes.forEach(world::await);
+    assertThat(overruns("b") + overruns("c")).isLessThan(10);
+    assertThat(rig.number(database, COUNT + " WHERE v GLOB 'X*'")).isEqualTo(60);
+  }
+
+  private double overruns(String host) {
+    return world.context(host).metrics().counter("flotilla.objects.overruns").count();
   }
 
   private CompletableFuture<Answer> sendWriteThatIsStoredLate() {

@@ -97,6 +97,25 @@ class BriefTurnTest extends SessionFixture {
   }
 
   @Test
+  void unlessWritersWaitForIt() {
+    String count = NUMBERS.formatted(100) + "SELECT max(i) FROM n";
+    nanosPerClockReading = 1_000_000;
+    long giveUpNanos = nowNanos + 3_000_000;
+    database.beforeProgress =
+        () -> {
+          if (nowNanos > giveUpNanos) {
+            throw NeedsWorker.INSTANCE;
+          }
+        };
+    assertThat(briefly(execute(count))).isEqualTo(NEEDS_WORKER);
+    database.beforeProgress = () -> {};
+    assertThat(briefly(execute(count))).isEqualTo(NEEDS_WORKER);
+
+    database.awaited = true;
+    assertThat(briefly(execute(count))).isEqualTo(FINISHED);
+  }
+
+  @Test
   void warmReadAllocatesNothingEvenAsItGoesFromOneDatabaseToAnother() {
     MemoryDatabase first = database;
     database = new MemoryDatabase();

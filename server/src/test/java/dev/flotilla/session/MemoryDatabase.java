@@ -31,6 +31,7 @@ final class MemoryDatabase {
   private long headId = IDS.incrementAndGet();
   private SchemaMemo headSchema = new SchemaMemo();
   boolean rationed;
+  boolean awaited;
   long account;
   private Backing writer;
   private int readers;
@@ -88,6 +89,11 @@ final class MemoryDatabase {
     @Override
     public boolean takeRation(long answerBytes) {
       return !database.rationed;
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return database.awaited;
     }
 
     private List<byte[]> snapshot;
