@@ -119,6 +119,10 @@ final class Follower implements Role {
     return true;
   }
 
+  boolean isFirstSuccessor() {
+    return Memberships.isFirstSuccessor(log.membership(), raft.shard, leader, raft.node.name());
+  }
+
   int discards() {
     return discards;
   }
@@ -127,7 +131,7 @@ final class Follower implements Role {
     raft.onElected();
     if (!from.equals(leader)) {
       leader = from;
-      electionTicks = raft.drawElectionTicks();
+      electionTicks = isFirstSuccessor() ? Timing.MIN_ELECTION_TICKS : Timing.MAX_ELECTION_TICKS;
     }
     silentTicks = 0;
   }

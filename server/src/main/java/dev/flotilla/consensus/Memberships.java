@@ -60,6 +60,16 @@ final class Memberships {
     return next.equals(now) ? now : next.toBuilder().setChanging(true).build();
   }
 
+  /**
+   * Whether {@code node} is the first to stand if {@code leader} is lost. Otherwise the follower
+   * that noticed first would take all of its shards, and wake all of their databases alone.
+   */
+  static boolean isFirstSuccessor(Membership membership, int shard, String leader, String node) {
+    List<String> others =
+        membership.getVotersList().stream().filter(it -> !it.equals(leader)).sorted().toList();
+    return !others.isEmpty() && others.get(shard % others.size()).equals(node);
+  }
+
   static boolean hasLearners(Membership membership) {
     return learners(membership).findAny().isPresent();
   }

@@ -338,14 +338,15 @@ public final class Replicas {
   /** Its followers stand the moment that their votes are free, and not at the tick after that. */
   private void onGone(String peer) {
     for (Member member : members.values()) {
-      if (peer.equals(member.raft.role().leader())) {
+      if (member.raft.role() instanceof Follower follower && peer.equals(follower.leader())) {
         long heldNanos = Math.max(0, member.raft.votesHeldUntil() - driver.now());
+        long laterNanos = follower.isFirstSuccessor() ? 0 : Timing.HEAD_START_NANOS;
         Runnable tell =
             () -> {
               member.raft.onGone(peer, driver.now());
               member.settle();
             };
-        context.loop().schedule(Duration.ofNanos(heldNanos), tell);
+        context.loop().schedule(Duration.ofNanos(heldNanos + laterNanos), tell);
       }
     }
   }

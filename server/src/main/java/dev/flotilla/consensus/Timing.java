@@ -26,6 +26,9 @@ final class Timing {
   static final int MIN_ELECTION_TICKS = 7;
   static final int MAX_ELECTION_TICKS = 8;
 
+  /** After a leader's death, the other followers give its first successor this head start. */
+  static final long HEAD_START_NANOS = Duration.ofMillis(25).toNanos();
+
   /** A leader gives up on a follower, or on its quorum, after this much silence. */
   static final int SILENCE_TICKS = 15;
 

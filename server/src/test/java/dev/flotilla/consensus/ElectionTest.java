@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ElectionTest {
   private final Rig rig = Rig.ofThree();
@@ -43,6 +44,26 @@ final class ElectionTest {
     }
     assertThat(Collections.min(millis)).isGreaterThan(100);
     assertThat(Collections.max(millis)).isLessThan(mostMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFollowersShareTheShardsOfALostLeader(boolean paused) {
+    List<Integer> shards = List.of(1_003, 1_006, 1_009, 1_012);
+    for (int seed = 0; seed < 10; seed++) {
+      Rig run = Rig.ofThree(seed, Rig.SMALL);
+      shards.forEach(shard -> run.found(shard, "a", "b", "c"));
+      run.runSeconds(1);
+      if (paused) {
+        run.machine("a").pause();
+      } else {
+        run.machine("a").crash();
+      }
+      run.runSeconds(1);
+
+      assertThat(shards.stream().flatMap(shard -> run.leader(shard).stream()))
+          .containsExactlyInAnyOrder("b", "b", "c", "c");
+    }
   }
 
   @Test
