@@ -75,6 +75,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Publishing the catalog at the sites](publishing.md)
 - [Finding a database by name at the edge](finding-a-database.md)
 - [The control side of a create](cost-of-a-create.md)
+- [A create with its migration, seed, first query and delete](whole-create.md)
 - [Changing the fleet while it runs](changing-the-fleet.md)
 - [Five faults of the fleet's control](fleet-faults.md)
 - [What the placer balances, and how it hears](placer.md)

@@ -110,6 +110,9 @@ a query cost 291 to 328 µs with one, 278 to 284 without, and 332 with C1 alone.
 An earlier round, at 10,000 a second with a rehearsal at tier 3, showed that neither fix is enough alone. With the log's fix and without it, C2 kept the fleet under 30% for all of 50 s.
 With C1 alone, the fix's own gain was within the noise there, since a small log was left to apply. Ten times the thresholds of tier 4 helped, by hiding the rehearsal's counts, and that gave the clue.
 
+With the rest of that day's changes, side by side on 4 cores each at 3,000 queries a second, the last query failed within 15 s, against 30 before. C2 took 22 s of CPU in the first minute, against 81.
+The price is that less is optimised by then: a query cost 590 to 620 µs, against 510 to 520.
+
 **What is left.** A start costs a node about 2 s of C1 and 1 s of its main thread, and its code is C1's for the first minute. JDK 25 cannot save machine code. So a node that starts on one busy
 core does not reach 80% of its warm peak in 15 s.
 
