@@ -76,7 +76,7 @@ work is over after 5 s. The next 20 s go to the query path itself, in methods th
 ## A restart of everything under load
 
 **Problem.** Answers took 80 to 120 s to come back, where the first release had taken 24. The guess was deoptimisation, or slow profiled code that waited for C2.
-A host's log of compilations showed neither: 170 deoptimisations in 80 s, and only 100 methods at tier 3 in the first 40. There were two other causes.
+A host's log of compilations showed neither: 162 deoptimisations in 80 s, and only 100 methods at tier 3 in the first 40. There were two other causes.
 
 **The cache's profiles.** A rehearsal at tier 3 saves its counts. So each method that had run 5,000 times there, even one of the load generator's JSON library or of reading
 manifests, went from tier 2 straight to C2. The section above was wrong to say that they wait for 50,000 calls. C2 then worked from a node's
@@ -108,7 +108,7 @@ The variants of tier 2 differ by less than its own two runs, so none was kept. A
 a query cost 291 to 328 µs with one, 278 to 284 without, and 332 with C1 alone.
 
 An earlier round, at 10,000 a second with a rehearsal at tier 3, showed that neither fix is enough alone. With the log's fix and without it, C2 kept the fleet under 30% for all of 50 s.
-With C1 alone, the fix's own gain was within the noise there, since a small log was left to apply. Ten times the thresholds of tier 4 helped, by hiding the rehearsal's counts, and that gave the clue.
+With C1 alone, the fix's own gain was within the noise there, perhaps since a small log was left to apply. Ten times the thresholds of tier 4 helped, by hiding the rehearsal's counts, and that gave the clue.
 
 With the rest of that day's changes, side by side on 4 cores each at 3,000 queries a second, the last query failed within 15 s, against 30 before. C2 took 22 s of CPU in the first minute, against 81.
 The price is that less is optimised by then: a query cost 590 to 620 µs, against 510 to 520.
