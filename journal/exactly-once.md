@@ -31,3 +31,8 @@ run the rest of a transaction in autocommit, so such an answer carries a baton t
 
 **One deadline.** An attempt that was sent again got a fresh 30 s at its object, while its edge waited 38 s in all. In a soak, 65 calls took over 35 s, and one
 such attempt took the write lock after its edge had given up. A query now has one deadline of 34 s, and each sending says how much of it is left.
+
+**The baton of a lost answer.** Three times in 17 soaks, a stream with no state got `STREAM_EXPIRED`. A read had run and used its baton, its answer was lost between nodes,
+and the resend looked like a client's replay. A test that settles an answered read shows just that. A request that was dropped in the lock's queue lost its stream in the same way.
+Letting every resend revive a baton was the other choice, but misses that second case. The leader now gives the baton back whenever it knows that the request wrote nothing and
+gave no answer.

@@ -31,3 +31,51 @@ the plain writes, which need it for microseconds, waited behind them all: 8 to 1
 
 A write on a stream that stays open, as over a WebSocket, counts as a transaction, because the engine cannot know that it is not one.
 This alone was not enough: with cold code, one run still filled the 1,024 places for all requests. See [cold starts](cold-start.md).
+
+## A queue of 30 s on starved cores
+
+**Problem.** Fifteen of 17 soaks failed, most of them because writers waited 30 s for the hottest database's lock. It gets 5.5 transactions a second
+that keep the lock over two round trips, and 24 brief writes. So the queue grows once a transaction's turn takes about 180 ms.
+
+**Where the time went.** A scratch build noted the holder's state at each change. These are five cold nodes on three shared cores, in spells of 10 s.
+
+| The holder | A read takes 0.1 s | A read takes 10 s |
+|---|---|---|
+| Is with its client: two round trips, and 10 ms of thought | 45% | 5% |
+| Waits for earlier commits to be stored, before its first answer | 25% | 25% |
+| Has been given the lock, and waits for its task on the loop | 7% | 25% |
+| Is a brief write on its way to a worker and back | 9% | 35% |
+| Is a transaction's statement on that way | 12% | Under 1% |
+| Runs on the loop | 2% | 7% |
+
+Two suspects were innocent. The lock is not held while its own `COMMIT` replicates, and the edges are asked every 40 ms which waiters have gone.
+The cores went to the compilers: 55% of all CPU, with eight nodes on four cores. A loop waited 11 ms for a core each time that it woke.
+
+| Change | Why | Measured |
+|---|---|---|
+| Waiting writers run back to back, up to 32 in a task, and at once after a worker's report | Each had a task of its own, behind all else | With the next row, the third and fourth rows above fell from 16% to 3 to 10% |
+| A turn that others wait for has 16 steps before the clock counts, and is tried though its statement was slow | Cold code and a lost core both looked like slow SQL. The mark stayed until a run took under 50 µs, which is now 250. | |
+| Such a turn reads 128 pages ahead, in a database of up to 4 MiB | After a restart of every node, four writers a second got through for 10 s, and seed 61 filled the 512 places | In a test, under 10 of 60 writers need a worker |
+| A lone `BEGIN` is answered before earlier commits are stored | It shows nothing. The stream's next answer waits instead. | Not alone. Three in eight of the soak's holders begin so. |
+| Settling a lost answer ends the stream that it left | Nobody has its baton, and it kept the lock for 10 s | In a test, at once |
+| The optimising compiler's threads get nice 10 | They are the one large load that can wait | On one slow machine, 80 to 120 s after the start: a `BEGIN` waited 2 to 8 s, against 10 to 17 s. One pair of runs each. |
+| The AOT cache has no profiles | See [cold starts](cold-start.md) | It came in the same hour, and the soaks have both |
+
+A writer that got the lock just as its time ran out was told `SQLITE_INTERRUPT`. If it waited for longer than it then had left, it is now told `SQLITE_BUSY`.
+
+**Set aside.**
+
+| Option | Why not |
+|---|---|
+| Answer a transaction's reads before earlier commits are stored | They would show a write that may be lost. |
+| Skip the lease within a transaction | A deposed leader would answer for a database that has been deleted. |
+| Run a transaction's statements on the loop | A turn there must be able to give up, and SQLite then rolls the whole transaction back. It would save about 15%. |
+| Keep lukewarm code at tier 2, with `Tier3DelayOn=0` | No change: the loops took 0.90 cores against 0.92. |
+| The quick compiler alone | Reads took 21 ms against 30 in the second half minute, but a warm node would stay slow for good. |
+| Long time slices for the compilers | Tried once, on a machine too busy to tell. |
+
+**A wrong guess.** Niceness first seemed to take a read from 100 ms to 4. The two runs were on different virtual machines, and
+most of it was the machine: the slow one was as fast half an hour later, and another lost over a tenth of its cores' time to its host. So the figure for niceness above is weak.
+
+**What is left.** The loops' profile is flat, since a node that restarts every few minutes never leaves cold code. Over half of a turn is now the client's round trips.
+Where a read takes over about 60 ms for minutes, the queue still reaches 30 s.
