@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect;
+import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -157,6 +158,15 @@ final class JsonInput implements AutoCloseable {
   Buffer utf8(int value) {
     copyString(value, scratch.clear());
     return scratch;
+  }
+
+  /** The same, with no copy unless it has escapes. */
+  ByteBuffer view(int value) {
+    if (tape.kind(value) == Kind.STRING) {
+      return ByteBuffer.wrap(tape.text(), tape.from(value), tape.until(value) - tape.from(value));
+    }
+    Buffer utf8 = utf8(value);
+    return ByteBuffer.wrap(utf8.array(), 0, utf8.size());
   }
 
   /** Adds a string's content to {@code out}, as UTF-8. */

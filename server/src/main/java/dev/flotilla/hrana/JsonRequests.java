@@ -235,10 +235,10 @@ final class JsonRequests {
   }
 
   void blob(int base64, Buffer out) {
-    Buffer text = in.utf8(base64);
     try {
-      ByteBuffer blob = Base64.getDecoder().decode(ByteBuffer.wrap(text.array(), 0, text.size()));
-      WireWriter.bytes(out, Value.BLOB_FIELD_NUMBER, blob.array(), 0, blob.limit());
+      ByteBuffer blob = Base64.getDecoder().decode(in.view(base64));
+      int from = blob.arrayOffset();
+      WireWriter.bytes(out, Value.BLOB_FIELD_NUMBER, blob.array(), from, from + blob.limit());
     } catch (IllegalArgumentException e) {
       throw in.invalid(base64, "the blob is not base64: " + e.getMessage());
     }

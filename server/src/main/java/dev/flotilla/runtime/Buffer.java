@@ -64,6 +64,12 @@ public final class Buffer {
     return start;
   }
 
+  /** Makes room for {@code count} more bytes at once, which spares a large buffer its copies. */
+  public Buffer reserve(int count) {
+    truncate(extend(count));
+    return this;
+  }
+
   public Buffer put(int value) {
     int at = extend(1);
     array[at] = (byte) value;

@@ -38,7 +38,11 @@ final class QueryBodies {
     Buffer requests = new Buffer();
     return budget
         .decode(
-            body.size(), () -> endpoint.format().read(Buffer.wrap(body.toByteArray()), requests))
+            body.size(),
+            () ->
+                endpoint
+                    .format()
+                    .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .thenCompose(baton ->
             budget.holding(
                 requests.size(), () -> clientLoop.run(endpoint.access(), baton, requests, caller)))
