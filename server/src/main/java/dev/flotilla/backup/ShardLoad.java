@@ -104,10 +104,13 @@ final class ShardLoad {
     commands
         .gather(Gatherers.windowFixed(STEP_ITEMS))
         .forEachOrdered(step -> {
-          onLoop.run(() -> step.forEach(command -> target.apply(command.index(), command.bytes())));
+          onLoop.run(() -> {
+            step.forEach(command -> target.apply(command.index(), command.bytes()));
+            // Changed records would otherwise pile up in memory, and then hold the loop.
+            target.checkpoint();
+          });
           pace(step.stream().mapToLong(command -> command.bytes().size()).sum());
         });
-    onLoop.run(target::checkpoint);
   }
 
   /** Waiting for the disk keeps the load from outrunning it. */
