@@ -153,7 +153,8 @@ final class Management {
   }
 
   /** The sum over the tenant's databases, deleted ones included, as the data shards have it. */
-  CompletableFuture<Reply<Usage>> usageByDatabase(Machine edge, Tenant tenant) {
+  CompletableFuture<Reply<Usage>> usageByDatabase(
+      Machine edge, Tenant tenant, Set<Integer> alsoAsked) {
     PeriodQuery.Builder always =
         PeriodQuery.newBuilder()
             .setLedgerShard(tenant.claims.ledgerShard())
@@ -164,7 +165,7 @@ final class Management {
         edge,
         "usage by database of " + tenant.slug(),
         OTHER_DEADLINE,
-        it -> it.management().bills().breakdown(query, Set.of()).thenApply(Breakdown::getSum));
+        it -> it.management().bills().breakdown(query, alsoAsked).thenApply(Breakdown::getSum));
   }
 
   CompletableFuture<Reply<Usage>> usage(Machine edge, Tenant tenant) {
