@@ -3,9 +3,9 @@ package dev.flotilla.cli;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.core.joran.spi.JoranException;
+import dev.flotilla.node.BulkThreads;
 import dev.flotilla.node.Crashes;
 import dev.flotilla.node.Node;
-import dev.flotilla.node.OptimizingCompiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -49,9 +49,9 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
     Crashes.watch();
-    OptimizingCompiler.giveWay();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
+    BulkThreads.giveWay();
     if (AotCache.ofThisJvm().isPresent() && !AotCache.isInUse()) {
       LoggerFactory.getLogger(Node.class)
           .info("No AOT cache fits, so this start is slow; `flotilla warm` makes one");

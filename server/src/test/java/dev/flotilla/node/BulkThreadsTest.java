@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class OptimizingCompilerTest {
+class BulkThreadsTest {
   /** In a JVM of its own, because a priority cannot be raised again. */
   @Test
-  void itAloneLosesPriority() throws IOException, InterruptedException {
+  void theCompilerAloneLosesPriority() throws IOException, InterruptedException {
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -44,11 +44,11 @@ class OptimizingCompilerTest {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
       // A thread names itself when it first runs.
-      for (int looks = 0; looks < 6_000 && OptimizingCompiler.threadIds().isEmpty(); looks++) {
+      for (int looks = 0; looks < 6_000 && BulkThreads.threadIds().isEmpty(); looks++) {
         Thread.sleep(10);
       }
-      OptimizingCompiler.giveWay();
-      System.out.println(nicenessOf("self/task/" + OptimizingCompiler.threadIds().getFirst()));
+      BulkThreads.giveWay();
+      System.out.println(nicenessOf("self/task/" + BulkThreads.threadIds().getFirst()));
       System.out.println(nicenessOf("thread-self"));
     }
   }

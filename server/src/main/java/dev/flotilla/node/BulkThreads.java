@@ -6,21 +6,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
- * The JVM's second compiler, which wants a core for a new node's first minutes. Where nodes share
- * few cores, their loops would wait for it at every wake-up. See journal/write-queue.md.
+ * The libraries' threads that want a core for seconds on end: the JVM's second compiler, and
+ * RocksDB's compactions. Where cores are few, the loops would wait for them at every wake-up. See
+ * journal/write-queue.md and journal/main-job.md.
  */
-public final class OptimizingCompiler {
-  /** Its threads still get some of a busy core, since a pause of the JVM may wait for one. */
+public final class BulkThreads {
+  /** They still get some of a busy core, since a pause of the JVM, or a flush, may wait for one. */
   private static final int WEIGHT_DIVISOR = 9;
 
   /** Linux keeps 15 bytes of a thread's name. */
-  private static final String THREAD_NAME = "C2 CompilerThre";
+  private static final Set<String> NAMES = Set.of("C2 CompilerThre", "rocksdb:low");
 
-  private OptimizingCompiler() {}
+  private BulkThreads() {}
 
-  /** Lowers its priority. The node's JVM options start all of its threads before this runs. */
+  /** Lowers their priority. With the node's JVM options, all exist once its store is open. */
   public static void giveWay() throws IOException {
     for (int threadId : threadIds()) {
       new Niceness(threadId).shareWith(WEIGHT_DIVISOR);
@@ -31,7 +33,7 @@ public final class OptimizingCompiler {
     List<Integer> ids = new ArrayList<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
-        if (isCompiler(thread)) {
+        if (isBulk(thread)) {
           ids.add(Integer.parseInt(thread.getFileName().toString()));
         }
       }
@@ -39,9 +41,9 @@ public final class OptimizingCompiler {
     return ids;
   }
 
-  private static boolean isCompiler(Path thread) {
+  private static boolean isBulk(Path thread) {
     try {
-      return Files.readString(thread.resolve("comm")).startsWith(THREAD_NAME);
+      return NAMES.contains(Files.readString(thread.resolve("comm")).strip());
     } catch (IOException ended) {
       return false;
     }
