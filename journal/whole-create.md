@@ -56,6 +56,9 @@ The ranges are of the last three spans of 40 s in one run.
 The CPU did not fall. What the compactions gave back was probably spent in slower code: a method is now [optimised after 50,000 calls](cold-start.md#a-restart-of-everything-under-load),
 which at this rate takes a host a quarter of an hour.
 
+Three passes of `bench branches --creates 10000` followed on new clusters, again side by side. Empty creates a second went 3,478, 6,208 and 5,781 before, and 3,623, 7,287 and 8,812 after.
+From a template they went 4,837, 4,087 and 5,355 before, and 3,373, 4,711 and 4,844 after.
+
 ## What did not help
 
 | Option | Result |
