@@ -40,6 +40,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Resending a write exactly once](exactly-once.md)
 - [The queue for a database's write lock](write-queue.md)
 - [Refusing overload](overload.md)
+- [One rule of admission](admission.md)
 - [Large requests and answers on one core](large-messages.md)
 - [Four trade-offs, built both ways](trade-offs.md)
 - [Cold starts and planned stops](cold-start.md)

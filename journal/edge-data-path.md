@@ -73,7 +73,7 @@ Client loops go on answering local reads, so goodput rises, and the node's loop 
 
 The refusals' share was the suspect. One run on a very busy machine, with the share raised to the whole, did not bear that out: no refusal came sooner, though the generator was then itself late.
 The client loops refused nothing in it. The node's loop made about 25 turns a second, and refused more queries than it ran. So the next things to try are
-refusing on the client loop, before a query crosses, and finding what makes those turns long. Nothing was changed.
+refusing on the client loop, before a query crosses, and finding what makes those turns long. [That was done later](admission.md).
 
 ## A wrong guess
 

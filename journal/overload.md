@@ -1,6 +1,6 @@
 # Refusing overload
 
-The shedder of this file has been [replaced](edge-data-path.md#overload).
+The shedder of this file has been [replaced](edge-data-path.md#overload), and [so has its successor](admission.md).
 
 **Problem.** Five cold JVMs on 4 busy cores, offered 15,000 queries/s open loop, answered 5,430 a second with a median
 wait of 7 s and refused nothing. Every queue in the program was bounded and none was full: the excess waited in

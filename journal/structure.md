@@ -16,7 +16,7 @@ files, twelve classes of `host` were one cycle, and the load generator and the c
 ## What was left
 
 - The simulated world and the fakes stay among the server's tests, most of which run on them. `testing` takes them as a test jar.
-- `limits` gathers the rules, and does not merge them. `FairPool` lets one account hold two thirds and `FairShares` half, so one rule
+- `limits` has one token bucket and one fair share, but that has two sizes: half for places and threads, and two thirds for bytes. One size
   would change who is refused.
 - `session` is one cycle of 33 classes, and `ShardState` and `MoveState` hold each other.
 - "Try the next node" stays in five places. They share about six lines, and differ in what matters: the sequencer's caller must not resend
