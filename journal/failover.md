@@ -15,7 +15,7 @@ No member may support a candidate while a lease that it gave can still run. A re
 | A candidate whose peer was still holding its vote asks again | At its next tick | As soon as that peer stands too |
 | A silent leader is given up after | 8 or 9 ticks | 7 or 8, as the transport gives up after 700 ms |
 
-In 100 simulated runs of each (`ElectionTest`), the first commit came 152 to 251 ms after a kill, and 611 to 796 ms after a pause.
+With these four changes, in 100 simulated runs of each (`ElectionTest`), the first commit came 152 to 251 ms after a kill, and 611 to 796 ms after a pause.
 
 The lease is 200 ms, and heartbeats are 100 ms apart. So reads now wait for a heartbeat's answer once it is 100 ms late, where it was 400 ms. They wait only for the excess, and nothing else follows from a lapse.
 A shard whose nearest follower is more than 100 ms away, there and back, pays that on some of its reads.
@@ -24,3 +24,32 @@ A shard whose nearest follower is more than 100 ms away, there and back, pays th
 |---|---|
 | Take a refused connection as the lease's end | A leader behind a rejecting firewall would answer stale reads. |
 | Heartbeats every 50 ms, for more slack | Twice the packets and wake-ups on every idle node. |
+
+## On real processes
+
+[Performance](../docs/reference/performance.md#failover) has the final figures. The old code was not run again on that idle machine, so how much of its 3.7 s was the busy cores is not known.
+The new code, on six cores of a machine with a load average of 65, still had one wait of 2.3 s in eight trials.
+
+At 12,000 queries a second, the logs showed new leaders 50 to 140 ms after the connections broke, yet waits of up to 1 s. So the rest comes after the election, as the new leader wakes the lost node's
+databases and works off the queries that waited. We did not profile it. The logs also showed that one follower won every election, since it noticed first and ties went by name. It then led two thirds of the fleet.
+The shard's number now picks a first successor, which has a head start of 25 ms after a death, or one tick after a silence.
+
+| 12,000 a second, five trials of each | One follower takes all (22f6a317) | They share (627f9190, but for its rebase) |
+|---|---|---|
+| Killed: until a shard answers, longest | 1,300 ms | 745 ms |
+| Paused: the same | 1,291 ms | 1,161 ms |
+| Queries refused with 429 | 480, all in one trial | 0 |
+
+These are single runs, and other work landed between the two commits, some of it on admission.
+
+## Soaks
+
+Three soaks on 22f6a317 kept to the faults that had failed seeds 61, 132 and 52, so they are not those runs again. The first two shared 8 cores, at a load average of 20. All passed.
+
+| Layout | Faults | Minutes | Operations |
+|---|---|---|---|
+| `three_sites` | `LOSE_SITE_AND_THEN_POWER`, `DRAIN_DEAD_NODE`, `ADD_NODE`, `KILL_NODE` | 9 | 290,623 |
+| `pairs` | `LOSE_SITE_AND_THEN_POWER`, `LOSE_HOST`, `EMPTY_DISK`, `KILL_SITE` | 9 | 333,317 |
+| `five_sites`, `--megabytes 40` | `EMPTY_DISK`, `LOSE_HOST`, `KILL_NODE`, `REPLACE_NODE` | 8 | 375,048 |
+
+The simulator still catches the three planted bugs about leases, by seed 60, and `DRAINED_TOO_SOON` at seed 135 with `--reshaping`.
