@@ -33,6 +33,34 @@ Three more things came up only while writing the restores:
   The first version told the loader first and the others afterward; a slow sync on the loader would then have left it alone for good. All are told at once.
 - **A move's target may have copied commits that the restored source never had.** The source refuses any move that began before its restore, unless it had frozen.
 
+## Measurements
+
+The manual has the machine and the commands. The cost, at 41df6a21, in the order of the runs:
+
+| Backup | Peak | p99 at 70%, ms | Greatest lag, s | Objects |
+|---|---|---|---|---|
+| None | 26,223 | 70 | | |
+| Bucket | 24,923 | 126 | 4.3 | 505 |
+| Folder | 23,383 | 97 | 4.3 | 498 |
+| Bucket, stopped with SIGSTOP | 24,539 | 54 | 89 | 33 |
+| None | 28,252 | 45 | | |
+| Bucket | 27,429 | 50 | 4.1 | 483 |
+| None | 26,609 | 20 | | |
+| Bucket | 27,058 | 43 | 4.2 | 494 |
+
+Runs with no backup differ by 8%, so the bucket's 2% is within the noise. Its p99 was the higher one in all three pairs, and the folder's one run
+misses the target. Neither was looked into. The folder shared a disk with the nodes' logs.
+
+A million databases were restored twice. The fleet's restore replayed logs, and the shards' that followed it loaded snapshots.
+
+| Commit | Fleet | All shards | Checked by a query | Warnings that a loop stood still |
+|---|---|---|---|---|
+| 41df6a21 | 68 s | 35 s | Every database after the first, and every seventh after the second | 5 |
+| 65880bf6 | 85 s | 35 s | Every seventh after each | 0 |
+
+Usage came back exactly each time. Between the two, a load began to store its changed records after each step, where it had kept all for one checkpoint.
+The second commit has other changes too, so neither difference is known to be that one's.
+
 ## What is left
 
 - A database's restore replays its whole shard. Parts of a snapshot are in key order, so an index in the manifest would let it read only that database's pages.
