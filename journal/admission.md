@@ -14,7 +14,7 @@ The rule is in [Architecture](../docs/internals/architecture.md#overload).
 | A refusal is written from bytes that are ready | In a profile, 3% of the queries were refused, and their way through `Exchange` took 2% of the threads' time. So one cost most of an answer. | The ration of refusals, which is gone. |
 | Patience is a token bucket of queries that join a crowd | A warm loop starts thousands of queries a second, so a slower stream is no overload. It needs no sum of waiting times. | 4,000 at once in place of 8,000. A flood would be refused sooner, but by our estimate so would the burst after a failover. |
 | The patience is whole again after 0.5 s with no crowd | Without that, the model's pauses of 200 ms every 2 s used it up. | |
-| An account is refused at half of the longest line | Beside one viral database, bystanders got 4,600 refusals in a run. Probably its line made the crowd, and after a pause theirs were above the mean. | Nine tenths of the mean (7fd0bf79). |
+| An account is refused at half of the longest line | Beside one viral database, bystanders got 4,600 refusals in a run. That may have been a compaction, but a model shows the fault too: one long line makes the crowd, and after a pause short ones are above the mean. | Nine tenths of the mean (7fd0bf79). |
 | A query is not sent once its client has hung up, nor run after 5 s in a crowd | A cold node should not work for nobody. Its gain after a restart under load was not measured. | |
 
 | At twice the peak, one run each | Goodput | Reads; writes refused | A refusal in ms: p50; p99 | The small account's read: p50; p99 |
@@ -23,9 +23,14 @@ The rule is in [Architecture](../docs/internals/architecture.md#overload).
 | The same, 7fd0bf79 | 123% | 38%; 38% | 1.4; 439 | 2.4; 75 |
 | A core for each site's node, 7fd0bf79, for 10 s | 128% | 36%; 36% | 376; 1,475 | 8.4; 214 |
 | The same, be32737a, for 15 s on another machine | 133% | 32%; 32% | 15; 1,076 | 9.1; 340 |
+| The same, just before e5a8b6d7 | 86% | 57%; 57% | 19; 863 | 25; 287 |
+| That build, with its heap touched at the start | 115% | 42%; 43% | 9.4; 402 | 11; 151 |
 
-The second and third rows shared a machine, whose cores spent 489 s waiting for their host's. In the last, `/health` took 15 ms at the median of 36 calls, and at most 238.
-That run also had 4,253 refusals at 70% of the peak. Their cause was not found, but a JVM of that age was still compiling.
+The second and third rows shared a machine, whose cores spent 489 s waiting for their host's. In the fourth, `/health` took 15 ms at the median of 36 calls, and at most 238.
+The run of 86% was not explained. Its generator was up to 0.6 s late.
+
+**Compaction overloads a node of one core.** Several runs had refusals at 70% of the peak. In the one that sampled each thread's CPU, they came in just the seconds in which
+RocksDB's compaction took half of a core. A lower priority for it is the next thing to try, with care that it is not starved. It was not tried.
 
 **What is left.** The first second or two of a flood make the p99: the patience lasts, the clients run out of connections, and their own queues then have to be refused.
 A flood that takes more than the whole loop to refuse leaves the queries a third of it, or less with thousands of connections.
@@ -40,6 +45,9 @@ back of that queue. Tasks that are left over now get as long as the sockets took
 `npm run abuse` showed a neighbour's p99 of 67 ms beside endless large rows, and the abuser got 781 answers in 15 s. The limiter acts only beside another account, and it learned of
 accounts from the workers, which no longer see short queries. Once it was told of them, the p99 was 5.5 ms and the abuser got 29.
 
+Beside requests of 15 MB the p99 was 73 ms. Making about 36 MB of garbage of each, where it had been about 64, gained nothing: 79. The wait is the first touch of the heap's huge pages, in a virtual machine.
+With the heap touched at the start it was 8.4 ms, and without huge pages 14. Neither became the default: the first takes 1.5 GiB for each node, and huge pages make ordinary queries cheaper.
+
 ## Rest and light load
 
 Both targets are missed. A thread that has slept finds its caches cold, so the cost follows the wake-ups, and the profile within one is flat.
@@ -47,7 +55,7 @@ Both targets are missed. A thread that has slept finds its caches cold, so the c
 | An idle node of a default cluster, % of a core | 30 s after the start | After 3 minutes | Wake-ups of the loop a second |
 |---|---|---|---|
 | a6b384f8, on a busy machine of 32 cores | 6.1, of which the compilers 3.5 | 2.1 | 65 |
-| 96354b8b, on an idle one of 8 | 3.8, of which the compilers 1.0 | 2.6 | 55 |
+| Just before e5a8b6d7, on an idle one of 8 | 3.8, of which the compilers 1.0 | 2.6 | 55 |
 
 The machines differ, so only the last column compares. The host's tick of a seventh of a second now falls on the node's own. Of the 55, ten are that tick, ten the network's half tick, and twenty the
 two peers' heartbeats. The rest are replies and the control nodes' calls. To halve them, heartbeats must be rarer or come in step, and both would change failover. Neither was tried.
