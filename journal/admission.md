@@ -14,7 +14,7 @@ The rule is in [Architecture](../docs/internals/architecture.md#overload).
 | A refusal is written from bytes that are ready | In a profile, 3% of the queries were refused, and their way through `Exchange` took 2% of the threads' time. So one cost most of an answer. | The ration of refusals, which is gone. |
 | Patience is a token bucket of queries that join a crowd | A warm loop starts thousands of queries a second, so a slower stream is no overload. It needs no sum of waiting times. | 4,000 at once in place of 8,000. A flood would be refused sooner, but by our estimate so would the burst after a failover. |
 | The patience is whole again after 0.5 s with no crowd | Without that, the model's pauses of 200 ms every 2 s used it up. | |
-| An account is refused at half of the longest line | Beside one viral database, bystanders got 4,600 refusals in a run. That may have been a compaction, but a model shows the fault too: one long line makes the crowd, and after a pause short ones are above the mean. | Nine tenths of the mean (7fd0bf79). |
+| An account is refused at half of the longest line | Beside one viral database, bystanders got 4,600 refusals in a run. That may have been a compaction, but the rule was at fault too: one long line makes the crowd, and after a pause short ones are above the mean. | Nine tenths of the mean (7fd0bf79). |
 | A query is not sent once its client has hung up, nor run after 5 s in a crowd | A cold node should not work for nobody. Its gain after a restart under load was not measured. | |
 
 | At twice the peak, one run each | Goodput | Reads; writes refused | A refusal in ms: p50; p99 | The small account's read: p50; p99 |
@@ -38,7 +38,7 @@ A flood that takes more than the whole loop to refuse leaves the queries a third
 ## Tasks behind sockets
 
 With 900 peers dialling a node of one core, its timers stood still for up to 67 s. A turn reads every ready socket, but ran tasks for only 1 ms, and a timer that is due goes to the
-back of that queue. Tasks that are left over now get as long as the sockets took. Netty's own `ioRatio` can only shorten their time. A unit test shows the starvation; the fleet was not run again.
+back of that queue. Tasks that are left over now get as long as the sockets took. Netty's own `ioRatio` can only shorten their time. A unit test holds that. This cause was reasoned, not profiled, and the fleet was not run again.
 
 ## Large answers were not spaced out
 
