@@ -56,13 +56,12 @@ final class ClientLoops {
   }
 
   /**
-   * Client loops answer most reads themselves. The node's loop keeps a core, and the store's
-   * threads another. On one or two cores, handing queries over costs more than a second thread
-   * gains.
+   * Client loops answer most reads themselves, and the node's loop keeps a core for the rest. On
+   * one or two cores, handing queries over costs more than a second thread gains.
    */
   private static int usualCount() {
     int cores = Runtime.getRuntime().availableProcessors();
-    return cores <= 2 ? 0 : Math.clamp(cores - 2, 2, MAX_COUNT);
+    return cores <= 2 ? 0 : Math.min(cores - 1, MAX_COUNT);
   }
 
   ChannelFuture listen(InetSocketAddress address, @Nullable SslContext tls) {

@@ -71,8 +71,8 @@ final class CpuQueue {
   /** An account is this much more patient with its own requests, or their turns would overlap. */
   private static final int OWN_PATIENCE = 10;
 
-  /** Cores that are never spare, because the loops and short requests need them. */
-  private static final int RESERVED_CORES = 2;
+  /** Never spare, because the loops and short requests need it. */
+  private static final int RESERVED_CORES = 1;
 
   private final Executor spareThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("spare-", 1).daemon().factory());

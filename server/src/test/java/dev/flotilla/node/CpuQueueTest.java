@@ -69,14 +69,14 @@ class CpuQueueTest {
   @Test
   void onlyCoresThatNobodyWantsAreSpare() {
     Semaphore finish = new Semaphore(0);
-    CpuQueue cpuQueue = new CpuQueue(4, Duration.ofDays(1));
+    CpuQueue cpuQueue = new CpuQueue(3, Duration.ofDays(1));
     CpuQueue.Turn scan = cpuQueue.await(1);
 
     assertThat(cpuQueue.tryOnSpareCore(finish::acquireUninterruptibly)).isTrue();
     assertThat(cpuQueue.tryOnSpareCore(() -> {})).isFalse();
     scan.close();
     assertThat(cpuQueue.tryOnSpareCore(finish::release)).isTrue();
-    assertThat(new CpuQueue(2, Duration.ofDays(1)).tryOnSpareCore(() -> {})).isFalse();
+    assertThat(new CpuQueue(1, Duration.ofDays(1)).tryOnSpareCore(() -> {})).isFalse();
   }
 
   @Test
