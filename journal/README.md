@@ -45,6 +45,8 @@ Each file gives the state of things when it was written, under the names that th
 - [Four trade-offs, built both ways](trade-offs.md)
 - [Cold starts and planned stops](cold-start.md)
 - [SQL on the loop, and what is left above the limit](sql-on-the-loop.md)
+- [Planning a statement once](stable-plans.md)
+- [Scanning a database that is larger than the cache](long-scans.md)
 
 ### SQL
 
@@ -98,6 +100,7 @@ Each file gives the state of things when it was written, under the names that th
 
 ### Measuring, checking and the code
 
+- [The peak and the slowest 1% of the main job](main-job.md)
 - [An honest comparison](comparison.md)
 - [A load generator that checks every answer](load-generator.md)
 - [Loading a fleet of many machines](many-machines.md)

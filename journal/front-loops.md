@@ -48,7 +48,7 @@ Fronts cost something where they have no core to run on. Under `bin/compare`, fi
 | One | 209; 171 | 6.9; 5.2 | 114; 101 | 23; 21 |
 | Two | 257; 194 | 8.5; 6.4 | 135; 105 | 30; 24 |
 
-So `flotilla up` gives its nodes none on a machine with under two cores for each.
+So `flotilla up` gave its nodes none on a machine with under two cores for each. It now [divides the cores](main-job.md) among the hosts.
 
 ## Wrong guesses
 
