@@ -79,3 +79,18 @@ most of it was the machine: the slow one was as fast half an hour later, and ano
 
 **What is left.** The loops' profile is flat, since a node that restarts every few minutes never leaves cold code. Over half of a turn is now the client's round trips.
 Where a read takes over about 60 ms for minutes, the queue still reaches 30 s.
+
+### The soaks
+
+Each was to last 23 minutes, two to a virtual machine of 8 cores. None lost a write or gave a wrong answer. No run is left out, but for the pair without niceness, which was stopped after 4 minutes.
+The machines' speed decided more than the seed did. In most minutes a read's median was under 25 ms on the one that is called fast, and 30 to 130 ms on the slow ones.
+
+| Commit | Machine | Seed | Outcome |
+|---|---|---|---|
+| A draft of bc2504cd | Fast | 64 and 172, both `pairs` | Both passed |
+| | Slow | 61, `three_sites` | Six 429s after a restart, one `SQLITE_INTERRUPT`, and a create of just over 3 s |
+| | | 63, `split_roles` | No violation, but a drain of over 90 s ended it after 17 minutes. 8c686b20 came later. |
+| | Slow | 64 and 171, both `pairs` | 40 and 126 violations; those that were read were writers that waited 30 s |
+| dbcb4cb7 | Fast | 61, `three_sites`; 171, `pairs` | Both passed |
+| | Slow, with 14% of its time stolen | 63, `split_roles`; 172, `three_sites` | 219 and 786 violations: that wait, and with seed 172 late changes and look-ups too |
+| 4e7160f5 | Fast, then slow | 64 and 171, both `pairs` | Seed 64 passed. With 171, 28 violations of `available`; those that were read were that wait. |
