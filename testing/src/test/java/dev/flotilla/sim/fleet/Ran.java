@@ -67,10 +67,10 @@ record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
     return reply + " " + error().getMessage();
   }
 
-  /** A request whose time runs out while its connection opens must have run no step. */
+  /** A request whose time runs out at the lock, or while its connection opens, ran no step. */
   private BatchResult batch() {
     StreamResult result = Typed.answer(reply.value().answer()).getResults(0);
-    if (result.getError().getCode().equals("SQLITE_INTERRUPT")) {
+    if (result.getError().getCode().matches("SQLITE_INTERRUPT|SQLITE_BUSY")) {
       return BatchResult.newBuilder().putStepErrors(0, result.getError()).build();
     }
     EXPECTED_ERRORS.require(result.hasOk(), "%s: %s", reply, result.getError());
