@@ -94,3 +94,8 @@ The machines' speed decided more than the seed did. In most minutes a read's med
 | dbcb4cb7 | Fast | 61, `three_sites`; 171, `pairs` | Both passed |
 | | Slow, with 14% of its time stolen | 63, `split_roles`; 172, `three_sites` | 219 and 786 violations: that wait, and with seed 172 late changes and look-ups too |
 | 4e7160f5 | Fast, then slow | 64 and 171, both `pairs` | Seed 64 passed. With 171, 28 violations of `available`; those that were read were that wait. |
+| 3d9d716a | Fast | 63, `split_roles`; 172, `three_sites` | Both passed |
+| | Slow | 61 and 171, both `three_sites` | 31 and 55 of `available`, most of those that were read being that wait. Seed 61 also had a delete of 3.3 s. |
+
+One of seed 61's is another fault. A request of 0.35 s got 503 when its leader changed, because it had been called heavy and so was not sent again. A request is heavy
+after 40 ms on a worker by the clock, which a starved worker probably spent waiting for a core. Counting its CPU time instead was not tried.
