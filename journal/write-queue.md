@@ -99,3 +99,5 @@ The machines' speed decided more than the seed did. In most minutes a read's med
 
 One of seed 61's is another fault. A request of 0.35 s got 503 when its leader changed, because it had been called heavy and so was not sent again. A request is heavy
 after 40 ms on a worker by the clock, which a starved worker probably spent waiting for a core. Counting its CPU time instead was not tried.
+
+A `flotilla warm` ran beside the last four for 30 s. The waits that were read in seeds 61 and 171 overlapped it or began 30 s after it, so it may have caused them.
