@@ -33,6 +33,11 @@ Three more things came up only while writing the restores:
   The first version told the loader first and the others afterward; a slow sync on the loader would then have left it alone for good. All are told at once.
 - **A move's target may have copied commits that the restored source never had.** The source refuses any move that began before its restore, unless it had frozen.
 
+**A restored source may lack its freeze.** At first it served its old copy until the target was restored too and reported the handover, and the writes
+in between were lost. Only the target's feed tells of a move's start, so the sequencer now lists the open moves from a shard that is being loaded.
+The load puts each in the database's record, which answers nothing until the move's last entry replaces or removes it. Barring the move during the load
+was rejected by reasoning: a target that has taken over may be acknowledging writes. For the same reason the source refuses a bar until the target has pulled again.
+
 ## Measurements
 
 The manual has the machine and the commands. The cost, at 41df6a21, in the order of the runs:
@@ -65,6 +70,6 @@ The second commit has other changes too, so neither difference is known to be th
 
 - A database's restore replays its whole shard. Parts of a snapshot are in key order, so an index in the manifest would let it read only that database's pages.
 - A move in the lost seconds can leave its account's `databases` and `storage_bytes` off. A trimmed feed cannot tell a move from a delete.
-- If the source and the target of a move are both lost after the handover and before the catalog ends it, the source serves its old copy until the target is restored too. Writes in between are lost.
+- A move from a restored shard to one that is then founded empty is never settled, so its database answers 503 and cannot be deleted.
 - The simulator does not run the uploader, which blocks. `UploaderTest` steps it against a fake log, and `LeaderLogTest` runs Raft's side in the simulator.
 - Objects are not compressed or encrypted.

@@ -42,9 +42,16 @@ final class CatchUp {
     if (!Shards.isLedger(shard)) {
       new StoredRecords(store, shard).forEach(this::removeIfGone);
     }
+    List<Entry> missed = new ArrayList<>(feed.getEntriesList());
+    // The backup may lack a move's freeze. A record that shows the move answers nothing until the
+    // move's end has removed or replaced it.
+    for (Database leaving : feed.getLeavingList()) {
+      missed.add(
+          Entry.newBuilder().setSequence(feed.getLast()).setDatabaseChanged(leaving).build());
+    }
     Set<Route> changed = new HashSet<>();
-    feed.getEntriesList().forEach(entry -> changed.add(entry.getDatabaseChanged().getRoute()));
-    feed.getEntriesList().forEach(entry -> follow(entry, changed));
+    missed.forEach(entry -> changed.add(entry.getDatabaseChanged().getRoute()));
+    missed.forEach(entry -> follow(entry, changed));
     add(Entry.newBuilder(), feed.getLast());
     return entries;
   }

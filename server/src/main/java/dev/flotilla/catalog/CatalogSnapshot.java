@@ -8,7 +8,9 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -48,6 +50,23 @@ public final class CatalogSnapshot implements AutoCloseable {
       }
     }
     return entries;
+  }
+
+  /** Of the routes that a shard's entries brought to it, the databases that are moving away. */
+  public List<Database> leaving(List<Entry> entries) {
+    List<Database> leaving = new ArrayList<>();
+    for (Entry entry : entries) {
+      Route joined = Changes.joining(entry);
+      if (joined != null) {
+        Database database = Changes.database(entry);
+        byte[] key = Keys.database(database.getAccount(), database.getName());
+        Entry latest = Records.get(snapshot, space, key, Entry.parser());
+        if (latest != null && latest.getMoveStarted().getRoute().equals(joined)) {
+          leaving.add(latest.getMoveStarted());
+        }
+      }
+    }
+    return leaving;
   }
 
   @Override

@@ -211,7 +211,7 @@ public final class Host {
     network.serve(
         MoveCalls.PULL, (_, pull) -> leader(pull.getSource().getShard()).moves.outgoing.pull(pull));
     network.serve(
-        MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.outgoing.depart(bar));
+        MoveCalls.BAR, (_, bar) -> leader(bar.getSource().getShard()).moves.outgoing.bar(bar));
   }
 
   /** Makes a call once its database is not in the middle of a cut-over. */
@@ -286,7 +286,7 @@ public final class Host {
     }
   }
 
-  private Leadership leader(int number) {
+  Leadership leader(int number) {
     return shard(number, DataShard.class).leadership();
   }
 

@@ -87,6 +87,22 @@ class CatchUpTest {
     assertThat(shard.state.summary().getDatabases()).isEqualTo(3);
   }
 
+  @Test
+  void sourceOfAnOpenMoveAnswersOnlyOnceTheMoveIsCalledOff() {
+    Database app = database("app", 1);
+    Database other = database("other", 2);
+    backUp(created(app), created(other));
+
+    catchUp(List.of(leaving(app)), created(app), created(other));
+
+    assertThatThrownBy(() -> shard.state.records.require(app.getRoute()))
+        .hasMessageContaining("restored during its move");
+    assertThat(shard.state.records.require(other.getRoute()).getDatabase()).isEqualTo(other);
+
+    apply(entry(101).setPreviousInShard(100).setDatabaseChanged(app).build());
+    assertThat(shard.state.records.require(app.getRoute()).getDatabase()).isEqualTo(app);
+  }
+
   private void backUp(Entry... entries) {
     for (Entry entry : entries) {
       apply(entry.toBuilder().setPreviousInShard(cursor).build());
@@ -94,13 +110,18 @@ class CatchUpTest {
     }
   }
 
-  /** {@code log} is all that the catalog still has for the shard. */
   private void catchUp(Entry... log) {
+    catchUp(List.of(), log);
+  }
+
+  /** {@code log} is all that the catalog still has for the shard. */
+  private void catchUp(List<Database> leaving, Entry... log) {
     ShardFeed feed =
         ShardFeed.newBuilder()
             .addAllLive(Changes.liveRoutes(List.of(log)))
             .addAllEntries(Stream.of(log).filter(it -> it.getSequence() > cursor).toList())
             .setLast(100)
+            .addAllLeaving(leaving)
             .build();
     new CatchUp(store, SHARD, cursor, feed).entries().forEach(this::apply);
   }
@@ -118,6 +139,12 @@ class CatchUpTest {
                 .setId(new UUID(0, sequence).toString())
                 .setShard(SHARD)
                 .setSequence(sequence))
+        .build();
+  }
+
+  private static Database leaving(Database database) {
+    return database.toBuilder()
+        .setMovingTo(database.getRoute().toBuilder().setShard(SHARD + 1).setSequence(50))
         .build();
   }
 

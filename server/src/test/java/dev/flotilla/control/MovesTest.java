@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
@@ -17,6 +20,7 @@ import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.move.EndMove;
 import dev.flotilla.wire.move.MoveDatabase;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +73,21 @@ class MovesTest {
   }
 
   @Test
+  void aShardThatIsBeingRestoredIsToldOfTheOpenMovesFromIt() {
+    Database moving = start(rig.create("app"));
+    assertThat(leaving(moving.getRoute())).containsExactly(moving);
+    assertThat(leaving(moving.getMovingTo())).isEmpty();
+
+    Database moved = arrive(moving);
+    assertThat(leaving(moving.getRoute())).isEmpty();
+
+    Database again = start(moved);
+    assertThat(leaving(moved.getRoute())).containsExactly(again);
+    rotate();
+    assertThat(leaving(moved.getRoute())).isEmpty();
+  }
+
+  @Test
   void aDeleteCallsOffAMoveThatHasNotFrozen() {
     start(rig.create("app"));
     rig.delete("app");
@@ -116,6 +135,15 @@ class MovesTest {
     arrive(moving);
     assertThat(world.awaitFailure(order(1)).code()).isEqualTo(Code.BAD_REQUEST);
     assertThat(world.awaitFailure(order(99_999)).code()).isEqualTo(Code.BAD_REQUEST);
+  }
+
+  private List<Database> leaving(Route from) {
+    rig.runSeconds(1);
+    FeedQuery query = FeedQuery.newBuilder().setShard(from.getShard()).build();
+    var network = world.context("site-2-a").network();
+    return world
+        .await(network.call(rig.sequencer(), BackupCalls.FEED, query, Duration.ofSeconds(5)))
+        .getLeavingList();
   }
 
   private Database start(Database database) {

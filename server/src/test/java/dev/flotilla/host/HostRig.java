@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +35,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
@@ -74,6 +76,7 @@ final class HostRig {
 
   private final ShardClient client;
   private final Map<Integer, Long> cursors = new HashMap<>();
+  private final Map<String, Host> hosts = new HashMap<>();
   private long sequence;
   private long attempts;
 
@@ -82,12 +85,12 @@ final class HostRig {
 
   HostRig(Path temporary, long objectMemoryBytes) {
     scratch = Scratch.in(temporary);
-    Stream<Topology.Node> hosts = HOSTS.stream().map(name -> node(name, Role.HOST));
+    Stream<Topology.Node> nodes = HOSTS.stream().map(name -> node(name, Role.HOST));
     world =
         new World(
             1,
             new Topology(
-                Stream.concat(hosts, Stream.of(node("test", Role.ROUTING, Role.CONTROL)))
+                Stream.concat(nodes, Stream.of(node("test", Role.ROUTING, Role.CONTROL)))
                     .toList()));
     for (String name : HOSTS) {
       world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
@@ -146,6 +149,18 @@ final class HostRig {
             shard,
             ShardCalls.FOLLOW,
             Follow.newBuilder().setShard(shard).addEntries(entry).build()));
+  }
+
+  /** Logs what a restore from a backup does at a move's source, which host {@code a} must lead. */
+  void restoreSource(Database moving) {
+    int shard = moving.getRoute().getShard();
+    feed(shard, Entry.newBuilder().setDatabaseChanged(moving));
+    Leadership leader = requireNonNull(hosts.get("a")).leader(shard);
+    DataCommand.Builder first = DataCommand.newBuilder().setLostThrough(sequence);
+    world.context("a").loop().execute(() -> leader.propose(first));
+    world.runUntil(() -> leader.state().summary().getLostThrough() > 0);
+    // A restored shard begins with no database awake.
+    world.runUntil(() -> leader.putToSleep(moving.getRoute().getSequence()));
   }
 
   Snapshot snapshot(Database database) {
@@ -288,6 +303,7 @@ final class HostRig {
             _ -> {},
             _ -> false);
     host.start();
+    hosts.put(context.name(), host);
     new QueryPort(context).serve(host.queries());
   }
 

@@ -16,6 +16,7 @@ import dev.flotilla.wire.move.EndMove;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The sequencer's steps in a move, for a test to take one at a time. */
 final class MoveRig {
@@ -61,9 +62,13 @@ final class MoveRig {
   }
 
   Stage bar(Database moving) {
+    return rig.world.await(tryToBar(moving)).getStage();
+  }
+
+  CompletableFuture<Departure> tryToBar(Database moving) {
     var barred = Departure.newBuilder().setDestination(moving.getMovingTo()).setStage(Stage.BARRED);
     Depart bar = Depart.newBuilder().setSource(moving.getRoute()).setDeparture(barred).build();
-    return rig.world.await(rig.call(moving.getRoute().getShard(), MoveCalls.BAR, bar)).getStage();
+    return rig.call(moving.getRoute().getShard(), MoveCalls.BAR, bar);
   }
 
   Database conclude(Database moving) {

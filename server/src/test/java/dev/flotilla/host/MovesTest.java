@@ -12,6 +12,7 @@ import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.hrana.StoreSql;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
@@ -19,6 +20,7 @@ import dev.flotilla.wire.shard.Usage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,26 @@ class MovesTest extends OneDatabase {
 
     moves.abandon(moving);
     world.runUntil(() -> rig.pageRecords("b", OTHER_SHARD) == 0);
+    assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void aRestoredSourceWaitsForTheTargetAndThenHasTheMoveCalledOff() {
+    rig.run(database, INSERT);
+    AtomicBoolean silent = new AtomicBoolean(true);
+    world.network().dropIf(it -> it.body() instanceof Pull && silent.get());
+    Database moving = moves.start(database, OTHER_SHARD);
+    rig.restoreSource(moving);
+    assertThat(world.awaitFailure(rig.send(rig.query(database, INSERT))))
+        .hasMessageContaining("restored during its move");
+    assertThat(world.awaitFailure(moves.tryToBar(moving))).hasMessageContaining("taken");
+
+    silent.set(false);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(moves.awaitReport(moving).getObstacle()).contains("restored from a backup");
+    assertThat(moves.bar(moving)).isEqualTo(Stage.BARRED);
+    moves.abandon(moving);
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
     assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isEqualTo(1);
   }
 

@@ -94,6 +94,7 @@ public final class Refounding {
                   .addAllEntries(
                       Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
                   .setLast(last)
+                  .addAllLeaving(snapshot.leaving(entries))
                   .build();
             }
           });

@@ -10,6 +10,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Depart;
@@ -20,7 +21,9 @@ import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,6 +40,9 @@ public final class OutgoingMoves {
   /** By the database's sequence number here. */
   private final Map<Long, Leaving> leaving = new HashMap<>();
 
+  /** The moves from before a restore whose targets still pull, and so have not taken over. */
+  private final Set<Long> refused = new HashSet<>();
+
   OutgoingMoves(NodeContext context, ShardLeader leader, CutOverGate gate) {
     this.context = context;
     this.leader = leader;
@@ -50,14 +56,35 @@ public final class OutgoingMoves {
             .setDeparture(Departure.newBuilder().setDestination(pull.getDestination()))
             .build();
     long move = pull.getDestination().getSequence();
+    if (recordOf(depart).getDatabase().hasMovingTo()) {
+      refused.add(move);
+    }
     if (recordOf(depart).getDeparture().getDestination().getSequence() < move) {
       return depart(depart).thenCompose(_ -> serve(pull, depart));
     }
     return serve(pull, depart);
   }
 
+  /**
+   * A backup may lack a move's freeze, so a restored source first waits to hear from the target.
+   */
+  public CompletableFuture<Departure> bar(Depart bar) {
+    Route destination = bar.getDeparture().getDestination();
+    boolean mayHaveFrozen =
+        leader
+            .state()
+            .records
+            .find(bar.getSource())
+            .filter(it -> it.getDatabase().getMovingTo().equals(destination) && !isFrozen(it))
+            .isPresent();
+    if (mayHaveFrozen && !refused.contains(destination.getSequence())) {
+      throw Code.UNAVAILABLE.because("the move's target may have taken the database over");
+    }
+    return depart(bar);
+  }
+
   /** Takes a move to a stage, unless its record is past that, and gives the stage that stands. */
-  public CompletableFuture<Departure> depart(Depart depart) {
+  private CompletableFuture<Departure> depart(Depart depart) {
     return leader
         .propose(DataCommand.newBuilder().setDepart(depart))
         .thenApply(_ -> recordOf(depart).getDeparture());
