@@ -244,3 +244,41 @@ These had 8 cores of a shared machine of 32, together with the simulator.
   | `-XX:TieredStopAtLevel=1` | 87% | 99% | 40 s |
 
   At 15,000 a second, of which 88% were answered before the restart, half were answered 100 s after it.
+
+### Its final runs
+
+On f87148b3, two of 17 soaks passed (10.7 million operations), with no lost write or wrong read. Most of the others began at the hot database's lock.
+Thirty minutes on separate machines failed by one call, a restore whose source had just moved. The simulator passed 100,000 seeds on b239eca4.
+
+## The last check before release 0.2.0
+
+The checker was a model that wrote none of the product's code. `docs/reference/guarantees.md` has the final runs. No judge was changed, and no run repeated.
+
+Two checks are new. The audit holds the sum of usage by database to the account's bounds. `bin/soak --backup` kills the fleet 10 s after the last read,
+verifies the backup and exports 32 databases from it. That held in all 10 runs that had it. No bug was planted to try either.
+
+### Before the final runs
+
+| Commit | Seeds that passed | Seeds that failed |
+|---|---|---|
+| 966d8f29 | 402, 403, 404 | 401, with 30 MB: one export of 4.7 s |
+| A draft of 92ea2b67 | 411, 413, and 412 at 800 a second | |
+| 92ea2b67 | 421, 423 | 422, with 20 MB: two reads of 3.1 and 3.2 s |
+| 6ddec7d4 | 431, 433 | 432, at 700 a second: 474 violations of `available` |
+| 3d9d716a | 441, 443, and 9.5 minutes on separate machines | |
+
+Each took 8 or 9 minutes, but seed 413, which took 3.
+
+### Findings
+
+- **Usage by database left out a database that was moving,** in 3 simulator seeds of 3,000. The first answer was to let the audit retry for 5 s. That would also have
+  excused counting too much, so the strict audit came back, and 80fd18a7 mended the sum.
+- **Seed 64.** Shard 1004 was moving from `site-3-a` to `site-3-b` when that site was lost. After the power cut 50 s later, its two other members waited to hear from both.
+  Probably both were voters, so two of four were left, too few to take their votes away. That is read from the status, and was not reproduced. The audit could not read
+  that shard's databases, which accounts for the one database by which usage differed from it. The harness never restarted the site, and the first violations of `available` are its refused connections.
+- **The hot database's lock** still fails runs, though fewer. With seed 432 a stream's round trip rose from 5 ms to between 20 and 68 ms while three nodes joined and left,
+  and 35 interactive transactions a second no longer fitted. Only the first violations of each judge were read.
+- **Large exports.** The judge times the whole download. Timing the first byte would say more about the centre, but is a weaker test, so it was left.
+- **`SQLITE_BUSY` for a whole batch** (seeds 9205604, 9208242, 10011996 and 10034099) was new in 4e7160f5, and the simulator knew only `SQLITE_INTERRUPT` there.
+  The batch must still leave no trace.
+- **A full machine.** Two final soaks ran where failed runs had left 15 GB behind, and only 3 GB were free. The nodes slowed their writers and said so, as they should.
