@@ -80,7 +80,8 @@ The harness is that of 1377589, on an idle virtual machine of 32 AMD EPYC cores.
 
 ## The rebuilt data path, beside PostgreSQL
 
-By the commands of [Performance](../docs/reference/performance.md#beside-other-systems), in turn on an idle machine. Each cell has the three runs in order.
+By the commands of [Performance](../docs/reference/performance.md#beside-other-systems), in turn on an idle machine, but with `--seconds 10 --warm-up 80` for Flotilla
+and `--seconds 6 --warm-up 6` for PostgreSQL. Each cell has the three runs in order.
 
 | 10,000 databases on 4 cores | Flotilla, da2eb7d2 | PostgreSQL | Tuned |
 |---|---|---|---|
@@ -110,7 +111,8 @@ By the commands of [Performance](../docs/reference/performance.md#beside-other-s
 
 ## The rebuilt data path, under `flotilla bench`
 
-Commit 6400716c alternated with f6cb6e1, by the commands of [Performance](../docs/reference/performance.md#the-main-job). Each cell has the three runs in order.
+Commit 6400716c alternated with f6cb6e1, by the commands of [Performance](../docs/reference/performance.md#the-main-job), but with `--seconds 10` for `overload`, whose own span
+gave the waits at 70%, and `--warm-up 5 --seconds 8` at 11,000 a second. Each cell has the three runs in order.
 The virtual cores waited 10, 28 and 29 s for their host's in the new runs, and 4, 26 and 3 s in the old ones.
 
 | Waits in ms | 6400716c | f6cb6e1 |
@@ -136,10 +138,111 @@ in a measure of one core.
 Goodput in the flood is half as much again as the "peak", so 256 waiting clients do not fill the new nodes. Empty creates are slower than before, and
 so are refusals. Neither was profiled.
 
+One run of 7fd0bf79, on a machine that also ran another cluster, peaked at 45,385. At twice that, goodput was 123%, and a refusal waited 1.4 ms at the median and 439 at the p99.
+
 At 4d027f20, from 28 to 38 s after the start, idle site nodes took 6.7, 4.7 and 5.1% of a core; 4.4, 5.0 and 5.0%; and 4.6, 4.7 and 4.9%.
 
 One run of `bench wakes` at da2eb7d2 failed to measure what it is for. With `--object-memory 134217728`, which used to keep 4,500 of 10,000 databases open, all of them
 now stayed open. At 35,000 queries a second, a read after 4 s of rest had a p99 of 15 ms, and of 9.8 ms in databases of 40 MB, but it woke nothing. The next run needs less memory.
+
+## 5fd3ab03 beside PostgreSQL
+
+By the first two commands of [Performance](../docs/reference/performance.md#beside-other-systems), in turn on an idle machine, whose virtual cores waited under 1 s a run. Each cell has the three runs in order.
+
+| 10,000 databases on 4 cores | Flotilla, 5fd3ab03 | PostgreSQL |
+|---|---|---|
+| Queries a second, 256 clients | 72,405; 63,309; 64,401 | 44,807; 47,989; 43,246 |
+| The same, mixed | 59,939; 63,624; 58,955 | 44,974; 47,847; 38,467 |
+| CPU µs a query, 256 clients | 45.8; 51.9; 51.6 | 78.7; 72.5; 82.8 |
+| The same, mixed | 54.7; 50.3; 54.8 | 79.0; 74.0; 92.7 |
+| Queries a second, 32 clients | 41,304; 38,697; 36,635 | 46,694; 44,978; 40,102 |
+| The same, mixed | 40,502; 45,598; 34,246 | 42,484; 43,495; 40,545 |
+| CPU µs a query, 32 clients | 75.7; 81.7; 85.6 | 75.3; 77.6; 86.9 |
+| The same, mixed | 75.4; 66.8; 91.5 | 83.1; 80.4; 87.8 |
+| Open loop at 70% of its own peak: queries a second | 50,656; 44,356; 45,194 | 32,610; 33,444; 30,414 |
+| The same, mixed | 41,914; 44,557; 41,295 | 31,407; 33,458; 28,401 |
+| CPU µs a query there | 64.4; 71.6; 70.5 | 89.1; 92.0; 91.8 |
+| p50 of reads, in ms | 1.04; 0.86; 1.13 | 0.31; 0.32; 0.31 |
+| p50 of writes | 4.13; 3.49; 4.36 | 1.03; 1.11; 0.97 |
+| p99 of reads | 19.14; 8.36; 33.42 | 2.46; 2.70; 1.47 |
+| p99 of writes | 27.26; 15.01; 41.68 | 4.29; 4.26; 2.65 |
+| p99 of reads, mixed | 22.54; 10.09; 10.81 | 1.70; 1.89; 1.34 |
+| p99 of writes, mixed | 28.97; 17.30; 18.09 | 2.97; 3.01; 2.77 |
+| One hot database, 64 clients: reads a second | 56,755; 48,285; 51,977 | 103,485; 115,020; 119,297 |
+| CPU µs a read | 29.4; 34.0; 32.0 | 38.1; 34.4; 33.5 |
+| Writes a second | 20,833; 19,728; 19,751 | 20,084; 17,859; 15,430 |
+| CPU µs a write | 92.1; 102.6; 92.7 | 144.0; 163.7; 193.7 |
+| Creates a second, from a cold start | 892; 1,263; 1,182 | 1,130; 1,060; 1,072 |
+| 5,000 more once warm, each with its own schema | 1,497; 1,543; 1,548 | 1,094; 991; 994 |
+
+- **This is worse than da2eb7d2.** With 256 clients a query costs 0.66 of PostgreSQL's, where it cost 0.54, and with 32 it costs more than PostgreSQL's. Flotilla's median rose from 44 to 52 µs while PostgreSQL's
+  fell from 82 to 79. The two commits did not alternate, their ranges overlap a little, and the measures were shorter here. The cause was not looked for.
+- Creates from a cold start are about twice as fast as they were.
+- A read's p99 in the open loop is no better, and still varies fourfold.
+
+## 5fd3ab03 under `flotilla bench`
+
+By the commands of [Performance](../docs/reference/performance.md#the-main-job). 3d9d716a alternated with f6cb6e1. 5fd3ab03 ran later on another machine of that kind, between the rounds of the comparison above.
+3d9d716a had two client loops a node and one spare core for a scan, and 5fd3ab03 has three and two. Each cell has the three runs in order.
+
+| Waits in ms | 5fd3ab03 | 3d9d716a | f6cb6e1 |
+|---|---|---|---|
+| Peak, queries a second | 94,081; 80,519; 99,398 | 86,136; 93,298; 103,597 | 46,426; 52,996; 41,986 |
+| At 70% of its own peak, after a warm-up: CPU µs a query | 137; 153; 139 | 144; 131; 120 | 248; 242; 279 |
+| Read, p50 | 0.44; 0.44; 0.50 | 0.69; 0.61; 0.62 | 1.44; 2.76; 1.88 |
+| Read, p99 | 6.1; 7.8; 14.3 | 8.2; 7.7; 7.5 | 7.9; 13.9; 10.2 |
+| Write, p50 | 4.01; 4.19; 5.88 | 4.79; 4.12; 4.08 | 3.93; 6.84; 5.04 |
+| Write, p99 | 12.6; 15.6; 31.1 | 16.1; 16.2; 15.8 | 11.7; 20.8; 15.6 |
+| Create to first answer, p99 | 41.7; 51.1; 89.5 | 51.8; 52.8; 59.3 | 39.0; 59.6; 45.8 |
+| The same load with no warm-up, in `overload`: read, p99 | 9.8; 13.9; 25.4 | 9.8; 8.7; 15.5 | 13.3; 15.9; 16.9 |
+| Write, p99 | 16.4; 25.9; 46.0 | 18.7; 16.4; 26.8 | 18.9; 23.0; 23.8 |
+| Create to first answer, p99 | 44.0; 79.4; 136.4 | not recorded | not recorded |
+| At 11,000 a second, with no creates: CPU µs a query | 252; 288; 251 | 297; 250; 235 | 396; 424; 446 |
+| Read, p99 | 2.1; 2.9; 2.1 | 2.6; 2.3; 2.1 | 4.0; 4.4; 4.3 |
+| Write, p99 | 4.9; 6.2; 5.3 | 5.9; 5.3; 4.9 | 7.2; 7.3; 7.3 |
+| At twice the peak: right answers a second | 98,938; 98,042; 106,852 | 61,998; 75,832; 73,511 | 59,247; 63,501; 50,779 |
+| Reads refused, % | 46.2; 38.5; 45.3 | not recorded | not recorded |
+| Writes refused, % | 46.1; 38.5; 45.5 | not recorded | not recorded |
+| Creates or their first queries refused, % | 55.6; 45.1; 59.1 | not recorded | not recorded |
+| A refusal, p50 | 16.85; 6.0; 22.29 | 772; 72; 596 | 3.1; 6.3; 3.4 |
+| A refusal, p99 | 529; 676; 567 | 2,331; 1,121; 2,253 | 624; 727; 713 |
+| An answer, p50 | 50.85; 29.09; 49.12 | not recorded | not recorded |
+| An answer, p99 | 525; 621; 618 | not recorded | not recorded |
+| A small account's reads, p99 | 60.9; 58.6; 56.9 | not recorded | not recorded |
+| Scan of 513 MB in seconds, median of five | 0.510; 0.508; 0.510 | 0.51; 0.59; 0.65 | 2.20; 3.43; 4.22 |
+| The first of the five | 0.99; 1.07; 1.12 | not recorded | not recorded |
+| The shell's, median of three | 0.206; 0.196; 0.250 | about 0.22 | about 0.22 |
+| Seconds that the virtual cores waited for their host's | 25; 143; 12 | 64; 45; 8 | 5; 3; 16 |
+
+- With the third loop, goodput at twice the peak is 105 to 122% of it, where it was 71 to 81%. A refusal still waits five times as long as f6cb6e1's.
+- The run with the lowest peak is the one whose cores waited 143 s. The worst p99s are in the third, whose cores waited least, so the host does not explain them.
+- With two spare cores a scan took 0.51 s, which is the best of the runs with one. That shows no clear gain.
+
+### Wakes
+
+Each round of 5fd3ab03 ended with [`bench wakes`](../docs/reference/performance.md#sleeping-databases) on a new cluster. About 6,020 reads of small databases were timed in each, and none failed.
+
+| Waits in ms | The three runs |
+|---|---|
+| Databases awake | 8,190; 8,190; 8,190 |
+| Wakes a second, by the hosts' count | 1,032; 1,034; 1,038 |
+| Read of a small database after 4 s of rest, p50 | 1.64; 1.56; 1.86 |
+| The same, p99 | 7.7; 7.6; 12.8 |
+| Of one of 40 MB, p50 | 3.08; 2.31; 3.04 |
+| The same, the longest of about 38 | 6.6; 4.8; 4.4 |
+| Other reads, p50 | 0.80; 0.77; 0.87 |
+| The same, p99 | 6.7; 6.4; 10.1 |
+
+Databases do sleep with 32 MiB, but after about 8 s, and `--idle` was 4. The next run needs a longer `--idle` or less memory, more large databases, and 70% of the peak.
+
+### A million databases
+
+Two separate runs of [`bin/compare`](../docs/reference/performance.md#a-million-databases) on a noisy, shared machine of 8 cores. A cell has every measure of 15 s. The second run measured 400,000 first.
+
+| Queries a second | b0c96e48 | bc2504cd with the change of dbcb4cb7 |
+|---|---|---|
+| 10,000 active | 86,050; 73,393; 62,234 | 48,659; 46,179; 58,032; 56,306; 57,676; 54,865 |
+| 400,000 active | 41,192; 41,638; 33,254; 35,393; 37,725 | 28,521; 30,862; 31,091; 23,888; 26,971; 30,644 |
 
 ## What is still weak
 
