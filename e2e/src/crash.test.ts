@@ -18,6 +18,7 @@ const waiting = `${cluster.dir}.waiting`;
 process.env.LD_PRELOAD = library;
 process.env.ASINH_WAITS = waiting;
 await cluster.up();
+await cluster.settled();
 
 const CRASH = "UPDATE t SET x = acosh(x + 1)";
 const SCHEMA = "CREATE TABLE t AS SELECT 1 AS x";
@@ -37,7 +38,7 @@ async function restartOnlyVictim(victim: Node): Promise<void> {
     return Promise.resolve();
   });
   await victim.start();
-  await cluster.healthy();
+  await cluster.settled();
 }
 
 /** Starts a statement that never ends, and returns once the leader is running it. */

@@ -34,7 +34,7 @@ export interface Placement {
 export interface Status {
   stuck: string[];
   nodes: { name: string }[];
-  shards: { members: string[]; replicas: { role: string }[] }[];
+  shards: { members: string[]; leader?: string; replicas: { role: string }[] }[];
 }
 
 /** Runs `bin/flotilla`, and gives what it printed. */
@@ -160,6 +160,18 @@ export class Cluster {
         assert.equal(replicas.length, status.shards.flatMap((shard) => shard.members).length);
       }),
     );
+  }
+
+  /** Healthy, and each shard is back with its first member, so no leader is about to change. */
+  async settled(): Promise<void> {
+    await this.healthy();
+    await eventually(async () => {
+      const { shards } = ok(await this.admin<Status>("/status"));
+      assert.deepEqual(
+        shards.filter(({ leader, members }) => leader !== members[0]),
+        [],
+      );
+    });
   }
 
   async newAccount(storageLimitBytes?: number): Promise<Account> {
