@@ -53,3 +53,8 @@ Three soaks on 22f6a317 kept to the faults that had failed seeds 61, 132 and 52,
 | `five_sites`, `--megabytes 40` | `EMPTY_DISK`, `LOSE_HOST`, `KILL_NODE`, `REPLACE_NODE` | 8 | 375,048 |
 
 The simulator still catches the three planted bugs about leases, by seed 60, and `DRAINED_TOO_SOON` at seed 135 with `--reshaping`.
+
+## Tests that looked up a leader too soon
+
+`crash.test` timed out once, 0.2 s after a shard went back to its restarted host. It had asked who led just before, and watched that node. A clean status says that any node may
+stop, and not that leaders have stopped moving: they return over 10 to 15 s. The tests that need a fixed leader after a restart now wait until each shard is with its first member.

@@ -55,6 +55,7 @@ describe("kill -9", () => {
   });
 
   it("of a leader ends its transactions, whose later statements never run", async () => {
+    await cluster.settled();
     const database = await cluster.newDatabase(LOG_TABLE);
     const leader = await cluster.leaderOf(database);
     const edge = cluster.edgeAt(leader) + 1;
@@ -75,6 +76,7 @@ describe("kill -9", () => {
 
 describe("a leader that was paused", () => {
   it("gives no stale read, and no answer from a deleted database, when it wakes", async () => {
+    await cluster.settled();
     const database = await cluster.newDatabase(LOG_TABLE);
     const doomed = await database.account.create("doomed");
     const leader = await cluster.leaderOf(database);
