@@ -26,7 +26,8 @@ So a third went to caches that the scan could never hit, and that lost other ten
 | Up to four | 0.37 to 0.43 | 0.28 | The same, a few minutes later |
 | One | 0.51 to 0.65 | 0.22 | Idle, three runs |
 
-The first version kept two cores back, which left a node of four with one to spare. It now keeps one.
+The first version kept two cores back, which left a node of four with one to spare. It now keeps one. That was expected to meet the target, and did not: in a [later run](comparison.md) the scan
+still took 2.5 times as long as the shell. The cause is not known.
 
 A run is read at the scan's own version, and only if that is stored. Reading ahead at the newest stored version, as the cached path does, could have fetched a page that a commit
 in flight had changed, and handed it over after that commit had left memory.
