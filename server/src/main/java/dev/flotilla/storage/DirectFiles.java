@@ -15,6 +15,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,18 @@ final class DirectFiles implements SegmentFiles, AutoCloseable {
     this.folder = PrivateFiles.createFolder(folder);
     this.reserve = reserve;
     this.faults = faults;
+    renameLocalDigits();
+    // The last run may have been killed between a change of a name and its sync.
+    PrivateFiles.syncFolder(folder);
+  }
+
+  /** Format 2 was written with the digits of the machine's locale. */
+  private void renameLocalDigits() throws IOException {
+    for (Path file : MoreFiles.listFiles(folder)) {
+      if (file.getFileName().toString().matches("\\p{Nd}{12}\\" + ENDING)) {
+        Files.move(file, path(Long.parseLong(MoreFiles.getNameWithoutExtension(file))));
+      }
+    }
   }
 
   @Override
@@ -172,6 +185,6 @@ final class DirectFiles implements SegmentFiles, AutoCloseable {
   }
 
   private Path path(long segment) {
-    return folder.resolve("%012d%s".formatted(segment, ENDING));
+    return folder.resolve(String.format(Locale.ROOT, "%012d%s", segment, ENDING));
   }
 }

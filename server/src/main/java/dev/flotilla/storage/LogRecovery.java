@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.storage.EntryLog.Tail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a log from its checkpoint to its end, and changes nothing.
@@ -20,7 +22,11 @@ final class LogRecovery implements Frame.Visitor {
   /** Bytes that had been synced are damaged or missing. */
   static final class CorruptLog extends RuntimeException {
     CorruptLog(long segment, String evidence) {
-      super("its log breaks off in segment %d, but %s".formatted(segment, evidence));
+      super("its log breaks off in segment %s, but %s".formatted(segment, evidence));
+    }
+
+    CorruptLog(String damage) {
+      super(damage);
     }
   }
 
@@ -48,6 +54,25 @@ final class LogRecovery implements Frame.Visitor {
     this.position = checkpoint.replayFrom();
     while (tryReadFrame()) {}
     requireTornAtMost(mark);
+  }
+
+  /** Throws unless the log and the tables, whose checkpoint this is, make a whole store. */
+  static void check(
+      SegmentFiles files, LogSizes sizes, @Nullable Checkpoint checkpoint, SyncPoint mark) {
+    if (checkpoint != null) {
+      var _ = new LogRecovery(files, sizes, checkpoint, mark);
+      return;
+    }
+    // A log's first block is written before the first checkpoint is durable, and no other is.
+    byte[] bytes = new byte[sizes.segmentBytes()];
+    byte[] zeros = new byte[bytes.length];
+    for (long segment : files.list()) {
+      files.read(segment, bytes);
+      Arrays.fill(bytes, 0, segment == 1 ? sizes.blockBytes() : 0, (byte) 0);
+      if (!Arrays.equals(bytes, zeros)) {
+        throw new CorruptLog("its log has been used, but its tables have no checkpoint");
+      }
+    }
   }
 
   /** Where the next frame goes. */

@@ -2,6 +2,7 @@ package dev.flotilla.storage;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.io.Closer;
 import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -45,6 +46,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     final ScheduledExecutorService sweepThread =
         Executors.newSingleThreadScheduledExecutor(named("compactor"));
     final Rocks rocks;
+    final DiskReserve reserve;
     final DirectFiles files;
     final Compactor compactor;
     final RocksTables tables;
@@ -52,6 +54,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     Resources(StoreFolder folder, Rocks rocks, DiskReserve reserve, Faults faults)
         throws IOException {
       this.rocks = rocks;
+      this.reserve = reserve;
       this.files = new DirectFiles(folder.logFolder(), reserve, faults);
       this.compactor = new Compactor(rocks);
       this.tables = new RocksTables(rocks, compactor, reserve, faults);
@@ -84,7 +87,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   private final Resources resources;
-  private final SharedMark mark;
+  private final Closer locks;
   private final DiskReserve reserve;
   private final AtomicBoolean reclaiming = new AtomicBoolean();
 
@@ -97,26 +100,41 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
       Settings settings, Loop loop, MeterRegistry metrics, Consumer<? super StoreFailure> halt) {
     StoreFolder folder = new StoreFolder(settings.dataDir(), settings.onlyCopy());
     Faults faults = new Faults(folder);
+    Closer held = Closer.create();
     try {
-      SharedMark mark = SharedMark.open(settings.sharedMemory(), settings.owner());
       try {
-        DiskReserve reserve = new DiskReserve(PrivateFiles.createFolder(settings.dataDir()));
+        SharedMark mark = SharedMark.open(settings.sharedMemory(), settings.owner());
+        held.register(mark::close);
+        held.register(folder.lock());
+        DiskReserve reserve = new DiskReserve(settings.dataDir());
+        LogSizes sizes = LogSizes.forDisk(reserve.room().capacityBytes(), new SecureRandom());
         RocksStore store =
             folder.open(
                 mark.read(),
-                rocks -> {
-                  Resources resources = new Resources(folder, rocks, reserve, faults);
-                  try {
-                    return new RocksStore(settings, resources, mark, reserve, loop, metrics);
-                  } catch (RocksDBException | RuntimeException e) {
-                    resources.close();
-                    throw e;
+                new StoreFolder.Opener<>() {
+                  @Override
+                  public void check(Rocks rocks) throws IOException {
+                    try (Resources read = new Resources(folder, rocks, reserve, faults)) {
+                      LogRecovery.check(read.files, sizes, Checkpoint.of(read.tables), mark.read());
+                    }
+                  }
+
+                  @Override
+                  public RocksStore open(Rocks rocks) throws IOException, RocksDBException {
+                    Resources resources = new Resources(folder, rocks, reserve, faults);
+                    try {
+                      claim(rocks, settings);
+                      return new RocksStore(resources, sizes, mark, held, loop, metrics);
+                    } catch (RocksDBException | RuntimeException e) {
+                      resources.close();
+                      throw e;
+                    }
                   }
                 });
         faults.haltWith(halt);
         return store;
       } catch (IOException | RocksDBException | RuntimeException e) {
-        mark.close();
+        held.close();
         throw e;
       }
     } catch (IOException | RocksDBException | LogRecovery.CorruptLog e) {
@@ -125,15 +143,13 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   private RocksStore(
-      Settings settings,
       Resources resources,
+      LogSizes sizes,
       SharedMark mark,
-      DiskReserve reserve,
+      Closer locks,
       Loop loop,
       MeterRegistry metrics)
       throws RocksDBException {
-    claim(resources.rocks, settings);
-    SecureRandom random = new SecureRandom();
     Timer syncTimer = metrics.timer("flotilla.store.sync");
     Parts parts =
         new Parts(
@@ -141,14 +157,14 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
             resources.tables,
             resources.files,
             mark,
-            LogSizes.forDisk(reserve.room().capacityBytes(), random),
+            sizes,
             task -> resources.syncThread.execute(() -> syncTimer.record(task)),
             resources.checkpointThread,
             resources.flushThread);
-    super(parts, random, Format1.syncPoint(resources.rocks));
+    super(parts, new SecureRandom(), Format1.syncPoint(resources.rocks));
     this.resources = resources;
-    this.mark = mark;
-    this.reserve = reserve;
+    this.locks = locks;
+    this.reserve = resources.reserve;
     long period = SWEEP_PERIOD.toSeconds();
     resources.sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, SECONDS);
     gauge(metrics, "flotilla.store.table.bytes", "rocksdb.total-sst-files-size");
@@ -201,7 +217,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   @Override
   public void close() throws IOException {
     resources.close();
-    mark.close();
+    locks.close();
   }
 
   private void sweep(boolean isUrgent) {

@@ -1,5 +1,7 @@
 package dev.flotilla.storage;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
 
 import com.google.common.io.MoreFiles;
@@ -7,6 +9,8 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.storage.LogRecovery.CorruptLog;
 import dev.flotilla.storage.Rocks.Access;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The folder of a store, whose name carries the format's version, and what to do about each state
- * that it can be found in.
+ * The folder of a store, and what to do about each state that it can be found in. The highest
+ * {@code store-vN} in the data folder names the format. Format 3 has the files of format 2, with
+ * records that older releases would misread, so its name is only an empty file.
  *
  * <pre>
  * whole, or missing                   open it, or make it
@@ -33,10 +38,13 @@ import org.slf4j.LoggerFactory;
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
   private static final String PREFIX = "store-v";
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
-  /** Makes a store of open tables, or closes them and throws. */
   interface Opener<T> {
+    /** Throws if the store of these read-only tables is corrupt. It closes them. */
+    void check(Rocks rocks) throws IOException;
+
+    /** Makes a store of open tables, or closes them and throws. */
     T open(Rocks rocks) throws IOException, RocksDBException;
   }
 
@@ -45,7 +53,7 @@ final class StoreFolder {
   private final boolean onlyCopy;
 
   StoreFolder(Path dataDir, boolean onlyCopy) {
-    this.path = dataDir.resolve(PREFIX + FORMAT);
+    this.path = dataDir.resolve(PREFIX + 2);
     this.format1 = dataDir.resolve(PREFIX + 1);
     this.onlyCopy = onlyCopy;
   }
@@ -54,8 +62,31 @@ final class StoreFolder {
     return path.resolve("log");
   }
 
-  <T> T open(SyncPoint mark, Opener<T> opener) throws IOException, RocksDBException {
+  /** Keeps other processes out until it is closed. RocksDB's own lock is only for writers. */
+  FileChannel lock() throws IOException {
     refuseNewerFormats();
+    FileChannel file = FileChannel.open(path.resolveSibling("lock"), CREATE, WRITE);
+    try {
+      if (file.tryLock() != null) {
+        return file;
+      }
+    } catch (OverlappingFileLockException e) {
+      // This process has it.
+    }
+    file.close();
+    throw new StoreFailure(path.resolveSibling("") + " is in use by another node");
+  }
+
+  <T> T open(SyncPoint mark, Opener<T> opener) throws IOException, RocksDBException {
+    T store = openOrReplace(mark, opener);
+    Files.write(path.resolveSibling(PREFIX + FORMAT), new byte[0]);
+    PrivateFiles.syncFolder(path);
+    PrivateFiles.syncFolder(path.resolveSibling(""));
+    return store;
+  }
+
+  private <T> T openOrReplace(SyncPoint mark, Opener<T> opener)
+      throws IOException, RocksDBException {
     if (Files.exists(path) && Files.exists(format1)) {
       throw new StoreFailure(
           "there is a store in both %s and %s; remove the one that is not wanted"
@@ -66,7 +97,7 @@ final class StoreFolder {
     }
     if (Files.notExists(condemnation())) {
       try {
-        return opener.open(recover(mark));
+        return opener.open(recover(mark, opener));
       } catch (RocksDBException | CorruptLog e) {
         if (onlyCopy || !isCorruption(e)) {
           throw e;
@@ -111,7 +142,7 @@ final class StoreFolder {
   }
 
   /** The rename is the one step that changes the format, so a kill leaves one or the other. */
-  private Rocks recover(SyncPoint mark) throws IOException, RocksDBException {
+  private Rocks recover(SyncPoint mark, Opener<?> opener) throws IOException, RocksDBException {
     RecordTypes.check(existing());
     if (Files.exists(format1)) {
       LOG.info("Migrating the store in {} to format {}", format1, FORMAT);
@@ -119,6 +150,8 @@ final class StoreFolder {
       Files.move(format1, path);
       PrivateFiles.syncFolder(path.resolveSibling(""));
     }
+    // Opened for writing, RocksDB deletes the tables that a damaged manifest no longer names.
+    opener.check(new Rocks(path, Access.READ, AbsoluteConsistency));
     return new Rocks(path, Access.WRITE, AbsoluteConsistency);
   }
 
@@ -144,7 +177,10 @@ final class StoreFolder {
     }
   }
 
-  /** RocksDB has no code for a file that has gone missing, or that a damaged CURRENT names. */
+  /**
+   * RocksDB has no code for a file that has gone missing, one that a damaged CURRENT names, or a
+   * manifest that ends early. The launcher sees to it that the C library's messages are English.
+   */
   static boolean isCorruption(Exception error) {
     if (!(error instanceof RocksDBException e)) {
       return error instanceof CorruptLog;
@@ -153,6 +189,7 @@ final class StoreFolder {
     return (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption)
         || message.contains("No such file or directory")
         || message.contains("File name too long")
+        || message.contains("Column family not found")
         || message.contains("does not exist");
   }
 }

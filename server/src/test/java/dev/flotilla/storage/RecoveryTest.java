@@ -1,15 +1,19 @@
 package dev.flotilla.storage;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveryTest {
   private static final int WRITES = 20;
   private static final int BLOCK = 4096;
+  private static final Locale ARABIC = Locale.forLanguageTag("ar-EG");
 
   /** The log has a block from the start, and then one such frame for each write. */
   private static final int FRAME = 3 * BLOCK;
@@ -225,9 +230,77 @@ class RecoveryTest {
 
   @Test
   void newerFormatIsRefused() throws IOException {
-    Files.createDirectory(root.resolve("disk/store-v3"));
+    Files.createDirectory(root.resolve("disk/store-v4"));
 
     assertRefused("newer release");
+  }
+
+  @Test
+  void folderNamesItsFormatAsEarlierReleasesLookForIt() {
+    assertThat(root.resolve("disk/store-v3")).exists();
+  }
+
+  @Test
+  void localeWithDigitsOfItsOwnChangesNothing() throws IOException {
+    Locale before = Locale.getDefault();
+    Locale.setDefault(ARABIC);
+    try {
+      assertOpens("disk", /* sameIncarnation= */ true, WRITES);
+      writeAndSync(WRITES);
+      assertOpens("disk", /* sameIncarnation= */ true, WRITES + 1);
+    } finally {
+      Locale.setDefault(before);
+    }
+  }
+
+  @Test
+  void logThatWasNamedInOtherDigitsOpens() throws IOException {
+    rig.stop();
+    Files.move(log(), log().resolveSibling(String.format(ARABIC, "%012d.log", 1)));
+
+    assertOpens("disk", /* sameIncarnation= */ true, WRITES);
+  }
+
+  /** RocksDB takes such a record for a torn tail, and deletes the tables that later ones name. */
+  @Test
+  void onlyCopyLosesNoFileToAnyManifestRecordThatRunsPastTheEnd() throws IOException {
+    onlyCopy = true;
+    rig.store().quiesce();
+    rig.stop();
+    byte[] mark = Files.readAllBytes(mark());
+    Path manifest = largest("MANIFEST");
+    ByteBuffer sound = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(LITTLE_ENDIAN);
+    int refused = 0;
+    for (int at = 0; at < sound.limit(); at += 7 + sound.getChar(at + 4)) {
+      String disk = "disk-" + at;
+      copy("disk", disk);
+      Path store = root.resolve(disk).resolve("store-v2");
+      byte[] damaged = sound.array().clone();
+      damaged[at + 5] ^= 0x40;
+      Files.write(store.resolve(manifest.getFileName()), damaged);
+      rig.stop();
+      Files.write(mark(), mark);
+      List<Path> files = MoreFiles.listFiles(store);
+      try {
+        open(disk);
+        assertThat(countIntact()).isEqualTo(WRITES);
+      } catch (StoreFailure failure) {
+        refused++;
+        assertThat(failure).hasMessageContaining("is corrupt");
+        assertThat(files).allMatch(Files::exists);
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+
+  @Test
+  void folderInUseIsLeftAlone() {
+    var settings = new RocksStore.Settings(root.resolve("disk"), "b", false, sharedMemory);
+
+    assertThatExceptionOfType(StoreFailure.class)
+        .isThrownBy(() -> RocksStore.open(settings, null, null, null))
+        .withMessageContaining("is in use");
+    assertThat(root.resolve("disk/reserve")).exists();
   }
 
   @Test
