@@ -147,6 +147,23 @@ describe("@tursodatabase/serverless", () => {
     await connection.close();
   });
 
+  it("runs no more of a transaction after one of its requests is refused", async () => {
+    const database = await cluster.newDatabase();
+    const connection = connect({ url: database.url(), authToken: database.token });
+    await connection.exec("CREATE TABLE t (body)");
+    const insert = (body: string) => connection.run("INSERT INTO t VALUES (?)", body);
+    const insertAll = connection.transaction((bodies: string[]) =>
+      Promise.all(bodies.map(insert)),
+    ) as (bodies: string[]) => Promise<unknown>;
+
+    await assert.rejects(insertAll(["a", "\ud83d", "b"]), { code: "BAD_REQUEST" });
+    assert.ok(!connection.inTransaction);
+    await insertAll(["c"]);
+
+    assert.deepEqual(await connection.all("SELECT body FROM t"), [{ body: "c" }]);
+    await connection.close();
+  });
+
   it("iterates over a long cursor", async () => {
     const database = await cluster.newDatabase();
     const connection = connect({ url: database.url(), authToken: database.token });

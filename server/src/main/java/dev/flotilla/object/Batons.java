@@ -39,7 +39,8 @@ final class Batons {
       baton.setState(stream.state);
     }
     stream.baton =
-        Base64.getUrlEncoder().withoutPadding().encodeToString(baton.build().toByteArray());
+        stream.mark
+            + Base64.getUrlEncoder().withoutPadding().encodeToString(baton.build().toByteArray());
   }
 
   /** The stream is gone, though its baton has not been used. */

@@ -9,6 +9,7 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -99,8 +100,12 @@ public final class DatabaseObject {
     // A stream that is already open may hold the lock that the others wait for, so it is let in.
     Failure refusal = stopped != null || !call.baton.isEmpty() ? stopped : overload();
     Stream stream = refusal != null || call.baton.isEmpty() ? null : streams().resume(call.baton);
-    if (refusal != null || (stream == null && !call.baton.isEmpty())) {
-      call.fail(refusal != null ? refusal : streamExpired());
+    if (refusal != null) {
+      call.fail(refusal);
+      return;
+    }
+    if (stream == null && !call.baton.isEmpty()) {
+      refuseBaton(call);
       return;
     }
     Request request = newRequest(call, stream);
@@ -333,6 +338,15 @@ public final class DatabaseObject {
     return idleStreams;
   }
 
+  /** A leader that was deposed unawares knows neither its successor's streams nor its receipts. */
+  private void refuseBaton(QueryCall call) {
+    Futures.on(
+        node.resources.loop,
+        database.shard.confirmLeadership(),
+        _ -> call.fail(streamExpired()),
+        call::fail);
+  }
+
   /** The answer to a baton that nothing here knows. What became of its stream is not known. */
   private Failure streamExpired() {
     Limits limits = node.resources.context.limits();
@@ -356,6 +370,9 @@ public final class DatabaseObject {
     @Override
     public void onTurnKept(Request request) {
       if (request.stream != null) {
+        if (request.stream.inTransaction && node.resources.peek.asksAutocommit(request.requests)) {
+          request.stream.mark = BatonMarks.TRACKED;
+        }
         streams().issueBaton(request.stream);
       }
       if (!request.connection.commits.isEmpty()) {

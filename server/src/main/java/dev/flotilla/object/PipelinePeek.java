@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
+import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.Step;
@@ -21,11 +22,31 @@ public final class PipelinePeek {
   private final WireReader step = new WireReader();
 
   public boolean closesStream(Buffer requests) {
-    request.close();
-    for (pipeline.open(requests); pipeline.next(); ) {
-      request.enter(pipeline);
+    return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
+  }
+
+  /**
+   * Whether it ends by asking if a transaction is open: with {@code get_autocommit}, or with a step
+   * whose whole condition is {@code is_autocommit}, as a cursor must.
+   */
+  public boolean asksAutocommit(Buffer requests) {
+    if (!enterLast(request, pipeline.open(requests)).next()) {
+      return false;
     }
-    return request.next(StreamRequest.CLOSE_FIELD_NUMBER);
+    if (request.field() != StreamRequest.BATCH_FIELD_NUMBER) {
+      return request.field() == StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER;
+    }
+    return request.enter(request).next(RunBatch.BATCH_FIELD_NUMBER)
+        && enterLast(step, request.enter(request)).next(Step.CONDITION_FIELD_NUMBER)
+        && step.enter(step).next(Condition.IS_AUTOCOMMIT_FIELD_NUMBER);
+  }
+
+  private static WireReader enterLast(WireReader element, WireReader list) {
+    element.close();
+    while (list.next()) {
+      element.enter(list);
+    }
+    return element;
   }
 
   /**

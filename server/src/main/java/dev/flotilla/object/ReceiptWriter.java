@@ -37,7 +37,7 @@ final class ReceiptWriter {
       int answer = WireWriter.begin(out, Receipt.ANSWER_FIELD_NUMBER);
       Stream stream = request.stream;
       if (stream != null) {
-        String baton = stream.fitsInBaton() && !keyed ? stream.baton : DEAD_BATON;
+        String baton = stream.fitsInBaton() && !keyed ? stream.baton : stream.mark + DEAD_BATON;
         WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);
       }
       out.put(results.array(), 0, results.size());

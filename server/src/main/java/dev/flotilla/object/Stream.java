@@ -24,6 +24,9 @@ final class Stream {
   /** A version that it reads, and that no answer has waited for yet. The next one must. */
   long unshownVersion;
 
+  /** What its baton starts with. See {@link dev.flotilla.protocol.BatonMarks}. */
+  String mark = "";
+
   // While it is idle.
   String baton = "";
   long issuedNanos;

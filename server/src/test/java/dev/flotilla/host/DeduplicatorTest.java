@@ -4,6 +4,7 @@ import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
@@ -158,6 +159,32 @@ class DeduplicatorTest extends OneDatabase {
     world.runFor(Duration.ofMillis(100));
     assertThat(queued).isCompleted();
     assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void aDeposedLeaderDoesNotDenyItsSuccessorsCommit() {
+    cutLeaderFromFollowers();
+    world.runUntil(() -> rig.leads("b") || rig.leads("c"));
+    String successor = rig.leads("b") ? "b" : "c";
+    String baton =
+        world.await(rig.sendTo(successor, rig.open(database, "BEGIN", INSERT))).getBaton();
+    Query.Builder commit = rig.query(database, "COMMIT").setBaton(baton).setIdempotencyKey("key");
+    world.await(rig.sendTo(successor, commit));
+
+    assertThat(rig.leads("a")).isTrue();
+    assertThat(world.awaitFailure(rig.sendTo("a", commit)).code()).isEqualTo(Code.NOT_LEADER);
+  }
+
+  @Test
+  void onlyATransactionThatIsAskedAboutHasAMarkedBaton() {
+    Query.Builder asks = rig.open(database, INSERT, "BEGIN");
+    asks.addRequestsBuilder().getGetAutocommitBuilder();
+
+    assertThat(rig.run(asks).getBaton()).startsWith(BatonMarks.TRACKED);
+    assertThat(Records.parse(Answer.parser(), settle(asks).getApplied().getAnswer()).getBaton())
+        .startsWith(BatonMarks.TRACKED);
+    assertThat(rig.run(rig.open(database, "BEGIN")).getBaton())
+        .doesNotStartWith(BatonMarks.TRACKED);
   }
 
   private Settlement settle(Query.Builder query) {

@@ -16,6 +16,7 @@ import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Scratch;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.shard.QueryPort;
@@ -197,6 +198,23 @@ final class HostRig {
 
   CompletableFuture<Answer> send(Query.Builder query) {
     return call(query.getRoute().getShard(), ShardCalls.QUERY, query.build());
+  }
+
+  /** To one host, whether or not it leads. */
+  CompletableFuture<Answer> sendTo(String host, Query.Builder query) {
+    return world
+        .context("test")
+        .network()
+        .call(host, ShardCalls.QUERY, query.build(), Duration.ofSeconds(40));
+  }
+
+  /** Whether a host takes itself for the leader of {@link #SHARD}. */
+  boolean leads(String host) {
+    try {
+      return !requireNonNull(hosts.get(host)).leader(SHARD).hasEnded();
+    } catch (Failure notLeader) {
+      return false;
+    }
   }
 
   /** Runs statements that must all succeed. */

@@ -55,6 +55,11 @@ public final class Api {
       }
 
       @Override
+      public @Nullable Refuser refuser(Request request) {
+        return hrana.refuser(request);
+      }
+
+      @Override
       public Budget budget() {
         return clientLoop.budget();
       }

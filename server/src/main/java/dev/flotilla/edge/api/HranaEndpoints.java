@@ -109,6 +109,19 @@ final class HranaEndpoints {
     }
   }
 
+  /** See {@link Service#refuser}. */
+  Service.@Nullable Refuser refuser(Request request) {
+    try {
+      BodyFormat format =
+          targetOf(request).map(Target::format).filter(QueryShortcut::takes).orElse(null);
+      return format == null
+          ? null
+          : (start, failure) -> QueryBodies.refusal(format, start, failure);
+    } catch (Failure malformedUrl) {
+      return null;
+    }
+  }
+
   /** Empty if the request is for none of these URLs. */
   Optional<Service.Handler> accept(Request request) {
     List<String> path = request.path();

@@ -1,14 +1,19 @@
 package dev.flotilla.edge.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Response;
+import dev.flotilla.hrana.BodyFormat;
+import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.Output;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.hrana.SqlError;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -44,9 +49,42 @@ final class QueryBodies {
                     .format()
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .thenCompose(baton ->
-            budget.holding(
-                requests.size(), () -> clientLoop.run(endpoint.access(), baton, requests, caller)))
-        .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()));
+            baton.startsWith(BatonMarks.LOST) && QueryShortcut.takes(endpoint.format())
+                ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
+                : run(endpoint, caller, baton, requests));
+  }
+
+  private CompletableFuture<Response> run(
+      QueryEndpoint endpoint, Queries.Caller caller, String baton, Buffer requests) {
+    return budget
+        .holding(
+            requests.size(),
+            () -> clientLoop.run(endpoint.access().checkCurrent(), baton, requests, caller))
+        .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()))
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return TrackedTransactions.covers(baton, requests, failure)
+              ? refuse(endpoint, baton, requests, failure)
+              : failedFuture(failure);
+        });
+  }
+
+  /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */
+  private CompletableFuture<Response> refuse(
+      QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
+    Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
+    if (EncodedResult.batonIn(answer).isEmpty()) {
+      clientLoop.close(endpoint.access(), baton.replace(BatonMarks.LOST, ""));
+    }
+    return budget.encode(
+        endpoint.account(), answer.size(), () -> encode(endpoint, requests, answer));
+  }
+
+  /** See {@link dev.flotilla.edge.http.Service.Refuser}. */
+  static Response refusal(BodyFormat format, ByteString start, Failure failure) {
+    return TrackedTransactions.refuse(format, start, failure)
+        .map(refusal -> encodeSmall(format, refusal.requests(), refusal.answer()))
+        .orElseGet(() -> Response.of(failure));
   }
 
   /** It keeps both buffers. */
@@ -63,19 +101,23 @@ final class QueryBodies {
     if (error != null) {
       return Response.error(400, error.getCode(), error.getMessage());
     }
-    Buffer body = new Buffer();
-    String contentType = endpoint.format().contentType();
     if (isLarge(answer)) {
+      Buffer body = new Buffer();
       return Response.large(
           endpoint.account(),
-          contentType,
+          endpoint.format().contentType(),
           out -> {
             endpoint.format().write(requests, answer, new Output(body, piece -> drain(piece, out)));
             drain(body, out);
           });
     }
-    endpoint.format().write(requests, answer, new Output(body));
-    return Response.ok(contentType, Arrays.copyOf(body.array(), body.size()));
+    return encodeSmall(endpoint.format(), requests, answer);
+  }
+
+  private static Response encodeSmall(BodyFormat format, Buffer requests, Buffer answer) {
+    Buffer body = new Buffer();
+    format.write(requests, answer, new Output(body));
+    return Response.ok(format.contentType(), Arrays.copyOf(body.array(), body.size()));
   }
 
   private static void drain(Buffer piece, OutputStream out) {

@@ -3,8 +3,10 @@ package dev.flotilla.edge.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.ClientQuery;
+import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.QueryListener;
 import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Response;
@@ -52,6 +54,15 @@ final class QueryShortcut implements Shortcut {
   @Override
   public void serve(Head head, Buffer body, Responder responder) {
     QueryEndpoint endpoint = requireNonNull(next);
+    if (TrackedTransactions.isContinuedBy(body)) {
+      ByteString whole = body.toByteString();
+      bodies
+          .run(endpoint, new Queries.Caller(head.idempotencyKey(), responder::isAwaited), whole)
+          .exceptionally(
+              thrown -> QueryBodies.refusal(endpoint.format(), whole, Failure.of(thrown)))
+          .thenAccept(responder::send);
+      return;
+    }
     endpoint.access().checkCurrent();
     pool.take().start(endpoint, head, body, responder);
   }

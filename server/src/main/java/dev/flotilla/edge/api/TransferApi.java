@@ -82,6 +82,11 @@ public final class TransferApi implements Service {
   }
 
   @Override
+  public @Nullable Refuser refuser(Request request) {
+    return rest.refuser(request);
+  }
+
+  @Override
   public Budget budget() {
     return rest.budget();
   }

@@ -221,7 +221,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   /** The kernel keeps the setting, so it also holds if this process is killed. */
   void resetOnClose(boolean on) {
-    if (resetOnClose != on) {
+    if (resetOnClose != on && channel.isOpen()) {
       resetOnClose = on;
       channel.config().setOption(ChannelOption.SO_LINGER, on ? 0 : -1);
     }

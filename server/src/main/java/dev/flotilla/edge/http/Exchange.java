@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpUtil;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ final class Exchange {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
   private static final int NO_CONTENT = 204;
 
+  /** How much of a body a {@link Service.Refuser} sees, and how long a refusal waits for that. */
+  private static final int START_BYTES = 2 << 10;
+
+  private static final Duration START_PATIENCE = Duration.ofSeconds(1);
+
   private final HttpServer server;
   private final Connection connection;
   private final Head head;
@@ -33,6 +40,11 @@ final class Exchange {
 
   /** Set while the body is wanted. */
   private Service.@Nullable Handler handler;
+
+  private ByteString start = ByteString.EMPTY;
+
+  /** A refusal that waits for the start of the body. */
+  private @Nullable Failure deferred;
 
   private long bodyBytes;
   private boolean keepAlive;
@@ -104,6 +116,15 @@ final class Exchange {
   }
 
   private void onContent(Buffer piece, boolean isLast) {
+    if (start.size() < START_BYTES) {
+      start =
+          start.concat(
+              ByteString.copyFrom(
+                  piece.array(), 0, Math.min(piece.size(), START_BYTES - start.size())));
+    }
+    if (isLast || start.size() == START_BYTES) {
+      sendDeferred();
+    }
     writing = true;
     long beganNanos = server.loop().nanoTime();
     write(piece)
@@ -187,6 +208,7 @@ final class Exchange {
   private void onBodyEnded() {
     receiving = false;
     if (handler == null) {
+      sendDeferred();
       finishIfDone();
       return;
     }
@@ -195,8 +217,8 @@ final class Exchange {
     connection.patience().awaitService();
     completedFuture(sink)
         .thenCompose(Service.Sink::end)
-        .whenComplete((response, thrown) ->
-            send(thrown == null ? response : Response.of(Failure.of(thrown))));
+        .whenComplete(
+            (response, thrown) -> send(thrown == null ? response : spell(Failure.of(thrown))));
   }
 
   void onMalformed(Failure reason) {
@@ -216,7 +238,27 @@ final class Exchange {
 
   private void refuse(Failure failure) {
     abort();
-    send(Response.of(failure));
+    if (deferred == null) {
+      deferred = failure;
+    }
+    if (receiving && start.size() < START_BYTES && server.service().refuser(request) != null) {
+      server.loop().schedule(START_PATIENCE, this::sendDeferred);
+    } else {
+      sendDeferred();
+    }
+  }
+
+  private void sendDeferred() {
+    Failure failure = deferred;
+    deferred = null;
+    if (failure != null) {
+      send(spell(failure));
+    }
+  }
+
+  private Response spell(Failure failure) {
+    Service.Refuser refuser = start.isEmpty() ? null : server.service().refuser(request);
+    return refuser == null ? Response.of(failure) : refuser.refuse(start, failure);
   }
 
   private void send(Response response) {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,20 @@ public interface Service {
    */
   default @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
     return null;
+  }
+
+  /**
+   * For a request whose refusal depends on how its body starts. With null, a failure is an HTTP
+   * error and is sent at once. It throws no failure.
+   */
+  default @Nullable Refuser refuser(Request request) {
+    return null;
+  }
+
+  /** Spells a failure. */
+  interface Refuser {
+    /** {@code start} is the whole of a short body, unless that has been slow to come. */
+    Response refuse(ByteString start, Failure failure);
   }
 
   /** What the server and the service both draw on. */

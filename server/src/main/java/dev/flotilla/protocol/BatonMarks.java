@@ -1,0 +1,12 @@
+package dev.flotilla.protocol;
+
+/** The starts of batons that mean something to an edge. The rest of a baton is its host's. */
+public final class BatonMarks {
+  /** The stream is in a transaction, and its last request ended by asking about that. */
+  public static final String TRACKED = "t.";
+
+  /** Such a transaction has been lost. Its last baton follows. */
+  public static final String LOST = TRACKED + "lost.";
+
+  private BatonMarks() {}
+}

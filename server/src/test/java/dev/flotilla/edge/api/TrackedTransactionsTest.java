@@ -1,0 +1,114 @@
+package dev.flotilla.edge.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.Wire;
+import dev.flotilla.runtime.Failure.Code;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The requests are spelled as {@code @tursodatabase/serverless} spells them. */
+class TrackedTransactionsTest {
+  private static final String PIPELINE = "/db/acme/app/v3/pipeline";
+  private static final String CURSOR = "/db/acme/app/v3/cursor";
+  private static final String OPEN = "t.open";
+
+  private final EdgeRig rig = new EdgeRig();
+  private final String token = rig.token(rig.peers.create("app", 1000));
+  private final Wire wire = rig.connect();
+
+  @AfterEach
+  void nothingStaysHeld() {
+    rig.hangUp(wire);
+  }
+
+  @Test
+  void afterARefusalNothingRunsUntilTheRollback() {
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+    String lost = assertRefused(post(script(OPEN, "INSERT")), "OVERLOADED");
+    rig.peers.queryFailure = Optional.empty();
+    rig.peers.queries.clear();
+
+    for (String sql : new String[] {"INSERT", "ROLLBACK TO a", "ROLLBACK; INSERT", "COMMIT"}) {
+      Wire.Received answer = post(script(lost, sql));
+      assertThat(assertRefused(answer, "STREAM_EXPIRED")).isEqualTo(lost);
+      assertThat(answer.json().at("/results/1/response").toString()).contains("false");
+    }
+    assertThat(wire.call("POST", CURSOR, token, cursor(lost, "INSERT")).body())
+        .contains(lost, "STREAM_EXPIRED");
+    assertThat(rig.peers.queries).isEmpty();
+
+    JsonNode end = post(script(lost, "rollback; /* why */")).json();
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(end.get("baton").isNull()).isTrue();
+    assertThat(end.at("/results/0/type").asText()).isEqualTo("ok");
+    assertThat(end.at("/results/1/response/is_autocommit").asBoolean()).isTrue();
+    assertThat(rig.peers.queries)
+        .singleElement()
+        .matches(it -> it.getBaton().equals(OPEN) && it.getRequests(0).hasClose());
+  }
+
+  @Test
+  void aRefusedRollbackStillEndsTheTransaction() {
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+
+    assertThat(wire.call("POST", CURSOR, token, cursor(OPEN, "ROLLBACK")).body())
+        .startsWith("{\"baton\":null")
+        .contains("step_end", "step_error");
+  }
+
+  @Test
+  void aBodyThatCannotBeReadIsRefusedSoToo() {
+    assertRefused(post(script(OPEN, "\\ud83d")), "BAD_REQUEST");
+    assertRefused(post(script(OPEN, "x".repeat(100_000) + "\\ud83d")), "BAD_REQUEST");
+    assertRefused(post(script(OPEN, "x".repeat(17 << 20))), "TOO_LARGE");
+  }
+
+  @Test
+  void andOneThatComesAfterItsHeadWasRefused() {
+    String body = script(OPEN, "INSERT");
+    wire.send(Wire.request("POST", PIPELINE, "bad", body).replace(body, ""));
+    wire.runFor(Duration.ofMillis(100));
+    wire.send(body);
+
+    assertRefused(wire.receive(), "UNAUTHORIZED");
+  }
+
+  @Test
+  void otherRequestsGetTheirHttpStatus() {
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+
+    assertThat(post(script("plain", "INSERT")).status()).isEqualTo(429);
+    assertThat(post(script(OPEN, "COMMIT").replace("get_autocommit", "close")).status())
+        .isEqualTo(429);
+  }
+
+  /** Gives the baton. */
+  private static String assertRefused(Wire.Received answer, String code) {
+    assertThat(answer.status()).isEqualTo(200);
+    assertThat(answer.json().at("/results/0/error/code").asText()).isEqualTo(code);
+    assertThat(answer.json().get("baton").asText()).startsWith("t.lost.");
+    return answer.json().get("baton").asText();
+  }
+
+  private Wire.Received post(String body) {
+    return wire.call("POST", PIPELINE, token, body);
+  }
+
+  private static String script(String baton, String sql) {
+    return "{'baton':'%s','requests':[{'type':'sequence','sql':'%s'},{'type':'get_autocommit'}]}"
+        .formatted(baton, sql)
+        .replace('\'', '"');
+  }
+
+  private static String cursor(String baton, String sql) {
+    return ("{'baton':'%s','batch':{'steps':[{'stmt':{'sql':'%s'}},"
+            + "{'stmt':{'sql':'SELECT 1'},'condition':{'type':'is_autocommit'}}]}}")
+        .formatted(baton, sql)
+        .replace('\'', '"');
+  }
+}
