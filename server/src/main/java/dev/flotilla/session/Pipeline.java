@@ -9,6 +9,7 @@ import dev.flotilla.sqlite.Script;
 import dev.flotilla.wire.hrana.Autocommit;
 import dev.flotilla.wire.hrana.BatchRan;
 import dev.flotilla.wire.hrana.BatchResult;
+import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Described;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Executed;
@@ -122,8 +123,7 @@ final class Pipeline {
       }
       case StreamRequest.DESCRIBE_FIELD_NUMBER -> {
         statement.read(request);
-        WireWriter.message(
-            out, Described.RESULT_FIELD_NUMBER, session.runner().describe(statement));
+        WireWriter.message(out, Described.RESULT_FIELD_NUMBER, describe());
       }
       case StreamRequest.STORE_SQL_FIELD_NUMBER -> storedSql.store(request);
       case StreamRequest.CLOSE_SQL_FIELD_NUMBER -> storedSql.close(request);
@@ -139,6 +139,16 @@ final class Pipeline {
       default -> throw PROTOCOL_ERROR.because("the request has no known type");
     }
     return true;
+  }
+
+  private DescribeResult describe() {
+    try {
+      return session.runner().describe(statement);
+    } catch (SqlFailure failure) {
+      var _ = AlterColumn.inPlaceOf(failure, statement);
+      // A write with no parameters and no columns.
+      return DescribeResult.getDefaultInstance();
+    }
   }
 
   private boolean isReady() {

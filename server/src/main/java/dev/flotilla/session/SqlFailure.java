@@ -27,6 +27,7 @@ final class SqlFailure extends RuntimeException {
     SQLITE_AUTH,
     SQLITE_BUSY,
     SQLITE_BUSY_SNAPSHOT,
+    SQLITE_CONSTRAINT,
     SQLITE_ERROR,
     SQLITE_FULL,
     SQLITE_INTERRUPT,
@@ -96,6 +97,10 @@ final class SqlFailure extends RuntimeException {
 
   boolean isSyntaxError() {
     return reason.startsWith("near ") && reason.endsWith(": syntax error");
+  }
+
+  SqlFailure replacing(String words, String others) {
+    return new SqlFailure(code, reason.replace(words, others));
   }
 
   SqlFailure during(String work) {

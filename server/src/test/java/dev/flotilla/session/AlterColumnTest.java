@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AlterColumnTest extends SessionFixture {
   private static final String ALTER = "ALTER TABLE t ALTER COLUMN ";
@@ -39,6 +41,7 @@ class AlterColumnTest extends SessionFixture {
     assertThat(other.query("INSERT INTO t DEFAULT VALUES RETURNING c")).isEqualTo("x;");
     assertThat(client.error("INSERT INTO t (c) VALUES (NULL)")).contains("NOT NULL");
 
+    client.run("UPDATE t SET [né,(] = NULL");
     String script =
         "SELECT 'é'; alter table main.T alter column [né,(] to [né,(] REFERENCES parent;";
     assertThat(client.send(sequence(script + ALTER + "c TO c; SELECT 1")).hasOk()).isTrue();
@@ -56,6 +59,99 @@ class AlterColumnTest extends SessionFixture {
         .isEqualTo("a|old,B|old");
     assertThat(client.query("SELECT count(*) FROM log")).isEqualTo("0");
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void newTypeConvertsRowsAndKeepsWhatHangsOnThem() {
+    Client app =
+        connect(
+            """
+            CREATE TABLE users (code integer UNIQUE, name, label AS (quote(code)) STORED);
+            CREATE TABLE posts (author REFERENCES users (code) ON DELETE CASCADE ON UPDATE SET NULL);
+            CREATE INDEX by_label ON users (label);
+            INSERT INTO users (rowid, code) VALUES (5, 7), (-2, 8); INSERT INTO posts VALUES (7);
+            CREATE TEMP TRIGGER a AFTER UPDATE ON users BEGIN INSERT INTO log VALUES (1); END;
+            CREATE TEMP TRIGGER b AFTER INSERT ON users BEGIN INSERT INTO log VALUES (1); END;
+            CREATE TEMP TRIGGER c AFTER DELETE ON users BEGIN INSERT INTO log VALUES (1); END;
+            """);
+    app.run("ALTER TABLE users ALTER COLUMN code TO code text UNIQUE DEFAULT 'x'");
+
+    assertThat(app.query("SELECT count(*) FROM log")).isEqualTo("0");
+    app.run("UPDATE users SET name = 'Anna'");
+    assertThat(app.query("SELECT count(*) FROM log")).isEqualTo("2");
+    assertThat(client.query("SELECT rowid, typeof(code), label FROM users ORDER BY 1"))
+        .isEqualTo("-2|text|'8',5|text|'7'");
+    assertThat(client.query("SELECT * FROM posts, pragma_integrity_check")).isEqualTo("7|ok");
+    assertThat(client.error("INSERT INTO users (code) VALUES (7)")).contains("UNIQUE");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          text    | '00501'          | integer                | the value '00501' in n.v
+          text    | '1.50'           | real                   | the value '1.50' in n.v
+          integer | 9007199254740993 | real                   | the value 9007199254740993 in n.v
+          real    | 1e999            | text                   | would lose information
+          text    | NULL             | text NOT NULL          | NOT NULL constraint failed: n.v
+          text    | NULL             | NOT NULL ON CONFLICT IGNORE | NOT NULL constraint failed: n.v
+          integer | 0                | integer CHECK (n.v > 0) | CHECK constraint failed in n
+          blob    | 7), ('7'         | text                   | UNIQUE constraint failed: n.v
+          text    | 'a'), ('A'       | text COLLATE NOCASE    | UNIQUE constraint failed: n.v
+          integer | 9                | integer REFERENCES parent | FOREIGN KEY constraint failed
+          """)
+  void rowsThatDoNotFitMakeItFail(String type, String value, String newType, String reason) {
+    client.run(
+        "CREATE TABLE n (v " + type + ")",
+        "CREATE UNIQUE INDEX by_v ON n (v)",
+        "INSERT INTO n VALUES (" + value + ")");
+    String state = "SELECT quote(v), (SELECT group_concat(sql) FROM sqlite_schema) FROM n";
+    String before = client.query(state);
+
+    assertThat(client.error("ALTER TABLE n ALTER COLUMN v TO v " + newType))
+        .startsWith("SQLITE_CONSTRAINT")
+        .contains(reason);
+    assertThat(client.query(state)).isEqualTo(before);
+  }
+
+  @Test
+  void onlyReferencesThatItWouldBreakStopIt() {
+    client.run(
+        "CREATE TABLE p (k integer UNIQUE)",
+        "CREATE TABLE child (k text REFERENCES p (k))",
+        "INSERT INTO p VALUES (7)",
+        "INSERT INTO child VALUES ('7')",
+        "PRAGMA foreign_keys = OFF",
+        "INSERT INTO child VALUES ('orphan')",
+        "PRAGMA foreign_keys = ON",
+        "ALTER TABLE child ALTER COLUMN k TO k text REFERENCES p (k) DEFAULT '7'");
+
+    String untyped = "ALTER TABLE p ALTER COLUMN k TO k UNIQUE";
+    assertThat(client.error(untyped)).endsWith("FOREIGN KEY constraint failed: from child to p");
+    client.run("PRAGMA foreign_keys = OFF", untyped);
+  }
+
+  @Test
+  void itCanBeDescribed() {
+    var described = client.send(Requests.describe(ALTER + "c TO c NOT NULL")).getOk().getDescribe();
+    assertThat(described.hasResult()).isTrue();
+    assertThat(described.getResult().getIsReadonly()).isFalse();
+    assertThat(database.commits).isEmpty();
+    assertThat(client.error(Requests.describe("ALTER TABLE t ALTER"))).startsWith("SQL");
+  }
+
+  @Test
+  void tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers() {
+    for (String name : List.of("table_list", "table_xinfo", "index_list", "quick_check")) {
+      client.run("CREATE TABLE pragma_" + name + " (x)");
+    }
+    client.run(
+        "CREATE TABLE \"7\" (x)",
+        "PRAGMA ignore_check_constraints = ON",
+        "INSERT INTO t (id) VALUES (-1)");
+    connect().run("ALTER TABLE \"7\" ALTER COLUMN x TO x text");
   }
 
   @Test

@@ -266,13 +266,14 @@ public final class Connection implements AutoCloseable {
   }
 
   /**
-   * Runs a write of our own that may edit the schema's table, and fires none of the database's
-   * triggers. SQL's counters stay as they were, and the schema is loaded again.
+   * Runs a write of our own that may edit the schema's table, and heeds none of the database's
+   * triggers and foreign keys. SQL's counters stay as they were, and the schema is loaded again.
    */
   public void executeUnchecked(String sql) {
     History before = history();
     enter();
     setUnchecked(true);
+    configure(DBCONFIG_ENABLE_FKEY, false);
     try {
       execute(sql);
     } finally {
