@@ -113,9 +113,11 @@ describe("shards whose three disks are lost", () => {
 
     const hosts = cluster.withRole("host");
     await Promise.all(hosts.map((host) => host.kill()));
-    await pointBackupAt(objects);
     await Promise.all(hosts.map((host) => rm(host.entry.data_dir, { recursive: true })));
     await Promise.all(hosts.map((host) => host.start()));
+    const early = await run(["shard", "restore", "--accept-data-loss", "--dir", cluster.dir]);
+    assert.match(early.stderr, /backup folder .* does not exist/);
+    await pointBackupAt(objects);
     await flotilla("shard", "restore", "--accept-data-loss", "--dir", cluster.dir);
 
     await assertGone(deleted);

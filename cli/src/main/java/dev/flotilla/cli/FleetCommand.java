@@ -87,12 +87,11 @@ final class FleetCommand {
     checkArgument(folder.read() == null, "%s already holds a fleet", dir);
     FleetFile fresh = FleetFolder.revise(null, topology);
     String control = fresh.topology().with(Role.CONTROL).getFirst().name();
+    Path controlFolder = dir.resolve("nodes").resolve(control);
     FleetFile fleet =
-        FleetRestore.prepare(
-            FleetFile.read(from.resolve(FleetFile.NAME)),
-            fresh,
-            dir.resolve("nodes").resolve(control));
+        FleetRestore.prepare(FleetFile.read(from.resolve(FleetFile.NAME)), fresh, controlFolder);
     folder.write(fleet);
+    FleetRestore.finish(controlFolder);
     announce(fleet, dir);
     System.out.printf(
         "And then: SSL_CERT_FILE=%s/ca.crt flotilla shard restore --accept-data-loss --dir %1$s%n",

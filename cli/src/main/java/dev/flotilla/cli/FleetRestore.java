@@ -1,6 +1,7 @@
 package dev.flotilla.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.backup.CatalogRestore;
 import dev.flotilla.control.store.JdbcCatalogStore;
@@ -8,12 +9,21 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /** The first step of a fleet's restore, which comes before any of its nodes starts. */
 final class FleetRestore {
+  /** Has the id of a new fleet that is not finished, to which its central store may be bound. */
+  private static final String ATTEMPT = "restoring";
+
   private FleetRestore() {}
+
+  /** Call it once the new fleet's file is written, after which its store is never cleared. */
+  static void finish(Path controlFolder) throws IOException {
+    Files.deleteIfExists(controlFolder.resolve(ATTEMPT));
+  }
 
   /**
    * Fills the central store of {@code fresh} from the backup of {@code lost}, and gives the fleet
@@ -31,13 +41,19 @@ final class FleetRestore {
         "the new fleet needs the nodes of the lost one, with the same names, sites, regions and"
             + " roles, and lacks %s",
         String.join(", ", lacking));
-    FleetFile fleet = fresh.succeeding(lost, catalog.sequence());
-    String url = fleet.effectiveCatalogUrl(PrivateFiles.createFolder(controlFolder));
+    Path attempt = PrivateFiles.createFolder(controlFolder).resolve(ATTEMPT);
+    if (!Files.exists(attempt)) {
+      PrivateFiles.write(attempt, fresh.id().getBytes(UTF_8));
+    }
+    FleetFile fleet =
+        fresh
+            .with("id", Files.readString(attempt))
+            .succeeding(lost, catalog.sequence(), catalog.asOf().toEpochMilli());
+    String url = fleet.effectiveCatalogUrl(controlFolder);
     try (JdbcCatalogStore store = new JdbcCatalogStore(url, fleet.id())) {
       catalog.writeTo(store);
     }
-    System.out.println(
-        "Restored the catalog, whose last change was backed up at " + catalog.asOf() + ".");
+    System.out.println("Restored the catalog as of " + catalog.asOf() + ".");
     return fleet;
   }
 }

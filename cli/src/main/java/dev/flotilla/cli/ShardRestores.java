@@ -5,8 +5,10 @@ import dev.flotilla.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Restores shards from the backup, all at once, by repeating the call until each is done. */
@@ -18,6 +20,7 @@ final class ShardRestores {
 
   private final Api admin;
   private final Map<Integer, JsonNode> restored = new TreeMap<>();
+  private final Set<Integer> refused = new HashSet<>();
   private long progressNanos = System.nanoTime();
 
   ShardRestores(Api admin) {
@@ -57,7 +60,12 @@ final class ShardRestores {
             shard, answer.path("as_of").asText());
       }
     } catch (Reply.FailedException e) {
-      if (!(e.reply().unknown() || e.reply().status() == 503) || isOutOfPatience()) {
+      // A host keeps a failure until it is asked, so the first may be that of an earlier run.
+      boolean mayPass =
+          e.reply().unknown()
+              || e.reply().status() == 503
+              || (e.reply().status() == 409 && refused.add(shard));
+      if (!mayPass || isOutOfPatience()) {
         throw e;
       }
     }

@@ -111,6 +111,7 @@ final class UpCommand implements Callable<Integer> {
       }
       nodes = new LocalCluster(folder, fleet);
       fleet.write(folder.fleetFile());
+      FleetRestore.finish(folder.path());
       // From here on, any end of this process but success stops the nodes.
       Runtime.getRuntime().addShutdownHook(stopper);
       cluster = nodes.start();

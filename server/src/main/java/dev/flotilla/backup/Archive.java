@@ -31,6 +31,7 @@ import java.util.zip.CRC32C;
  * log/POINT-PREVIOUS   Entries
  * parts/POINT-NUMBER   Part
  * snapshots/POINT      Manifest
+ * marks/POINT          nothing: the log was idle until the point's time
  *
  * an object: | format: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
  * </pre>
@@ -45,6 +46,7 @@ record Archive(BlobStore store, String root, String title) {
   private static final String LOG = "/log";
   private static final String PARTS = "/parts";
   private static final String SNAPSHOTS = "/snapshots";
+  private static final String MARKS = "/marks";
 
   /** The objects that a reader fetches at once. */
   private static final int READ_AHEAD = 4;
@@ -61,9 +63,44 @@ record Archive(BlobStore store, String root, String title) {
     write(SNAPSHOTS, snapshot.name(), manifest);
   }
 
+  void mark(Point idle) {
+    write(MARKS, idle.name(), Entries.getDefaultInstance());
+  }
+
+  void unmark(Point idle) {
+    store.delete(root + MARKS, List.of(idle.name()));
+  }
+
+  boolean has(Segment segment) {
+    return store.has(root + LOG, segment.name());
+  }
+
+  boolean has(Point snapshot) {
+    return store.has(root + SNAPSHOTS, snapshot.name());
+  }
+
+  /** Whether every part of a snapshot is there. It reads none. */
+  boolean isWhole(Point snapshot) {
+    return store
+            .list(root + PARTS, snapshot.name())
+            .filter(part -> part.name().startsWith(snapshot.name()))
+            .count()
+        == manifest(snapshot).getParts();
+  }
+
   /** Oldest first. */
   List<Point> snapshots() {
-    return store.list(root + SNAPSHOTS, "").map(it -> Point.parse(it.name())).toList();
+    return points(SNAPSHOTS);
+  }
+
+  private List<Point> points(String folder) {
+    return store.list(root + folder, "").map(it -> Point.parse(it.name())).toList();
+  }
+
+  /** Whether an upload to it has ever been started, within the retention. */
+  boolean isBegun() {
+    return Stream.of(PARTS, SNAPSHOTS, MARKS, LOG)
+        .anyMatch(folder -> store.list(root + folder, "").findAny().isPresent());
   }
 
   /** Like {@link #snapshots}, for a caller that needs at least one. */
@@ -76,7 +113,24 @@ record Archive(BlobStore store, String root, String title) {
   }
 
   Chain chainFrom(Point snapshot) {
-    return Chain.of(snapshot, segmentsAfter(snapshot));
+    return listFrom(snapshot).from(snapshot);
+  }
+
+  /** The chain to the last state. It refuses if that cannot be reached. */
+  Chain latest() {
+    Chain chain = chainFrom(requireSnapshots().getLast());
+    chain.checkIsLatest();
+    return chain;
+  }
+
+  /** Marks come first, since each is written after the segments that lead to it. */
+  Chain.Listing listFrom(Point snapshot) {
+    List<Point> marks = points(MARKS);
+    List<Point> snapshots = snapshots();
+    if (!snapshots.contains(snapshot)) {
+      throw Code.NOT_FOUND.because("the backup of " + title + " has just lost a snapshot");
+    }
+    return new Chain.Listing(this, marks, snapshots, segmentsAfter(snapshot).toList());
   }
 
   Stream<Segment> segmentsAfter(Point point) {
@@ -126,8 +180,8 @@ record Archive(BlobStore store, String root, String title) {
 
   /**
    * Deletes what no restore to a moment within the retention needs, which is everything before the
-   * last snapshot of that age. The store's clock must agree on the age, so one clock that jumps
-   * deletes nothing.
+   * last whole snapshot of that age. The store's clock must agree on the age, so one clock that
+   * jumps deletes nothing.
    */
   void expire(long nowMillis, Duration retention) {
     List<BlobStore.Listed> snapshots = store.list(root + SNAPSHOTS, "").toList();
@@ -135,7 +189,11 @@ record Archive(BlobStore store, String root, String title) {
       return;
     }
     long storeMillis =
-        Stream.concat(snapshots.stream(), store.list(root + LOG, snapshots.getLast().name()))
+        Stream.of(
+                snapshots.stream(),
+                store.list(root + LOG, snapshots.getLast().name()),
+                store.list(root + MARKS, ""))
+            .flatMap(objects -> objects)
             .mapToLong(BlobStore.Listed::writtenMillis)
             .max()
             .orElseThrow();
@@ -143,12 +201,23 @@ record Archive(BlobStore store, String root, String title) {
         .takeWhile(it -> storeMillis - it.writtenMillis() >= retention.toMillis())
         .map(it -> Point.parse(it.name()))
         .takeWhile(point -> nowMillis - point.timeMillis() >= retention.toMillis())
-        .reduce((_, later) -> later)
+        .toList()
+        .reversed()
+        .stream()
+        .filter(this::isWhole)
+        .findFirst()
         .ifPresent(this::deleteBefore);
   }
 
-  /** Manifests go first, so that no snapshot that is listed lacks a part. */
+  /**
+   * Manifests go first, so that no snapshot that is listed lacks a part. The last mark stays, to
+   * show that the archive has them.
+   */
   private void deleteBefore(Point kept) {
+    points(MARKS).reversed().stream()
+        .skip(1)
+        .filter(mark -> kept.isAfter(mark.position()))
+        .forEach(this::unmark);
     for (String folder : List.of(SNAPSHOTS, PARTS, LOG)) {
       Stream<String> names = store.list(root + folder, "").map(BlobStore.Listed::name);
       store.delete(

@@ -1,11 +1,21 @@
 package dev.flotilla.backup;
 
+import dev.flotilla.runtime.Failure;
 import java.time.Duration;
 
 /** One fleet's backup: an {@link Archive} of its catalog, and one of each shard. */
 public record Backup(BlobStore store, String fleet, Duration retention) {
   Archive catalog() {
     return new Archive(store, fleet + "/catalog", "the catalog");
+  }
+
+  /** Whether the store answers, and has something of this fleet. */
+  boolean isInReach() {
+    try {
+      return catalog().isBegun();
+    } catch (Failure _) {
+      return false;
+    }
   }
 
   Archive shard(int shard) {

@@ -9,6 +9,7 @@ import com.google.common.base.CharMatcher;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +75,21 @@ public record BackupSettings(@Nullable String folder, @Nullable Bucket s3, Long 
     return new BackupSettings(folder.toAbsolutePath().toString(), null, retention);
   }
 
-  /** The backup of the fleet with this id. Several fleets can share a place. */
+  /** The backup of the fleet with this id, to be read. Several fleets can share a place. */
   public Backup open(String fleet) {
+    return open(fleet, root -> new FolderStore(root, null));
+  }
+
+  private Backup open(String fleet, Function<Path, BlobStore> inFolder) {
     BlobStore store =
-        s3 != null ? new S3Store(s3) : new FolderStore(Path.of(requireNonNull(folder)));
+        s3 != null ? new S3Store(s3) : inFolder.apply(Path.of(requireNonNull(folder)));
     return new Backup(store, fleet, Duration.ofSeconds(retentionSeconds));
+  }
+
+  /**
+   * The same, for its own nodes. A control node gives a file of its own: see {@link MountPoint}.
+   */
+  public Backup openForNode(String fleet, @Nullable Path note) {
+    return open(fleet, root -> new FolderStore(root, new MountPoint(root.resolve(fleet), note)));
   }
 }

@@ -16,6 +16,8 @@ public interface BlobStore {
 
   byte[] get(String folder, String name);
 
+  boolean has(String folder, String name);
+
   /** The objects whose names come after {@code after}, in order. */
   Stream<Listed> list(String folder, String after);
 

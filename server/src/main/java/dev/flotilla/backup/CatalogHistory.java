@@ -1,14 +1,21 @@
 package dev.flotilla.backup;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -26,13 +33,9 @@ record CatalogHistory(Archive archive) {
         .map(bytes -> Records.parse(Entry.parser(), bytes));
   }
 
-  Chain latest() {
-    return archive.chainFrom(archive.requireSnapshots().getLast());
-  }
-
   /** The shards that the catalog had placed at the end of its backup. */
   List<Integer> shards() {
-    return entries(latest())
+    return entries(archive.chainFrom(archive.requireSnapshots().getLast()))
         .filter(Entry::hasPlacement)
         .map(it -> it.getPlacement().getShard())
         .distinct()
@@ -45,50 +48,91 @@ record CatalogHistory(Archive archive) {
    * The latest stay is first.
    */
   List<Stay> find(String slug, String name, long atMillis) {
-    long account =
-        entries(latest())
-            .filter(entry -> entry.hasAccount() && entry.getAccount().getSlug().equals(slug))
-            .findFirst()
-            .orElseThrow(() -> Code.NOT_FOUND.because("the backup has no organization " + slug))
-            .getAccount()
-            .getId();
     List<Point> snapshots = archive.requireSnapshots();
-    long untilMillis = atMillis;
-    for (Point snapshot : snapshots.reversed()) {
-      if (snapshot.timeMillis() > atMillis && !snapshot.equals(snapshots.getFirst())) {
-        continue;
-      }
-      List<Entry> about =
-          entries(archive.chainFrom(snapshot).until(untilMillis))
-              .filter(entry -> Changes.isLiveDatabase(entry) || entry.hasDatabaseDeleted())
-              .filter(entry -> isNamed(Changes.database(entry), account, name))
-              .filter(entry ->
-                  !entry.getUnborn() && Changes.database(entry).getCreatedAtMillis() <= atMillis)
-              .toList();
-      if (!about.isEmpty()) {
-        return stays(about);
-      }
-      untilMillis = snapshot.timeMillis();
+    List<Point> earlier =
+        snapshots.reversed().stream()
+            .filter(it -> it.timeMillis() <= atMillis || it.equals(snapshots.getFirst()))
+            .toList();
+    Chain.Listing listing = archive.listFrom(earlier.getLast());
+    Chain newest = listing.from(earlier.getFirst()).until(atMillis);
+    if (atMillis == Long.MAX_VALUE) {
+      newest.checkIsLatest();
+    } else {
+      newest.checkReaches(atMillis);
     }
-    throw Code.NOT_FOUND.because(
-        "the backup has no database %s of %s%s"
-            .formatted(name, slug, atMillis == Long.MAX_VALUE ? "" : " at that time"));
+    long account = account(newest, slug);
+    NavigableMap<Long, Entry> about = new TreeMap<>();
+    List<Chain> cutShort = new ArrayList<>();
+    Point later = null;
+    for (Point snapshot : earlier) {
+      Chain chain = listing.from(snapshot);
+      if (later != null && later.isAfter(chain.end().position())) {
+        cutShort.add(chain);
+      }
+      entries(later == null ? newest : chain.until(later.timeMillis()))
+          .filter(entry -> Changes.isLiveDatabase(entry) || entry.hasDatabaseDeleted())
+          .filter(entry -> isNamed(Changes.database(entry), account, name))
+          .filter(entry -> Changes.database(entry).getCreatedAtMillis() <= atMillis)
+          .forEachOrdered(entry -> about.put(entry.getSequence(), entry));
+      // A snapshot may keep a deleted database for its idempotency key, and not a later namesake.
+      List<Entry> last = ofLastDatabase(about.values());
+      if (!last.isEmpty()
+          && last.stream()
+              .noneMatch(it -> it.hasDatabaseDeleted() && it.getSequence() <= snapshot.index())) {
+        break;
+      }
+      later = snapshot;
+    }
+    List<Entry> found = ofLastDatabase(about.values());
+    if (found.isEmpty()) {
+      throw Code.NOT_FOUND.because(
+          "the backup has no database %s of %s%s"
+              .formatted(name, slug, atMillis == Long.MAX_VALUE ? "" : " at that time"));
+    }
+    // The name may have passed to another database in a gap.
+    cutShort.forEach(chain -> chain.checkReaches(Long.MAX_VALUE));
+    return stays(found);
+  }
+
+  private long account(Chain chain, String slug) {
+    return entries(chain)
+        .filter(entry -> entry.hasAccount() && entry.getAccount().getSlug().equals(slug))
+        .findFirst()
+        .orElseThrow(() -> Code.NOT_FOUND.because("the backup has no organization " + slug))
+        .getAccount()
+        .getId();
+  }
+
+  /** A branch that could not be made is no database, and a repeated delete may come at any time. */
+  private static List<Entry> ofLastDatabase(Collection<Entry> about) {
+    Set<String> unborn =
+        about.stream().filter(Entry::getUnborn).map(CatalogHistory::idOf).collect(toSet());
+    return about.stream()
+        .filter(entry -> !entry.getRepeat() && !unborn.contains(idOf(entry)))
+        .reduce((_, later) -> later)
+        .map(last -> about.stream().filter(entry -> idOf(entry).equals(idOf(last))).toList())
+        .orElse(List.of());
+  }
+
+  private static String idOf(Entry entry) {
+    return Changes.database(entry).getRoute().getId();
   }
 
   private static boolean isNamed(Database database, long account, String name) {
     return database.getAccount() == account && database.getName().equals(name);
   }
 
-  /** Those of the last database that the entries are about. */
+  /** A move that was called off made no stay. */
   private static List<Stay> stays(List<Entry> about) {
-    String id = Changes.database(about.getLast()).getRoute().getId();
     Map<Route, Long> ends = new TreeMap<>(Comparator.comparingLong(Route::getSequence).reversed());
     for (Entry entry : about) {
       Stream.of(Changes.database(entry).getRoute(), Changes.joining(entry))
-          .filter(route -> route != null && route.getId().equals(id))
+          .filter(Objects::nonNull)
           .forEach(route -> ends.putIfAbsent(route, Long.MAX_VALUE));
       Route left = Changes.leaving(entry);
-      if (left != null && left.getId().equals(id)) {
+      if (left != null && left.getSequence() > Changes.database(entry).getRoute().getSequence()) {
+        ends.remove(left);
+      } else if (left != null) {
         ends.put(left, entry.getSequence());
       }
     }

@@ -39,7 +39,7 @@ public final class CatalogRestore {
   /** Reads the backup through once. */
   public CatalogRestore(Backup backup) {
     this.history = new CatalogHistory(backup.catalog());
-    this.chain = history.latest();
+    this.chain = backup.catalog().latest();
     this.horizon = backup.catalog().manifest(chain.snapshot()).getHorizon();
     history.entries(chain).forEachOrdered(this::note);
   }
@@ -49,8 +49,9 @@ public final class CatalogRestore {
     return chain.end().index();
   }
 
+  /** It has all that was acknowledged before this time. */
   public Instant asOf() {
-    return chain.end().time();
+    return chain.completeAsOf();
   }
 
   /** The nodes that the catalog counts on, which the new fleet must have too. */
@@ -63,15 +64,22 @@ public final class CatalogRestore {
         .toList();
   }
 
-  /** A log can have a gap only where it has been trimmed, so all of the backup is trimmed here. */
+  /**
+   * A log can have a gap only where it has been trimmed, so all of the backup is trimmed here. A
+   * store that belongs to the new fleet already holds an attempt that failed, and is cleared.
+   */
   public void writeTo(CatalogStore store) {
-    if (store.head().join().last().getSequence() != 0) {
+    CatalogStore.Head head = store.head().join();
+    if (!head.bound() && head.last().getSequence() != 0) {
       throw Code.CONFLICT.because("the new fleet's central store is not empty");
     }
     long epoch = last.getEpoch();
     long trimmed = sequence() + SKIPPED;
-    store.claim(epoch).join();
-    store.clear(epoch, horizon.toBuilder().setTrimmed(trimmed).build()).join();
+    long writer = Math.max(epoch, head.epoch());
+    if (!head.bound() || writer > head.epoch()) {
+      store.claim(writer).join();
+    }
+    store.clear(writer, horizon.toBuilder().setTrimmed(trimmed).build()).join();
     Entry opening =
         Entry.newBuilder()
             .setSequence(trimmed + 1)
@@ -84,7 +92,7 @@ public final class CatalogRestore {
         .filter(entry -> !obsolete.contains(entry.getSequence()))
         .gather(Gatherers.windowFixed(CatalogStore.MAX_ROWS))
         .forEachOrdered(entries -> {
-          store.append(epoch, written, entries).join();
+          store.append(writer, written, entries).join();
           written = entries.getLast().getSequence();
         });
   }

@@ -2,6 +2,7 @@ package dev.flotilla.backup;
 
 import dev.flotilla.catalog.CatalogSnapshot;
 import dev.flotilla.catalog.Positions;
+import dev.flotilla.control.Control;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -11,9 +12,11 @@ import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 
 /** The catalog's published entries, on the active sequencer. An epoch stands for a term. */
-record CatalogSource(Epoch epoch) implements Source {
+record CatalogSource(Control control, Epoch epoch) implements Source {
   private static final int READ_ENTRIES = 500;
 
   @Override
@@ -24,6 +27,12 @@ record CatalogSource(Epoch epoch) implements Source {
   @Override
   public boolean isCurrent() {
     return !epoch.isOver();
+  }
+
+  @Override
+  public BooleanSupplier confirmation() {
+    CompletableFuture<Void> confirmed = control.confirmLeadership();
+    return () -> confirmed.state() == Future.State.SUCCESS;
   }
 
   @Override

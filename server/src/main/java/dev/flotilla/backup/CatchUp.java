@@ -9,23 +9,25 @@ import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.shard.Command;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The feed entries that take a shard from its backup to what the catalog has now. The true feed
- * would not do: deletes may have been trimmed from it, and its creates would serve a database empty
- * that has been written since.
+ * The commands that take a shard from its backup to what the catalog has now. The true feed would
+ * not do: deletes may have been trimmed from it, and its creates would serve a database empty that
+ * has been written since.
  */
 final class CatchUp {
   private final View store;
   private final int shard;
   private final ShardFeed feed;
   private final Set<Long> live;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Command> commands = new ArrayList<>();
   private long cursor;
 
   /** The store holds the shard as its backup left it, at {@code cursor}. */
@@ -37,10 +39,10 @@ final class CatchUp {
     this.live = Set.copyOf(feed.getLiveList());
   }
 
-  List<Entry> entries() {
+  List<Command> commands() {
     // Removals come first, since a later database may have taken the name.
     if (!Shards.isLedger(shard)) {
-      new StoredRecords(store, shard).forEach(this::removeIfGone);
+      new StoredRecords(store, shard).forEach(this::reconcile);
     }
     List<Entry> missed = new ArrayList<>(feed.getEntriesList());
     // The backup may lack a move's freeze. A record that shows the move answers nothing until the
@@ -53,12 +55,19 @@ final class CatchUp {
     missed.forEach(entry -> changed.add(entry.getDatabaseChanged().getRoute()));
     missed.forEach(entry -> follow(entry, changed));
     add(Entry.newBuilder(), feed.getLast());
-    return entries;
+    return commands;
   }
 
-  private void removeIfGone(ObjectRecord record) {
-    if (!ObjectRecords.isTemplate(record) && !live.contains(ObjectRecords.sequenceOf(record))) {
+  private void reconcile(ObjectRecord record) {
+    long sequence = ObjectRecords.sequenceOf(record);
+    if (!ObjectRecords.isTemplate(record) && !live.contains(sequence)) {
       remove(record.getDatabase());
+    } else if (ObjectRecords.isLeaving(record)
+        && feed.getLeavingList().stream()
+            .noneMatch(it -> it.getMovingTo().equals(record.getDeparture().getDestination()))) {
+      // A source logs its steps before any entry of the move, so they can outrun a lost catalog.
+      DataCommand stay = DataCommand.newBuilder().setUndoDeparture(sequence).build();
+      commands.add(Command.newBuilder().setOwn(stay.toByteString()).build());
     }
   }
 
@@ -93,7 +102,8 @@ final class CatchUp {
   }
 
   private void add(Entry.Builder entry, long sequence) {
-    entries.add(entry.setShard(shard).setPreviousInShard(cursor).setSequence(sequence).build());
+    entry.setShard(shard).setPreviousInShard(cursor).setSequence(sequence);
+    commands.add(Command.newBuilder().setEntry(entry).build());
     cursor = sequence;
   }
 }

@@ -6,6 +6,7 @@ import dev.flotilla.consensus.Restoration;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.ScratchStore;
 import dev.flotilla.transfer.FileHeader;
@@ -34,14 +35,13 @@ public final class DatabaseRestore {
   private final Archive archive;
   private final CatalogHistory.Stay stay;
   private final long atMillis;
-  private final ScratchStore store;
+  private final Path file;
 
-  private DatabaseRestore(
-      Archive archive, CatalogHistory.Stay stay, long atMillis, ScratchStore store) {
+  private DatabaseRestore(Archive archive, CatalogHistory.Stay stay, long atMillis, Path file) {
     this.archive = archive;
     this.stay = stay;
     this.atMillis = atMillis;
-    this.store = store;
+    this.file = file;
   }
 
   /**
@@ -54,55 +54,87 @@ public final class DatabaseRestore {
     // Around a move, only the shards know which of them had the database at that very time.
     for (CatalogHistory.Stay stay :
         new CatalogHistory(backup.catalog()).find(slug, name, atMillis)) {
-      try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
-        Archive archive = backup.shard(stay.route().getShard());
-        Optional<Restored> restored =
-            new DatabaseRestore(archive, stay, atMillis, store).write(file);
-        if (restored.isPresent()) {
-          return restored.get();
-        }
+      Archive archive = backup.shard(stay.route().getShard());
+      Optional<Restored> restored =
+          new DatabaseRestore(archive, stay, atMillis, file)
+              .write(archive.requireSnapshots(), Long.MAX_VALUE);
+      if (restored.isPresent()) {
+        return restored.get();
       }
     }
     throw Code.NOT_FOUND.because(
         "the backup does not hold the data of " + name + at.map(time -> " at " + time).orElse(""));
   }
 
-  private Optional<Restored> write(Path file) throws IOException {
-    List<Point> snapshots = archive.requireSnapshots();
+  /**
+   * Empty only if the backup shows that this stay had not begun, so that an earlier one counts. The
+   * shard had lost the database by {@code lostInEra}.
+   */
+  private Optional<Restored> write(List<Point> snapshots, long lostInEra) throws IOException {
     Point snapshot =
         snapshots.reversed().stream()
             .filter(it -> it.timeMillis() <= atMillis)
             .filter(it -> archive.manifest(it).getFeedCursor() < stay.endedBy())
             .findFirst()
             .orElse(snapshots.getFirst());
+    long layer = stay.route().getSequence();
+    try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
+      ShardReplay shard = replay(snapshot, lostInEra, store);
+      Optional<ObjectRecord> record = shard.state.records.find(stay.route());
+      Optional<Revision> revision =
+          record.flatMap(it -> shard.state.volumes.history(layer, it.getVolume()).at(atMillis));
+      if (revision.isPresent()) {
+        writePages(
+            shard.state.volumes.reader(layer, record.orElseThrow().getVolume()), revision.get());
+        return Optional.of(
+            new Restored(
+                stay.route().getId(),
+                Instant.ofEpochMilli(revision.get().getTimeMillis()),
+                Files.size(file)));
+      }
+      if (snapshot.timeMillis() > atMillis
+          || archive.manifest(snapshot).getFeedCursor() >= stay.endedBy()) {
+        throw Code.NOT_FOUND.because(
+            "the backup of " + archive.title() + " starts at " + snapshot.time());
+      }
+      if (record.isPresent()
+          || layer > shard.state.summary().getLostThrough()
+          || shard.state.records.get(layer).filter(ObjectRecord::hasArrival).isPresent()) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(writeFromBeforeLoss(snapshot, snapshots));
+  }
+
+  /** The shard was founded anew without the database, whose last state is in an earlier era. */
+  private Restored writeFromBeforeLoss(Point afterLoss, List<Point> snapshots) throws IOException {
+    Failure lost =
+        Code.NOT_FOUND.because(
+            "%s had lost the database by %s; ask for an earlier time"
+                .formatted(archive.title(), afterLoss.time()));
+    List<Point> before = snapshots.stream().filter(it -> it.era() < afterLoss.era()).toList();
+    if (atMillis != Long.MAX_VALUE || before.isEmpty()) {
+      throw lost;
+    }
+    return write(before, afterLoss.era()).orElseThrow(() -> lost);
+  }
+
+  /** It refuses if an earlier state would pass for the one that was asked for. */
+  private ShardReplay replay(Point snapshot, long lostInEra, ScratchStore store) {
     Chain chain = archive.chainFrom(snapshot).until(atMillis);
     archive
         .parts(snapshot)
         .forEachOrdered(
             part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
     ShardReplay shard = new ShardReplay(store, stay.route().getShard());
-    boolean hasStopped = !archive.entries(chain).allMatch(entry -> tryApply(shard, entry));
-    if (!hasStopped) {
-      checkNoGap(chain.end(), snapshots.getLast());
+    if (!archive.entries(chain).allMatch(entry -> tryApply(shard, entry))) {
+      return shard;
     }
-    Optional<ObjectRecord> record = shard.state.records.find(stay.route());
-    long layer = stay.route().getSequence();
-    Optional<Revision> revision =
-        record.flatMap(it -> shard.state.volumes.history(layer, it.getVolume()).at(atMillis));
-    if (revision.isEmpty() && snapshot.timeMillis() > atMillis) {
-      throw Code.NOT_FOUND.because(
-          "the backup of " + archive.title() + " starts at " + snapshot.time());
+    Point beyond = chain.beyond();
+    if (atMillis != Long.MAX_VALUE || (beyond != null && beyond.era() < lostInEra)) {
+      chain.checkReaches(atMillis);
     }
-    if (revision.isEmpty()) {
-      return Optional.empty();
-    }
-    writePages(
-        shard.state.volumes.reader(layer, record.orElseThrow().getVolume()), revision.get(), file);
-    return Optional.of(
-        new Restored(
-            stay.route().getId(),
-            Instant.ofEpochMilli(revision.get().getTimeMillis()),
-            Files.size(file)));
+    return shard;
   }
 
   /** False for the entry that would take the database past the wanted state. */
@@ -123,17 +155,7 @@ public final class DatabaseRestore {
     return true;
   }
 
-  /** An earlier state must not pass for the one that was asked for. */
-  private void checkNoGap(Point reached, Point lastSnapshot) {
-    if (reached.timeMillis() < atMillis && lastSnapshot.isAfter(reached.position())) {
-      throw Code.NOT_FOUND.because(
-          "the backup of %s has a gap after %s; ask for that time, or for one after the gap"
-              .formatted(archive.title(), reached.time()));
-    }
-  }
-
-  private static void writePages(PageReader reader, Revision revision, Path file)
-      throws IOException {
+  private void writePages(PageReader reader, Revision revision) throws IOException {
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
       if (revision.getPageCount() == 0) {
         output.write(FileHeader.emptyDatabase());

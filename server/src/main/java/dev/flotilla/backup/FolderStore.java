@@ -9,9 +9,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Backups as files. The root must exist, so that a disk that is not mounted is noticed. */
-record FolderStore(Path root) implements BlobStore {
+/** Backups as files, below a root that must exist. A node has a {@code mountPoint}. */
+record FolderStore(Path root, @Nullable MountPoint mountPoint) implements BlobStore {
   private interface FileWork<T> {
     T run(Path folder) throws IOException;
   }
@@ -29,6 +30,11 @@ record FolderStore(Path root) implements BlobStore {
   @Override
   public byte[] get(String folder, String name) {
     return in(folder, path -> Files.readAllBytes(path.resolve(name)));
+  }
+
+  @Override
+  public boolean has(String folder, String name) {
+    return in(folder, path -> Files.exists(path.resolve(name)));
   }
 
   @Override
@@ -54,6 +60,9 @@ record FolderStore(Path root) implements BlobStore {
       throw Code.UNAVAILABLE.because("the backup folder " + root + " does not exist");
     }
     try {
+      if (mountPoint != null) {
+        mountPoint.checkMounted();
+      }
       return work.run(root.resolve(folder));
     } catch (NoSuchFileException e) {
       throw Code.NOT_FOUND.because("the backup lacks " + e.getFile());

@@ -2,6 +2,7 @@ package dev.flotilla.backup;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import dev.flotilla.consensus.Restoration;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
 import java.time.Instant;
@@ -39,6 +40,15 @@ record Point(Position position, long timeMillis) {
 
   String name() {
     return "%s-%016x".formatted(nameOf(position), timeMillis);
+  }
+
+  long term() {
+    return position.getTerm();
+  }
+
+  /** It rises when a shard is overridden or restored, and so may have given up entries. */
+  long era() {
+    return Restoration.eraOf(term());
   }
 
   long index() {

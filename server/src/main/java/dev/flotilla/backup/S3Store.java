@@ -1,10 +1,20 @@
 package dev.flotilla.backup;
 
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Strings.isNullOrEmpty;
+import static com.google.common.util.concurrent.Futures.getUnchecked;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -18,6 +28,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Backups in a bucket of S3, or of a store that speaks its API. The client is told its keys, its
@@ -27,11 +39,20 @@ final class S3Store implements BlobStore {
   /** A request that hangs is given up, and made again. */
   private static final Duration SILENCE = Duration.ofSeconds(20);
 
+  /** A put may take that long, and as much more as its bytes need at this rate. */
+  private static final int SLOWEST_BYTES_PER_MILLI = 128;
+
+  private final IntFunction<Duration> putTime;
   private final S3Client client;
   private final String bucket;
   private final String prefix;
 
   S3Store(BackupSettings.Bucket settings) {
+    this(settings, bytes -> SILENCE.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI));
+  }
+
+  S3Store(BackupSettings.Bucket settings, IntFunction<Duration> putTime) {
+    this.putTime = putTime;
     this.bucket = settings.name();
     this.prefix = settings.prefix().isEmpty() ? "" : settings.prefix() + "/";
     this.client =
@@ -53,9 +74,37 @@ final class S3Store implements BlobStore {
   @Override
   public void put(String folder, String name, byte[] content) {
     String key = key(folder, name);
-    call(
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(key)
+            .contentMD5(Md5Utils.md5AsBase64(content))
+            .overrideConfiguration(it -> it.apiCallAttemptTimeout(putTime.apply(content.length)))
+            .build();
+    // The socket's timeout bounds only reads. An attempt's deadline interrupts its thread, and that
+    // ends a blocked write only on a virtual one.
+    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
+      call(
+          key,
+          () ->
+              getUnchecked(
+                  thread.submit(() -> client.putObject(request, RequestBody.fromBytes(content)))));
+    }
+  }
+
+  @Override
+  public boolean has(String folder, String name) {
+    String key = key(folder, name);
+    return call(
         key,
-        () -> client.putObject(put -> put.bucket(bucket).key(key), RequestBody.fromBytes(content)));
+        () -> {
+          try {
+            client.headObject(head -> head.bucket(bucket).key(key));
+            return true;
+          } catch (NoSuchKeyException _) {
+            return false;
+          }
+        });
   }
 
   @Override
@@ -73,13 +122,20 @@ final class S3Store implements BlobStore {
             .listObjectsV2Paginator(
                 list -> list.bucket(bucket).prefix(start).startAfter(start + after))
             .iterator();
-    return Stream.generate(
-            () -> pages.hasNext() ? call(start, () -> listed(start, pages.next())) : null)
-        .takeWhile(Objects::nonNull)
-        .flatMap(List::stream);
+    List<Listed> all = new ArrayList<>();
+    while (pages.hasNext()) {
+      all.addAll(call(start, () -> listed(start, pages.next())));
+    }
+    // Not every store keeps S3's order.
+    return all.stream()
+        .filter(it -> it.name().compareTo(after) > 0)
+        .sorted(Comparator.comparing(Listed::name));
   }
 
   private static List<Listed> listed(String start, ListObjectsV2Response page) {
+    checkState(
+        !Boolean.TRUE.equals(page.isTruncated()) || !isNullOrEmpty(page.nextContinuationToken()),
+        "it cut a list short, and gave no way to go on");
     return page.contents().stream()
         .map(it ->
             new Listed(
@@ -107,8 +163,9 @@ final class S3Store implements BlobStore {
       throw Code.NOT_FOUND.because("the backup lacks " + key);
     } catch (RuntimeException e) {
       // Whatever a store answers, it must not pass for a bug of ours, which stops the node.
-
-      throw Code.UNAVAILABLE.because("the backup bucket " + bucket + " failed: " + e.getMessage());
+      Throwable cause = e instanceof UncheckedExecutionException ? requireNonNull(e.getCause()) : e;
+      throw Code.UNAVAILABLE.because(
+          "the backup bucket " + bucket + " failed: " + cause.getMessage());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.flotilla.backup;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.Restoration;
 import dev.flotilla.fleet.NodeContext;
@@ -15,10 +16,9 @@ import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.backup.ShardFeed;
-import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.shard.Command;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,11 +30,15 @@ final class ShardLoad {
 
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
 
+  /** How long a new fleet's sequencer may take to begin its backup. */
+  private static final int BEGINNING_SECONDS = 20;
+
   /**
    * A backup to look in. A shard's may be a few seconds ahead of the catalog's, so one of a fleet
-   * that has been lost is followed only as far as {@code lastEntry}.
+   * that has been lost is followed only as far as {@code lastEntry}, which was the last at {@code
+   * asOfMillis}.
    */
-  record Origin(Supplier<Backup> backup, long lastEntry) {}
+  record Origin(Supplier<Backup> backup, long lastEntry, long asOfMillis) {}
 
   private final NodeContext context;
   private final LoopCalls onLoop;
@@ -55,39 +59,76 @@ final class ShardLoad {
     return progress.build();
   }
 
-  /** It takes the first origin that has the shard. */
+  /** It takes the first origin that has anything of the shard. */
   void run(List<Origin> origins) {
     for (Origin origin : origins) {
-      Archive archive = origin.backup().get().shard(shard);
-      List<Point> snapshots = archive.snapshots();
-      for (Point snapshot : snapshots.reversed()) {
-        if (archive.manifest(snapshot).getFeedCursor() <= origin.lastEntry()) {
-          load(archive, archive.chainFrom(snapshot), origin.lastEntry());
-          catchUp();
-          onLoop.run(() -> {
-            target.finish(snapshots.getLast().position().getTerm());
-            progress.setDone(true);
-          });
-          return;
-        }
+      Backup backup = origin.backup().get();
+      if (!origin.equals(origins.getLast())) {
+        checkIsThere(backup);
+      }
+      if (backup.shard(shard).isBegun()) {
+        restore(backup.shard(shard), origin);
+        return;
       }
     }
-    throw Code.NOT_FOUND.because(
+    throw noSnapshot();
+  }
+
+  /** An earlier fleet's backup must not stand in for one that is only out of reach. */
+  private static void checkIsThere(Backup backup) {
+    for (int second = 0; !backup.isInReach(); second++) {
+      if (second == BEGINNING_SECONDS) {
+        throw Code.NOT_FOUND.because("the fleet's own backup is empty or out of reach");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+  }
+
+  private static Failure noSnapshot() {
+    return Code.NOT_FOUND.because(
         "the backup has no snapshot of it, which leaves only the override");
   }
 
-  private void load(Archive archive, Chain chain, long lastEntry) {
+  private void restore(Archive archive, Origin origin) {
+    List<Point> snapshots = archive.snapshots();
+    Point snapshot =
+        snapshots.reversed().stream()
+            .filter(it -> archive.manifest(it).getFeedCursor() <= origin.lastEntry())
+            .findFirst()
+            .orElseThrow(ShardLoad::noSnapshot);
+    Chain chain = archive.chainFrom(snapshot);
+    if (load(chain, origin.lastEntry())) {
+      if (snapshot.equals(snapshots.getLast())) {
+        chain.checkIsLatest();
+      } else {
+        chain.checkReaches(origin.asOfMillis() - Chain.MAX_LAG.toMillis());
+      }
+    }
+    catchUp();
+    onLoop.run(() -> {
+      target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
+      progress.setDone(true);
+    });
+  }
+
+  /** False if it stopped short of the chain's end, where the catalog's backup ends. */
+  private boolean load(Chain chain, long lastEntry) {
+    Archive archive = chain.archive();
     long totalBytes = archive.manifest(chain.snapshot()).getBytes() + chain.logBytes();
     onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
     archive.parts(chain.snapshot()).forEachOrdered(this::write);
     index = chain.end().index();
+    AtomicBoolean isPast = new AtomicBoolean();
     apply(
         archive
             .entries(chain)
             .map(entry -> new Archive.Logged(entry.index(), Restoration.commandOf(entry.bytes())))
             .filter(command -> !command.bytes().isEmpty())
-            .takeWhile(
-                command -> ShardReplay.feedEntryOf(command.bytes()).getSequence() <= lastEntry));
+            .takeWhile(command -> {
+              isPast.set(ShardReplay.feedEntryOf(command.bytes()).getSequence() > lastEntry);
+              return !isPast.get();
+            }));
+    return !isPast.get();
   }
 
   private void write(Part part) {
@@ -124,12 +165,10 @@ final class ShardLoad {
 
   private void catchUp() {
     long cursor = Shard.storedCursor(context.store(), shard);
-    List<Entry> entries = new CatchUp(context.store(), shard, cursor, feed(cursor)).entries();
     apply(
-        entries.stream()
-            .map(entry ->
-                new Archive.Logged(
-                    ++index, Command.newBuilder().setEntry(entry).build().toByteString())));
+        new CatchUp(context.store(), shard, cursor, feed(cursor))
+            .commands().stream()
+                .map(command -> new Archive.Logged(++index, command.toByteString())));
   }
 
   private ShardFeed feed(long cursor) {

@@ -14,6 +14,7 @@ import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A shard that this node leads. */
 record ShardSource(NodeContext context, LeaderLog log) implements Source {
@@ -28,6 +29,11 @@ record ShardSource(NodeContext context, LeaderLog log) implements Source {
   @Override
   public boolean isCurrent() {
     return log.isCurrent();
+  }
+
+  @Override
+  public BooleanSupplier confirmation() {
+    return log.confirmation();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * A log that this node backs up, for as long as it leads it. Call it on the loop. Sources are equal
@@ -31,6 +32,9 @@ interface Source {
 
   /** False once the term has ended, after which nothing else may be called. */
   boolean isCurrent();
+
+  /** Comes true once a majority has confirmed that this node still led at the time of the call. */
+  BooleanSupplier confirmation();
 
   /** The last entry that is committed. Every acknowledged change is at or before it. */
   Position last();

@@ -2,6 +2,7 @@ package dev.flotilla.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It keeps nothing that matters. At its start, and after any failure, it asks the store where
  * the archive ends. If the source cannot go on from there, it begins again with a snapshot.
+ *
+ * <p>It claims a time only once the store says so, in a segment or a mark, and writes one only
+ * after a majority has confirmed that this node still led then.
  */
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
@@ -44,8 +49,17 @@ final class Uploader {
   /** And this many times in a retention period, so that data outstays it by that share at most. */
   private static final int SNAPSHOTS_PER_RETENTION = 4;
 
-  /** How often it lists the archive again, which notices a loss, and deletes what has expired. */
-  private static final Duration REVIEW = Duration.ofHours(1);
+  private static final int EXPIRIES_PER_RETENTION = 60;
+
+  /** How long the deletes that then follow may take to start. */
+  private static final Duration EXPIRY_SLACK = GATHER.multipliedBy(2);
+
+  /** How often it lists the archive again, which notices a loss. A long list is made less often. */
+  private static final Duration REVIEW = Duration.ofSeconds(20);
+
+  private static final Duration REVIEW_FOR_EACH_SEGMENT = Duration.ofMillis(20);
+
+  private static final Duration CONFIRMATION_POLL = Duration.ofMillis(20);
 
   /** A snapshot that is whole in the store, and from which the log goes on. */
   private record Base(Point point, long bytes) {}
@@ -70,8 +84,18 @@ final class Uploader {
 
   private @Nullable Base base;
   private long logBytes;
-  private @Nullable CompletableFuture<Base> snapshot;
+  private @Nullable CompletableFuture<Void> snapshot;
   private long reviewedNanos;
+  private Duration reviewPeriod = REVIEW;
+  private long expiryMillis = Long.MAX_VALUE;
+
+  /** The segment that ends at {@link #uploaded}, if there is one. */
+  private @Nullable Segment tail;
+
+  /** This uploader's last mark, which the next one makes needless unless a gap comes between. */
+  private @Nullable Point mark;
+
+  private long claimedNanos;
 
   private volatile long completeAsOfMillis;
   private volatile String problem = "";
@@ -103,13 +127,14 @@ final class Uploader {
   boolean step() {
     try {
       if (uploaded == null
-          || (snapshot == null && gathered.isEmpty() && isOver(REVIEW, reviewedNanos))) {
+          || (snapshot == null && gathered.isEmpty() && isOver(reviewPeriod, reviewedNanos))) {
         review();
       }
       tendSnapshot();
       while (!gatherAndUpload()) {
         tendSnapshot();
       }
+      expireIfDue();
       problem = base == null ? "its first snapshot is still being taken" : "";
       return true;
     } catch (Failure failure) {
@@ -132,12 +157,13 @@ final class Uploader {
           "the backup has a later history than the fleet, so it is left alone; choose a new place"
               + " for it");
     }
-    if (chain != null && fromSource(() -> source.continues(chain.end().position()))) {
-      base = new Base(chain.snapshot(), archive.manifest(chain.snapshot()).getBytes());
+    boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
+    completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
+    if (chain != null && continues(chain)) {
+      Point newest = chain.snapshot();
+      base = isWhole ? new Base(newest, archive.manifest(newest).getBytes()) : null;
       logBytes = chain.logBytes();
-      completeAsOfMillis = Math.max(completeAsOfMillis, chain.end().timeMillis());
-      goOnFrom(chain.end().position());
-      expiryThread.execute(this::expire);
+      goOnFrom(behind(chain, snapshots));
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
       throw Code.UNAVAILABLE.because(problem);
@@ -145,9 +171,40 @@ final class Uploader {
       LOG.info("The backup of {} begins anew, with a snapshot", archive.title());
       base = null;
       snapshot = null;
+      tail = null;
+      mark = null;
       goOnFrom(last);
     }
+    expiryMillis =
+        snapshots.size() > 1
+            ? snapshots.get(1).timeMillis() + retention.toMillis()
+            : Long.MAX_VALUE;
+    reviewPeriod =
+        REVIEW.plus(
+            REVIEW_FOR_EACH_SEGMENT.multipliedBy(chain == null ? 0 : chain.segments().size()));
     reviewedNanos = loop.nanoTime();
+  }
+
+  private boolean continues(Chain chain) {
+    return fromSource(() -> source.continues(chain.end().position()));
+  }
+
+  /** A new snapshot may be ahead of the log, which must still come up to it. */
+  private Chain behind(Chain newest, List<Point> snapshots) {
+    if (snapshots.size() == 1 || !newest.segments().isEmpty()) {
+      return newest;
+    }
+    Chain earlier = archive.chainFrom(snapshots.get(snapshots.size() - 2));
+    if (!newest.snapshot().equals(earlier.beyond()) || !continues(earlier)) {
+      return newest;
+    }
+    completeAsOfMillis = Math.min(completeAsOfMillis, earlier.completeMillis());
+    return earlier;
+  }
+
+  private void goOnFrom(Chain chain) {
+    tail = chain.segments().isEmpty() ? null : chain.segments().getLast();
+    goOnFrom(chain.end().position());
   }
 
   private void goOnFrom(Position position) {
@@ -174,14 +231,56 @@ final class Uploader {
       uploadedNanos = loop.nanoTime();
       // A backlog's segments were not the log's end at any later time than the archive was.
       Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);
-      archive.put(new Segment(requireNonNull(uploaded), end, gatheredBytes), gathered);
+      Segment segment = new Segment(requireNonNull(uploaded), end, gatheredBytes);
+      if (isAtEnd) {
+        confirmLeadership();
+      }
+      archive.put(segment, gathered);
+      claim(end);
+      tail = segment;
       logBytes += gatheredBytes;
       goOnFrom(gatheredThrough);
     }
-    if (isAtEnd && gathered.isEmpty() && base != null) {
-      completeAsOfMillis = nowMillis;
+    if (isAtEnd
+        && gathered.isEmpty()
+        && base != null
+        && (mark == null || isOver(GATHER, claimedNanos))) {
+      markIdle(new Point(gatheredThrough, nowMillis));
     }
     return isAtEnd;
+  }
+
+  private void markIdle(Point idle) {
+    confirmLeadership();
+    archive.mark(idle);
+    claim(idle);
+    Point earlier = mark;
+    mark = idle;
+    if (earlier != null && !earlier.equals(idle)) {
+      archive.unmark(earlier);
+    }
+  }
+
+  /** The object that says so is worth nothing in a store that lacks the one before it. */
+  private void claim(Point written) {
+    if (tail != null ? !archive.has(tail) : base != null && !archive.has(base.point())) {
+      completeAsOfMillis = 0;
+      throw Code.UNAVAILABLE.because("the store has lost objects of it");
+    }
+    claimedNanos = loop.nanoTime();
+    if (base != null) {
+      completeAsOfMillis = written.timeMillis();
+    }
+  }
+
+  /**
+   * A leader that has been deposed, and does not know it yet, lacks what its successor has done.
+   */
+  private void confirmLeadership() {
+    BooleanSupplier confirmation = fromSource(source::confirmation);
+    while (!fromSource(confirmation::getAsBoolean)) {
+      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
+    }
   }
 
   private Source.Stretch readOn() {
@@ -193,17 +292,16 @@ final class Uploader {
 
   private void tendSnapshot() {
     if (snapshot != null && snapshot.isDone()) {
-      CompletableFuture<Base> ended = snapshot;
+      CompletableFuture<Void> ended = snapshot;
       snapshot = null;
       if (ended.isCompletedExceptionally()) {
         throw Failure.of(ended.exceptionNow());
       }
-      base = ended.join();
-      expiryThread.execute(this::expire);
+      review();
     }
     if (snapshot == null && isSnapshotDue()) {
       logBytes = 0;
-      snapshot = CompletableFuture.supplyAsync(this::takeSnapshot, snapshotThreads);
+      snapshot = CompletableFuture.runAsync(this::takeSnapshot, snapshotThreads);
     }
   }
 
@@ -213,14 +311,17 @@ final class Uploader {
     }
     long ageMillis = loop.wallMillis() - base.point().timeMillis();
     return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
-        || (logBytes > 0 && ageMillis >= retention.toMillis() / SNAPSHOTS_PER_RETENTION);
+        || (logBytes > 0
+            && ageMillis
+                >= retention.dividedBy(SNAPSHOTS_PER_RETENTION).minus(EXPIRY_SLACK).toMillis());
   }
 
-  private Base takeSnapshot() {
+  private void takeSnapshot() {
     record Taken(Point point, Source.Copy copy) {}
     Taken taken =
         fromSource(() -> new Taken(new Point(source.last(), loop.wallMillis()), source.copy()));
     try {
+      confirmLeadership();
       Manifest.Builder manifest = taken.copy().manifest().toBuilder();
       Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(MAX_OBJECT_BYTES));
       for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
@@ -229,9 +330,16 @@ final class Uploader {
         manifest.setBytes(manifest.getBytes() + part.get().getSerializedSize());
       }
       archive.put(taken.point(), manifest.build());
-      return new Base(taken.point(), manifest.getBytes());
     } finally {
       onLoop.run(taken.copy()::close);
+    }
+  }
+
+  /** It goes on trying until the next review, since the store's clock may not agree yet. */
+  private void expireIfDue() {
+    if (loop.wallMillis() >= expiryMillis) {
+      expiryMillis = loop.wallMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
+      expiryThread.execute(this::expire);
     }
   }
 

@@ -19,9 +19,6 @@ import java.util.stream.Stream;
 
 /** Runs an {@link Uploader} for each log that this node leads. Use it on the loop only. */
 public final class Uploaders {
-  /** The promise. A backup that is further behind is reported. */
-  private static final Duration MAX_LAG = Duration.ofSeconds(10);
-
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final int SNAPSHOTS_AT_ONCE = 2;
@@ -51,7 +48,16 @@ public final class Uploaders {
   }
 
   public void addCatalog(Control control) {
-    suppliers.add(() -> control.activeEpoch().stream().map(CatalogSource::new));
+    // A standby must know the place too, or it would take an unmounted disk for a new one.
+    threads
+        .newThread(() -> {
+          while (!backup.isInReach()) {
+            Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_FAILURE);
+          }
+        })
+        .start();
+    suppliers.add(
+        () -> control.activeEpoch().stream().map(epoch -> new CatalogSource(control, epoch)));
   }
 
   public void start() {
@@ -67,7 +73,7 @@ public final class Uploaders {
             .orElse(context.loop().wallMillis()));
     status.setBackupLagMillis(running.values().stream().mapToLong(this::lagMillis).max().orElse(0));
     running.values().stream()
-        .filter(it -> lagMillis(it) > MAX_LAG.toMillis())
+        .filter(it -> lagMillis(it) > Chain.MAX_LAG.toMillis())
         .max(Comparator.comparingLong(this::lagMillis))
         .ifPresent(worst ->
             status.addWarnings(

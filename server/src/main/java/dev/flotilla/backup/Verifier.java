@@ -55,27 +55,24 @@ public final class Verifier {
     if (snapshots.isEmpty()) {
       return new Report(archive.title(), null, null, 0, 0, gaps, faults);
     }
-    List<Segment> segments = archive.segmentsAfter(snapshots.getFirst()).toList();
-    snapshots.forEach(snapshot -> check(() -> read(snapshot)));
-    segments.forEach(segment -> check(() -> read(segment)));
-    Point end = Chain.of(snapshots.getFirst(), segments.stream()).end();
-    for (Point snapshot : snapshots) {
-      if (snapshot.isAfter(end.position())) {
-        // The newest snapshot may only be ahead of entries that are still being gathered.
-        if (!snapshot.equals(snapshots.getLast())
-            || segments.stream().anyMatch(it -> it.end().isAfter(snapshot.position()))) {
-          gaps.add("from " + end.time() + " to " + snapshot.time());
+    Chain.Listing listing = archive.listFrom(snapshots.getFirst());
+    listing.snapshots().forEach(snapshot -> check(() -> read(snapshot)));
+    listing.log().forEach(segment -> check(() -> read(segment)));
+    Chain chain = listing.from(snapshots.getFirst());
+    for (Point snapshot : listing.snapshots()) {
+      if (snapshot.isAfter(chain.end().position())) {
+        Chain next = listing.from(snapshot);
+        if (!chain.isAboutToReach(snapshot) || next.completeMillis() > snapshot.timeMillis()) {
+          gaps.add("from " + chain.completeAsOf() + " to " + snapshot.time());
         }
-        end = Chain.of(snapshot, segments.stream()).end();
+        chain = next;
       }
     }
-    if (!segments.isEmpty() && segments.getLast().end().isAfter(end.position())) {
-      faults.add("its log breaks off at " + end.time() + ", and no snapshot leads on to the rest");
-    }
+    check(chain::checkIsLatest);
     return new Report(
         archive.title(),
         snapshots.getFirst().time().toString(),
-        end.time().toString(),
+        chain.end().time().toString(),
         objects,
         bytes,
         gaps,

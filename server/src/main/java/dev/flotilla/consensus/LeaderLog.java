@@ -6,6 +6,7 @@ import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a shard has committed, as its leader of one term gives it to a backup. For the loop only.
@@ -54,6 +55,15 @@ public final class LeaderLog {
 
   public boolean isCurrent() {
     return member.leader() == leader;
+  }
+
+  /**
+   * Comes true once a majority has answered a heartbeat that left after this call, which proves
+   * with no help from a clock's rate that nobody else led before it.
+   */
+  public BooleanSupplier confirmation() {
+    long askedNanos = member.raft.now();
+    return () -> leader.leaseEnd() > askedNanos + Timing.LEASE_NANOS;
   }
 
   public Position applied() {

@@ -48,6 +48,10 @@ public final class Restoration {
     return entry.isCommand() ? entry.payload() : ByteString.EMPTY;
   }
 
+  public static long eraOf(long term) {
+    return HardState.era(term);
+  }
+
   public static Batch batchOf(List<ByteString> keys, List<ByteString> values) {
     Batch batch = new Batch();
     for (int i = 0; i < keys.size(); i++) {

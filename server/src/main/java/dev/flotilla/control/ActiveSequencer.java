@@ -31,7 +31,7 @@ final class ActiveSequencer {
   final Placer placer;
   final Refounding refounding;
   private final Epoch epoch;
-  private final Sequencer sequencer;
+  final Sequencer sequencer;
 
   private final StoreScrubber scrubber;
 

@@ -167,6 +167,11 @@ public final class Control {
     return active == null ? Optional.empty() : Optional.ofNullable(lastTerm);
   }
 
+  /** See {@link Sequencer#confirmLeadership}. It never completes if the epoch ends first. */
+  public CompletableFuture<Void> confirmLeadership() {
+    return active().sequencer.confirmLeadership();
+  }
+
   public void describe(NodeStatus.Builder status) {
     if (active != null) {
       status.setFeedSequence(log.published().getSequence());

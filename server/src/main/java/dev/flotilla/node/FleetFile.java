@@ -161,9 +161,11 @@ public record FleetFile(
    * secrets that clients' tokens rest on. Its id and its nodes' secret stay its own, so that a node
    * of the lost fleet that comes back cannot join it.
    */
-  public FleetFile succeeding(FleetFile lost, long feedSequence) {
+  public FleetFile succeeding(FleetFile lost, long feedSequence, long asOfMillis) {
     return with("secrets", new Secrets(lost.adminToken(), secrets.node(), lost.secrets().tokens()))
-        .with("restored_from", new Ancestor(lost.id(), lost.requireBackup(), feedSequence));
+        .with(
+            "restored_from",
+            new Ancestor(lost.id(), lost.requireBackup(), feedSequence, asOfMillis));
   }
 
   public BackupSettings requireBackup() {

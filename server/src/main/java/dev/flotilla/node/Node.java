@@ -145,7 +145,8 @@ public final class Node {
   private void serve() throws IOException {
     network.onIntroduced(context.roster()::meet);
     loop.execute(() -> context.roster().watch(this::connect));
-    Backup backup = fleet.backup() == null ? null : fleet.backup().open(fleet.id());
+    Path note = self.has(Role.CONTROL) ? dataDir.resolve("backup-folder") : null;
+    Backup backup = fleet.backup() == null ? null : fleet.backup().openForNode(fleet.id(), note);
     Roles roles = onLoop(() -> startRoles(backup));
     if (self.has(Role.HOST) || self.has(Role.EDGE)) {
       new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();

@@ -3,13 +3,18 @@ package dev.flotilla.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.storage.ScratchStore;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.move.Depart;
+import dev.flotilla.wire.move.Departure;
 import dev.flotilla.wire.shard.Command;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,6 +108,29 @@ class CatchUpTest {
     assertThat(shard.state.records.require(app.getRoute()).getDatabase()).isEqualTo(app);
   }
 
+  @Test
+  void freezeForMoveThatTheCatalogLacksIsUndone() {
+    Database app = database("app", 1);
+    Database known = database("known", 2);
+    backUp(created(app), created(known));
+    for (Database database : List.of(app, known)) {
+      for (Departure.Stage stage : List.of(Departure.Stage.COPYING, Departure.Stage.FROZEN)) {
+        Depart.Builder depart = Depart.newBuilder().setSource(database.getRoute());
+        depart
+            .getDepartureBuilder()
+            .setDestination(leaving(database).getMovingTo())
+            .setStage(stage);
+        ByteString own = DataCommand.newBuilder().setDepart(depart).build().toByteString();
+        shard.apply(++index, Command.newBuilder().setOwn(own).build().toByteString());
+      }
+    }
+
+    catchUp(List.of(leaving(known)), created(app), created(known));
+
+    assertThat(ObjectRecords.isLeaving(shard.state.records.require(app.getRoute()))).isFalse();
+    assertThat(ObjectRecords.isFrozen(shard.state.records.get(2).orElseThrow())).isTrue();
+  }
+
   private void backUp(Entry... entries) {
     for (Entry entry : entries) {
       apply(entry.toBuilder().setPreviousInShard(cursor).build());
@@ -123,7 +151,9 @@ class CatchUpTest {
             .setLast(100)
             .addAllLeaving(leaving)
             .build();
-    new CatchUp(store, SHARD, cursor, feed).entries().forEach(this::apply);
+    new CatchUp(store, SHARD, cursor, feed)
+        .commands()
+        .forEach(command -> shard.apply(++index, command.toByteString()));
   }
 
   private void apply(Entry entry) {

@@ -38,6 +38,12 @@ final class MemoryBlobs implements BlobStore {
   }
 
   @Override
+  public boolean has(String folder, String name) {
+    checkUp();
+    return objects.containsKey(folder + "/" + name);
+  }
+
+  @Override
   public Stream<Listed> list(String folder, String after) {
     checkUp();
     return objects.subMap(folder + "/" + after, false, folder + "0", false).entrySet().stream()

@@ -19,9 +19,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An uploader, step by step, on a log whose state is the list of its entries. */
 class UploaderTest {
@@ -35,7 +38,7 @@ class UploaderTest {
   private Uploader uploader = newLeader();
 
   @Test
-  void manyEntriesShareOneObjectAndAnIdleLogMakesNone() {
+  void manyEntriesShareOneObjectAndAnIdleLogKeepsOneMark() {
     run(1);
     write(1);
     IntStream.range(0, 1_000).forEach(_ -> source.append());
@@ -46,7 +49,10 @@ class UploaderTest {
     run(60);
     assertThat(store.names("/log/")).hasSize(2);
     assertThat(source.released).isEqualTo(1_001);
-    assertThat(uploader.completeAsOfMillis()).isEqualTo(clock.wallMillis());
+    assertThat(uploader.completeAsOfMillis())
+        .isEqualTo(archive.latest().completeMillis())
+        .isGreaterThan(clock.wallMillis() - 4_000);
+    assertThat(store.names("/marks/")).hasSize(1);
     assertRestoresAll();
   }
 
@@ -176,6 +182,88 @@ class UploaderTest {
     }
   }
 
+  @Test
+  void leaderThatNoMajorityConfirmsUploadsAndClaimsNothing() {
+    write(10);
+    List<String> before = store.names("");
+    long claimed = uploader.completeAsOfMillis();
+    source.isDeposed = true;
+    write(10);
+    assertThat(store.names("")).isEqualTo(before);
+    assertThat(uploader.completeAsOfMillis()).isEqualTo(claimed);
+  }
+
+  @Test
+  void timeAfterTheBackupFellBehindIsRefusedAndAnIdleOneIsNot() {
+    write(2);
+    run(60);
+    long idle = clock.wallMillis() - 5_000;
+    store.isDown = true;
+    write(10);
+    store.isDown = false;
+    archive.latest().checkReaches(idle);
+    assertThatThrownBy(() -> archive.latest().checkReaches(clock.wallMillis()))
+        .hasMessageContaining("reaches only to");
+
+    source.base = source.entries.size();
+    run(10);
+    Chain beforeGap = archive.chainFrom(archive.snapshots().getFirst());
+    beforeGap.checkReaches(idle);
+    assertThatThrownBy(() -> beforeGap.checkReaches(idle + 10_000)).hasMessageContaining("a gap");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/log/", "/parts/", "/snapshots/", "fleet/"})
+  void mendsTheLossOfObjects(String lost) {
+    write(20);
+    source.base = source.released;
+    store.names(lost).stream().limit(lost.equals("/log/") ? 1 : 99).forEach(store.objects::remove);
+    write(25);
+    run(6);
+    assertThat(archive.latest().completeMillis()).isEqualTo(uploader.completeAsOfMillis());
+    assertRestoresAll();
+  }
+
+  @Test
+  void claimsNothingOnTopOfAnObjectThatHasGone() {
+    write(10);
+    run(4);
+    store.objects.remove(store.names("/log/").getLast());
+    source.base = source.entries.size();
+    run(3);
+    write(1);
+    assertThat(uploader.completeAsOfMillis()).isLessThanOrEqualTo(10_001);
+  }
+
+  @Test
+  void snapshotThatLacksPartNeverReplacesWholeOne() {
+    write(10);
+    run(6);
+    clock.advance(RETENTION.toMillis() / 2);
+    run(2);
+    store.objects.remove(store.names("/parts/").getLast());
+    Point whole = archive.snapshots().getFirst();
+    clock.advance(RETENTION.toMillis() * 2);
+    archive.mark(new Point(source.last(), clock.wallMillis()));
+    archive.expire(clock.wallMillis(), RETENTION);
+    assertThat(archive.snapshots()).hasSize(2).startsWith(whole);
+  }
+
+  @Test
+  void dataLeavesInTimeThoughTheLogIsIdle() {
+    Duration retention = Duration.ofMinutes(1);
+    uploader =
+        new Uploader(
+            source, new Backup(store, "fleet", retention), clock, Runnable::run, Runnable::run);
+    run(1);
+    write(1);
+    run(60);
+    assertThat(store.names("/log/")).hasSize(1);
+    run(15);
+    assertThat(store.names("/log/")).isEmpty();
+    assertRestoresAll();
+  }
+
   private Uploader newLeader() {
     return new Uploader(source, backup, clock, Runnable::run, Runnable::run);
   }
@@ -241,6 +329,11 @@ class UploaderTest {
     long base;
     long released;
 
+    /** It finds that out only when it asks. */
+    boolean isDeposed;
+
+    private boolean hasAsked;
+
     void append() {
       entries.add(Point.position(term, entries.size() + 1L));
     }
@@ -256,7 +349,13 @@ class UploaderTest {
 
     @Override
     public boolean isCurrent() {
-      return true;
+      return !(isDeposed && hasAsked);
+    }
+
+    @Override
+    public BooleanSupplier confirmation() {
+      hasAsked = isDeposed;
+      return () -> !isDeposed;
     }
 
     @Override

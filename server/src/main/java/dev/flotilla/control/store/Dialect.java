@@ -18,8 +18,14 @@ enum Dialect {
           "targetServerType", "primary"),
       // Not as the driver's options, which the URL's own would replace. A sequencer that is paused
       // in a transaction must not lock its successor out, and a statement that the driver has given
-      // up on must not go on waiting for a lock, with a connection of the server's.
-      List.of("SET idle_in_transaction_session_timeout = 2000", "SET statement_timeout = 9000")),
+      // up on must not go on waiting for a lock, with a connection of the server's. A server that
+      // confirms commits
+      // before they are on its disk would lose a restored catalog, of which there is no other copy.
+      List.of(
+          "SET idle_in_transaction_session_timeout = 2000",
+          "SET statement_timeout = 9000",
+          "DO $$ BEGIN IF current_setting('synchronous_commit') = 'off' THEN SET synchronous_commit"
+              + " = on; END IF; END $$")),
 
   /** The write-ahead log and the busy timeout let two control processes share the file. */
   SQLITE(

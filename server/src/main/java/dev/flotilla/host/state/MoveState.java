@@ -108,6 +108,17 @@ public record MoveState(View store, int shard, ShardState state) {
     state.records.update(after, batch);
   }
 
+  /** On a source that is being restored, if the move's target and its start have been lost. */
+  void undoDeparture(long index, long sequence, Batch batch) {
+    ObjectRecord before = requireNonNull(state.marked(sequence, batch));
+    if (isFrozen(before)) {
+      count(index, before.getDatabase(), before.getVolume(), 1);
+    }
+    ObjectRecord.Builder after = before.toBuilder();
+    after.getDepartureBuilder().setStage(Stage.BARRED);
+    state.records.update(after.build(), batch);
+  }
+
   /** On the shard that the database has left, or has failed to reach. Its branches keep pages. */
   public void vacate(long index, MoveEnded ended, Batch batch) {
     long sequence = ended.getVacated().getSequence();

@@ -235,6 +235,7 @@ public final class ShardState {
       case DROP_TEMPLATE ->
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
       case DEPART -> moves.depart(index, command.getDepart(), batch);
+      case UNDO_DEPARTURE -> moves.undoDeparture(index, command.getUndoDeparture(), batch);
       case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
       case LOST_THROUGH -> startAnew(index, command.getLostThrough());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");

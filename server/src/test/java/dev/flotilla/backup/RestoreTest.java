@@ -1,0 +1,256 @@
+package dev.flotilla.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.control.store.JdbcCatalogStore;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.MoveEnded;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.shard.Command;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What restores make of archives that are laid out by hand. A state is known by its time. */
+class RestoreTest {
+  private static final long NEXT_ERA = 1L << 32;
+  private static final Entry ACCOUNT =
+      entry(1).setAccount(Account.newBuilder().setId(1).setSlug("acme")).build();
+  private static final Database APP = database(2);
+
+  private final MemoryBlobs store = new MemoryBlobs();
+  private final Backup backup = new Backup(store, "fleet", Duration.ofDays(1));
+  private final Log catalog = new Log(backup.catalog());
+  private final Log shard = new Log(backup.shard(1000));
+  private Path folder;
+
+  @BeforeEach
+  void begin(@TempDir Path folder) {
+    this.folder = folder;
+    catalog.snapshot(0);
+    catalog.add(1_000, ACCOUNT.toByteString(), created(APP).toByteString());
+    shard.snapshot(0);
+    shard.add(1_000, follow(created(APP)), commit(1, 900));
+  }
+
+  @Test
+  void segmentThatDeposedLeaderOfTheFirstReleaseDatedTooLateHidesNoWrite() throws IOException {
+    shard.add(9_000, commit(2, 1_500));
+    shard.term++;
+    shard.add(4_000, commit(3, 2_500));
+    shard.add(8_000, commit(4, 7_000));
+
+    assertThat(stateAt(2_000)).isEqualTo(1_500);
+    assertThat(stateAt(3_000)).isEqualTo(2_500);
+    assertThat(stateAt(7_500)).isEqualTo(7_000);
+    assertThat(stateAt(60_000)).isEqualTo(7_000);
+  }
+
+  @Test
+  void timeAfterTheLastMarkIsRefused() throws IOException {
+    shard.mark(5_000);
+    catalog.mark(9_000);
+
+    assertThat(stateAt(5_000)).isEqualTo(900);
+    assertThat(lastState()).isEqualTo(900);
+    assertThatThrownBy(() -> stateAt(6_000)).hasMessageContaining("shard 1000 reaches only to");
+  }
+
+  @Test
+  void missingSegmentRefusesAllAfterIt() throws IOException {
+    shard.add(5_000, commit(2, 4_000));
+    store.objects.remove(store.names("1000/log/").getLast());
+    shard.add(9_000, commit(3, 8_000));
+
+    assertThat(stateAt(950)).isEqualTo(900);
+    assertThatThrownBy(() -> stateAt(8_500)).hasMessageContaining("has a gap after");
+    assertThatThrownBy(this::lastState).hasMessageContaining("has a gap after");
+  }
+
+  @Test
+  void markShowsThatTheLastSegmentOfTheCatalogIsMissing() {
+    catalog.add(5_000, entry(3).setDatabaseDeleted(APP).build().toByteString());
+    catalog.mark(9_000);
+    store.objects.remove(store.names("catalog/log/").getLast());
+
+    assertThatThrownBy(() -> new CatalogRestore(backup)).hasMessageContaining("has a gap after");
+    assertThat(Verifier.verify(backup).getFirst().faults())
+        .singleElement()
+        .asString()
+        .contains("gap");
+  }
+
+  @Test
+  void gapInTheCatalogIsNamedAndRefused() {
+    catalog.index = 9;
+    catalog.snapshot(80_000, ACCOUNT, created(database(9)));
+
+    assertThatThrownBy(() -> stateAt(40_000)).hasMessageContaining("the catalog has a gap after");
+    assertThat(Verifier.verify(backup).getFirst().gaps()).hasSize(1);
+  }
+
+  @Test
+  void databaseThatItsShardLostHasItsLastStateFromTheEraBefore() throws IOException {
+    shard.add(5_000, commit(2, 4_000));
+    foundAnew(shard, 60_000);
+    shard.add(61_000, follow(created(APP)));
+
+    assertThat(lastState()).isEqualTo(4_000);
+    assertThatThrownBy(() -> stateAt(60_500)).hasMessageContaining("had lost the database");
+  }
+
+  @Test
+  void earlierStayNeverStandsInForOneThatWasLost() {
+    Route there = APP.getRoute().toBuilder().setShard(1001).setSequence(3).build();
+    Entry started =
+        entry(3).setShard(1001).setMoveStarted(APP.toBuilder().setMovingTo(there)).build();
+    MoveEnded.Builder ended =
+        MoveEnded.newBuilder()
+            .setDatabase(APP.toBuilder().setRoute(there))
+            .setVacated(APP.getRoute());
+    catalog.add(5_000, started.toByteString(), entry(4).setMoveEnded(ended).build().toByteString());
+    Log target = new Log(backup.shard(1001));
+    foundAnew(target, 60_000);
+    target.add(61_000, follow(started));
+
+    assertThatThrownBy(this::lastState).hasMessageContaining("shard 1001 had lost the database");
+  }
+
+  @Test
+  void branchThatFailedDoesNotHideTheDeletedDatabaseOfItsName() throws IOException {
+    catalog.add(
+        5_000,
+        entry(3).setDatabaseDeleted(APP).build().toByteString(),
+        created(database(4)).toByteString(),
+        entry(5).setDatabaseDeleted(database(4)).setUnborn(true).build().toByteString());
+
+    assertThat(lastState()).isEqualTo(900);
+  }
+
+  @Test
+  void catalogIsWrittenAgainOverAnAttemptOfTheSameFleetOnly() {
+    String url = "jdbc:sqlite:" + folder.resolve("catalog.db");
+    try (JdbcCatalogStore own = new JdbcCatalogStore(url, "new");
+        JdbcCatalogStore other = new JdbcCatalogStore(url, "other")) {
+      new CatalogRestore(backup).writeTo(own);
+      List<Entry> first = own.read(0).join();
+      new CatalogRestore(backup).writeTo(own);
+
+      assertThatThrownBy(() -> new CatalogRestore(backup).writeTo(other))
+          .hasMessageContaining("another fleet's");
+      assertThat(own.read(0).join()).hasSameSizeAs(first).hasSizeGreaterThan(2);
+    }
+  }
+
+  private static void foundAnew(Log log, long timeMillis) {
+    log.term = NEXT_ERA;
+    log.index += 1_000;
+    log.snapshot(timeMillis);
+    ByteString first = DataCommand.newBuilder().setLostThrough(10).build().toByteString();
+    log.add(timeMillis, logged(Command.newBuilder().setOwn(first)));
+  }
+
+  private long stateAt(long timeMillis) throws IOException {
+    return state(Optional.of(Instant.ofEpochMilli(timeMillis)));
+  }
+
+  private long lastState() throws IOException {
+    return state(Optional.empty());
+  }
+
+  private long state(Optional<Instant> at) throws IOException {
+    return DatabaseRestore.toFile(backup, "acme", "app", at, folder.resolve("app.db"))
+        .lastCommit()
+        .toEpochMilli();
+  }
+
+  private static Database database(long sequence) {
+    return Database.newBuilder()
+        .setAccount(1)
+        .setName("app")
+        .setRoute(
+            Route.newBuilder()
+                .setId(new UUID(0, sequence).toString())
+                .setShard(1000)
+                .setSequence(sequence))
+        .build();
+  }
+
+  private static Entry.Builder entry(long sequence) {
+    return Entry.newBuilder().setSequence(sequence).setEpoch(1).setShard(1000);
+  }
+
+  private static Entry created(Database database) {
+    return entry(database.getRoute().getSequence()).setDatabaseCreated(database).build();
+  }
+
+  private static ByteString follow(Entry entry) {
+    return logged(Command.newBuilder().setEntry(entry));
+  }
+
+  private static ByteString commit(long version, long timeMillis) {
+    Revision.Builder revision = Revision.newBuilder().setVersion(version).setTimeMillis(timeMillis);
+    Commit commit = Commit.newBuilder().setLayer(2).setFamily(2).setRevision(revision).build();
+    return LogEntry.newBuilder()
+        .setTerm(1)
+        .setCommand(CommitWriter.convert(commit).command())
+        .build()
+        .toByteString();
+  }
+
+  private static ByteString logged(Command.Builder command) {
+    return LogEntry.newBuilder()
+        .setTerm(1)
+        .setCommand(command.build().toByteString())
+        .build()
+        .toByteString();
+  }
+
+  private static final class Log {
+    final Archive archive;
+    long term = 1;
+    long index;
+    Point end = new Point(Point.position(1, 0), 0);
+
+    Log(Archive archive) {
+      this.archive = archive;
+    }
+
+    void snapshot(long timeMillis, Entry... entries) {
+      end = new Point(Point.position(term, index), timeMillis);
+      List<ByteString> values = Stream.of(entries).map(Entry::toByteString).toList();
+      archive.put(end, 0, Part.newBuilder().addAllValues(values).build());
+      archive.put(end, Manifest.newBuilder().setParts(1).build());
+    }
+
+    void add(long timeMillis, ByteString... entries) {
+      index += entries.length;
+      Point next = new Point(Point.position(term, index), timeMillis);
+      archive.put(new Segment(end.position(), next, 0), List.of(entries));
+      end = next;
+    }
+
+    void mark(long timeMillis) {
+      archive.mark(new Point(end.position(), timeMillis));
+    }
+  }
+}
