@@ -6,6 +6,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Session.Progress;
 import dev.flotilla.wire.move.StreamState;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class Engine {
     /** The request has its answer, or has been dropped. */
     void onOutcome(Request request);
 
-    /** A page is damaged, or a turn has thrown. Nothing of that turn has been kept. */
+    /** A page is damaged, or the database needs a newer SQLite. Nothing of the turn is kept. */
     void onBroken(Throwable cause);
   }
 
@@ -231,13 +232,16 @@ final class Engine {
     Connection connection = request.connection;
     request.state = request.state == State.ENDED ? State.ENDED : State.READY;
     DamagedPageException damage = connection.damage();
-    Throwable broken = damage != null ? damage : bug;
+    Throwable broken = damage != null ? damage : bug instanceof OlderSqliteException ? bug : null;
     if (request.dropped != null) {
       close(connection);
       reportDropped(request);
     } else if (broken != null) {
       // The listener stops the object, which drops this request with the rest.
       listener.onBroken(broken);
+    } else if (bug != null) {
+      // All that the turn did is in its connection, so the other streams go on.
+      drop(request, Failure.of(bug));
     } else if (progress == Progress.FINISHED) {
       finish(request);
     } else if (request.restartable && connection.commits.isEmpty()) {

@@ -125,6 +125,10 @@ final class Compiler {
     if (prepared == null) {
       return null;
     }
+    if (prepared.isVacuumInto()) {
+      prepared.release();
+      throw Guard.refuseOtherFiles();
+    }
     String substitute = prepared.traits().substitute();
     if (substitute == null) {
       return prepared;

@@ -27,15 +27,11 @@ final class ConnectionPool {
   static final class Bucket {
     final Schema schema;
 
-    /** The account's connections that remember nothing. That bucket names itself. */
-    final Bucket blanks;
-
     /** The most recently used is last. */
     private final ArrayDeque<Runner> idle = new ArrayDeque<>(1);
 
-    private Bucket(Schema schema, @Nullable Bucket blanks) {
+    private Bucket(Schema schema) {
       this.schema = schema;
-      this.blanks = blanks == null ? this : blanks;
     }
 
     private synchronized @Nullable Runner poll() {
@@ -58,7 +54,7 @@ final class ConnectionPool {
     private boolean usedLately;
   }
 
-  private record Key(long account, @Nullable HashCode schema) {}
+  private record Key(long account, HashCode schema) {}
 
   private final long limitBytes;
 
@@ -76,16 +72,14 @@ final class ConnectionPool {
 
   /** A schema that is not plain gets a bucket of its own. */
   Bucket bucket(long account, Schema schema) {
-    Bucket blanks =
-        buckets.computeIfAbsent(new Key(account, null), _ -> new Bucket(Schema.UNKNOWN, null));
-    return schema.isPlain()
-        ? buckets.computeIfAbsent(new Key(account, schema.hash()), _ -> new Bucket(schema, blanks))
-        : new Bucket(schema, blanks);
+    HashCode hash = schema.hash();
+    return hash == null
+        ? new Bucket(schema)
+        : buckets.computeIfAbsent(new Key(account, hash), _ -> new Bucket(schema));
   }
 
   @Nullable Runner take(Bucket bucket) {
-    Runner runner = bucket.poll();
-    return runner != null ? runner : bucket.blanks.poll();
+    return bucket.poll();
   }
 
   void give(Runner runner, Bucket bucket) {

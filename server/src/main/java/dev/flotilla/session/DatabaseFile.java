@@ -54,6 +54,10 @@ final class DatabaseFile implements VfsFile {
   private boolean reading;
   private boolean writing;
   private boolean snapshotIsStale;
+  private boolean refusedLock;
+
+  /** The staged pages are about to be dropped, so nothing need be written back to them. */
+  private boolean rollingBack;
 
   /** The schema that the connection was last made ready for, or made itself. */
   private SchemaMemo seenSchema;
@@ -109,6 +113,7 @@ final class DatabaseFile implements VfsFile {
       Backing.Lock answer = backing.beginWrite();
       snapshotIsStale = answer == Backing.Lock.STALE;
       writing = answer == Backing.Lock.GRANTED;
+      refusedLock = !writing;
       if (!writing) {
         return false;
       }
@@ -130,6 +135,7 @@ final class DatabaseFile implements VfsFile {
   private void releaseUnwantedLocks() {
     if (writing && access != Access.WRITE) {
       writing = false;
+      rollingBack = false;
       staged.clear();
       backing.endWrite();
       pageCount = backing.pageCount();
@@ -188,6 +194,9 @@ final class DatabaseFile implements VfsFile {
   @Override
   public void write(MemorySegment from, long offset) {
     checkArgument(writing && from.byteSize() == PAGE_BYTES && offset % PAGE_BYTES == 0);
+    if (rollingBack) {
+      return;
+    }
     int number = (int) (offset / PAGE_BYTES) + 1;
     long databaseBytes = shared.limits().databaseBytes();
     if (offset + PAGE_BYTES > databaseBytes && number > backing.pageCount()) {
@@ -215,6 +224,7 @@ final class DatabaseFile implements VfsFile {
 
   @Override
   public void commit() {
+    checkState(!rollingBack, "a commit of what was being rolled back");
     changesSchema = changesSchema();
     gate.beforeCommit();
     sealed = true;
@@ -232,6 +242,11 @@ final class DatabaseFile implements VfsFile {
     return !schema.isPlain()
         && IntStream.iterate(staged.after(0), it -> it != StagedPages.NONE, staged::after)
             .anyMatch(schema.isRemembered());
+  }
+
+  /** Call it before the whole transaction is rolled back, which no limit may then stop. */
+  void onRollingBack() {
+    rollingBack = writing;
   }
 
   /** Throws away a commit that SQLite has made, but that has not been handed over. */
@@ -373,8 +388,11 @@ final class DatabaseFile implements VfsFile {
     return reading;
   }
 
-  boolean holdsWriteLock() {
-    return writing;
+  /** Whether SQLite's last request for the write lock since this was last asked was refused. */
+  boolean takeRefusedLock() {
+    boolean refused = refusedLock;
+    refusedLock = false;
+    return refused;
   }
 
   /** Whether the write lock was last refused because of a newer commit, not another writer. */

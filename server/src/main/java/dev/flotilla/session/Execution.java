@@ -29,7 +29,9 @@ final class Execution {
   private boolean wantRows;
   private long changesBefore;
   private long rowsAddedBefore;
+  private long rowsChangedBefore;
   private long lastChanges;
+  private boolean counts;
   private boolean waiting;
   private boolean watched;
 
@@ -44,6 +46,8 @@ final class Execution {
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
     rowsAddedBefore = connection.netRowsAdded();
+    rowsChangedBefore = connection.rowsChanged();
+    counts = false;
     lastChanges = statement.writes() ? connection.changes() : 0;
     waiting = false;
     watched = false;
@@ -70,7 +74,7 @@ final class Execution {
       checkPatience(terms);
     }
     // Counting costs an upcall for each row, and a restriction may arrive until the commit.
-    boolean counts = prepared().traits().mayInsert() && (restricted || !connection.isAutocommit());
+    counts = prepared().traits().mayInsert() && (restricted || !connection.isAutocommit());
     long chargedBytes = terms.answer().chargedBytes();
     boolean finished = false;
     try {
@@ -109,11 +113,10 @@ final class Execution {
     Answer answer = terms.answer();
     // Charged first, because once a write has finished it is too late to refuse it.
     answer.charge(current.columnsCharge());
+    var _ = file.takeRefusedLock();
     Step step = watch(current) ? statement.step() : Step.BUSY;
     if (step == Step.BUSY) {
-      if (file.holdsWriteLock()) {
-        throw new IllegalStateException("busy while holding the write lock");
-      }
+      checkWaitsForLock();
       return false;
     }
     current.refreshColumns();
@@ -126,6 +129,7 @@ final class Execution {
       }
     }
     if (step == Step.BUSY) {
+      checkWaitsForLock();
       return false;
     }
     long affected = current.kind().changesRows() ? connection.changes() : 0;
@@ -142,6 +146,13 @@ final class Execution {
       WireWriter.real(out, StmtResult.QUERY_DURATION_MS_FIELD_NUMBER, nanos / NANOS_PER_MILLI);
     }
     return true;
+  }
+
+  /** SQLite also says that it is busy when it cannot open a savepoint within a statement. */
+  private void checkWaitsForLock() {
+    if (!file.takeRefusedLock()) {
+      throw connection.busyError();
+    }
   }
 
   private static void writeCount(Buffer out, int field, long count) {
@@ -177,6 +188,13 @@ final class Execution {
     // With no trigger to write first, whatever was kept includes rows of the statement's own.
     return file.isSealed()
         || (connection.totalChanges() > changesBefore && connection.changes() > 0);
+  }
+
+  /** For a statement that failed. False only if it is certain that none of its work is left. */
+  boolean mayHaveLeftRows() {
+    return prepared().writes()
+        && (!counts || connection.rowsChanged() > rowsChangedBefore)
+        && !(watched && connection.rollbackDetector().sawUndo());
   }
 
   private static void writeRow(Prepared current, Answer answer) {

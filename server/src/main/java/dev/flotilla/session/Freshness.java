@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a used connection answer as a new one would. SQLite is not trusted to notice that what it
@@ -13,7 +14,9 @@ import dev.flotilla.sqlite.Connection;
  * <ol>
  *   <li>Outside a transaction, the connection holds no snapshot.
  *   <li>Its schema and statements were loaded from the snapshot's {@link Schema}, or changed since
- *       by this stream alone. In that case they end with the stream.
+ *       by this stream alone. In that case the connection ends with the stream.
+ *   <li>It has loaded its schema since a change of it was last undone. SQLite keeps a column whose
+ *       {@code ADD COLUMN} failed, and may even keep what a {@code ROLLBACK} undid.
  *   <li>Unless the schema is plain, it remembers nothing from a statement that was undone.
  * </ol>
  *
@@ -22,8 +25,11 @@ import dev.flotilla.sqlite.Connection;
  */
 @SuppressWarnings("ReferenceEquality") // A bucket or a memo is its identity.
 final class Freshness {
+  private static final String SAVEPOINT = "\"flotilla: reload\"";
+
   private final Connection connection;
   private final DatabaseFile file;
+  private final Guard guard;
   private final StatementCache statements;
 
   /** Where the connection belongs, unless it has strayed. */
@@ -35,13 +41,17 @@ final class Freshness {
   /** Whether what it remembers besides a plain schema may be wrong. */
   private boolean doubtful;
 
+  /** Whether a change of the schema has been undone since the schema was loaded. */
+  private boolean misled;
+
   // What the open transaction has done.
   private boolean wrote;
   private boolean defined;
 
-  Freshness(Connection connection, DatabaseFile file, StatementCache statements, Bucket bucket) {
+  Freshness(Connection connection, Sandbox sandbox, StatementCache statements, Bucket bucket) {
     this.connection = connection;
-    this.file = file;
+    this.file = sandbox.database();
+    this.guard = sandbox.guard();
     this.statements = statements;
     this.bucket = bucket;
   }
@@ -50,24 +60,33 @@ final class Freshness {
     return bucket.schema;
   }
 
+  /** Whether the open transaction has written, if only to temporary tables. */
+  boolean hasWritten() {
+    return wrote;
+  }
+
   /** Whether the connection may have other tables and indexes than {@link #schema} describes. */
   boolean isAheadOfSchema() {
     return strayed || defined;
-  }
-
-  /** Starts a stream. The connection was in this bucket, or among its blanks. */
-  void attach(Bucket wanted) {
-    bucket = wanted;
   }
 
   void beforeStatement() {
     strayed |= file.takeStrayed();
     boolean changed = !file.isSchemaAsSeen();
     if (!wrote) {
-      if (changed || doubtful) {
+      if (changed || doubtful || misled) {
         reloadIfNeeded();
       }
-    } else if (changed) {
+      return;
+    }
+    if (misled) {
+      // Full-text tables store what they hold in memory at a savepoint, and are then connected
+      // anew.
+      connection.execute("SAVEPOINT " + SAVEPOINT);
+      connection.execute("RELEASE " + SAVEPOINT);
+      forget();
+    }
+    if (changed) {
       // A virtual table that has been written holds changes in memory, so SQLite must decide.
       var _ = file.seeSchema();
       statements.clear();
@@ -78,30 +97,46 @@ final class Freshness {
 
   private void reloadIfNeeded() {
     Bucket current = file.seeSchema();
-    if (strayed || current != bucket || (doubtful && !bucket.schema.isPlain())) {
+    if (isSuspect() || current != bucket) {
       forget();
+      strayed = false;
       bucket = current;
     }
     doubtful = false;
   }
 
-  void afterStatement(Prepared statement) {
-    boolean defines = statement.kind() == Kind.DEFINE || statement.kind() == Kind.DROP;
+  private boolean isSuspect() {
+    return strayed || misled || (doubtful && !bucket.schema.isPlain());
+  }
+
+  void afterStatement(Prepared statement, boolean succeeded) {
+    boolean definedWithin = guard.takeDefinedWhileRunning();
+    boolean defines =
+        definedWithin || statement.kind() == Kind.DEFINE || statement.kind() == Kind.DROP;
     wrote |= statement.writes() && statement.kind() != Kind.BEGIN;
     // SQLite lays new statistics over the old, and loses them when a table is altered.
-    doubtful |= statement.traits().analyzes() || (defines && !bucket.schema.isPlain());
+    doubtful |=
+        definedWithin || statement.traits().analyzes() || (defines && !bucket.schema.isPlain());
     if (defines) {
-      defined = true;
-      statements.clear();
+      onDefining();
+    }
+    if (statement.kind().rollsBack() || (!succeeded && (defines || connection.isAutocommit()))) {
+      onRolledBack();
+    } else if (!succeeded) {
+      doubtful |= wrote;
     }
   }
 
-  /** Call it after any kind of rollback, or a statement that failed. */
-  void onUndone() {
+  void onDefining() {
+    wrote = true;
+    defined = true;
+    statements.clear();
+  }
+
+  /** Any of the transaction's work may have been undone. */
+  void onRolledBack() {
     doubtful |= wrote;
-    if (defined) {
-      statements.clear();
-    }
+    misled |= defined;
   }
 
   /** A callback cut SQLite short, perhaps while it was loading something. */
@@ -125,14 +160,13 @@ final class Freshness {
     }
   }
 
-  /** Ends a stream, and says where the connection now belongs. */
-  Bucket detach() {
-    endTransaction();
+  /** Ends a stream, and says where the connection now belongs. Null if it is to be closed. */
+  @Nullable Bucket detach() {
     strayed |= file.takeStrayed();
-    if (strayed || (doubtful && !bucket.schema.isPlain())) {
-      forget();
-      bucket = bucket.blanks;
+    if (isSuspect() || file.holdsSnapshot()) {
+      return null;
     }
+    wrote = false;
     doubtful = false;
     return bucket;
   }
@@ -140,6 +174,6 @@ final class Freshness {
   private void forget() {
     statements.clear();
     connection.forgetSchema();
-    strayed = false;
+    misled = false;
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The authorizer. It judges the tenant's statements as they compile, and also those that SQLite
- * compiles for itself while one runs: VACUUM, virtual tables and pragma functions all do.
+ * compiles for itself while one runs: VACUUM, virtual tables and pragma functions all do. So it is
+ * the one place that sees all that has been done on a connection.
  */
 final class Guard {
   private static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
@@ -17,11 +18,17 @@ final class Guard {
   /** The virtual tables that need no definition, but for those of JSON, whose work is linear. */
   private static final ImmutableSet<String> BUILT_IN = ImmutableSet.of("dbstat", "fts3tokenize");
 
+  /** What virtual tables ask for themselves, and the one setting that can be put back. */
+  private static final ImmutableSet<String> HARMLESS_PRAGMAS =
+      ImmutableSet.of("data_version", "page_size", "foreign_keys");
+
   private @Nullable Traits compiling;
   private ImmutableSet<String> virtualTables = ImmutableSet.of();
   private boolean foreignKeysOn = true;
   private boolean appliesSettings = true;
-  private boolean settingsChanged;
+  private boolean tiesStream;
+  private boolean spent;
+  private boolean definedWhileRunning;
   private boolean vacuuming;
 
   /** Until {@link #endCompiling}, actions are the tenant's own, and are noted in the result. */
@@ -46,9 +53,33 @@ final class Guard {
     vacuuming = false;
   }
 
-  /** Whether a PRAGMA has left something on the connection that cannot be taken back. */
-  boolean settingsChanged() {
-    return settingsChanged;
+  /** Whether the stream has what no other connection can be given, such as a temporary table. */
+  boolean tiesStream() {
+    return tiesStream;
+  }
+
+  void tieStream() {
+    tiesStream = true;
+    spent = true;
+  }
+
+  /**
+   * Whether the connection must end with its stream. Only queries, changes of rows, transaction
+   * control and {@code foreign_keys} leave it fit for another.
+   */
+  boolean isSpent() {
+    return spent;
+  }
+
+  void spend() {
+    spent = true;
+  }
+
+  /** Whether a statement has changed the schema from within, since this was last asked. */
+  boolean takeDefinedWhileRunning() {
+    boolean defined = definedWhileRunning;
+    definedWhileRunning = false;
+    return defined;
   }
 
   void setForeignKeysOn(boolean on) {
@@ -66,29 +97,46 @@ final class Guard {
         if (compiling != null && (virtualTables.contains(table) || BUILT_IN.contains(table))) {
           compiling.useVirtualTable();
         }
+        // Every temporary table, view and trigger begins as such a row.
+        if (action == Action.INSERT && table.equals("sqlite_temp_master")) {
+          tieStream();
+        }
       }
       case PRAGMA -> {
         String name = Ascii.toLowerCase(subject);
         // Many apps say this on every stream, and SQLite would compile all statements again.
         boolean needless =
             foreignKeysOn && name.equals("foreign_keys") && ON.contains(Ascii.toLowerCase(detail));
-        return !needless && authorizePragma(name, !detail.isEmpty());
+        if (needless || !authorizePragma(name, !detail.isEmpty())) {
+          return false;
+        }
+        spent |= !HARMLESS_PRAGMAS.contains(name);
+        if (schema.equals("temp") && !detail.isEmpty() && Pragmas.isInHeader(name)) {
+          tieStream();
+        }
       }
       case ATTACH -> {
         // A running VACUUM attaches a nameless temporary database. VACUUM INTO names its file.
         if (compiling != null || !subject.isEmpty()) {
-          throw refuse("ATTACH, DETACH and VACUUM INTO are not allowed");
+          throw refuseOtherFiles();
         }
         vacuuming = true;
+        onDefinition();
       }
       case FUNCTION -> {
         if (detail.equals("load_extension") || detail.equals("fts3_tokenizer")) {
           throw refuse(detail + "() is not allowed");
         }
       }
-      default -> {}
+      case CREATE_TABLE, CREATE_INDEX, CREATE_TEMPORARY, MAINTAIN, ANALYZE, DROP -> onDefinition();
+      case TRANSACTION, SAVEPOINT, TRIGGERED_WRITE, OTHER -> {}
     }
     return true;
+  }
+
+  private void onDefinition() {
+    spent = true;
+    definedWhileRunning |= compiling == null;
   }
 
   private boolean authorizePragma(String name, boolean sets) {
@@ -121,9 +169,13 @@ final class Guard {
     if (name.equals("foreign_keys")) {
       foreignKeysOn = false; // Or not known. The stream's end puts this one back.
     } else {
-      settingsChanged = true;
+      tieStream();
     }
     return true;
+  }
+
+  static SqlFailure refuseOtherFiles() {
+    return refuse("ATTACH, DETACH and VACUUM INTO are not allowed");
   }
 
   private static SqlFailure refuse(String reason) {

@@ -159,6 +159,8 @@ final class Pipeline {
   private boolean execute(WireReader parent, int stmtField, int resultField) {
     if (!waiting) {
       statement.read(parent, stmtField);
+    }
+    if (!keepsWaiting()) {
       try {
         session.runner().start(statement);
       } catch (SqlFailure failure) {
@@ -166,6 +168,17 @@ final class Pipeline {
       }
     }
     return run(resultField);
+  }
+
+  /** Whether a statement waits for the lock, and need not be compiled again for a new schema. */
+  private boolean keepsWaiting() {
+    if (waiting && session.runner().dropIfOutdated()) {
+      waiting = false;
+      if (script != null) {
+        script.stepBack();
+      }
+    }
+    return waiting;
   }
 
   private boolean run(int resultField) {
@@ -223,7 +236,7 @@ final class Pipeline {
       script = statement.script();
     }
     long chargedBytes = answer.chargedBytes();
-    while (waiting || startNext(script)) {
+    while (keepsWaiting() || startNext(script)) {
       if (!run(Executed.RESULT_FIELD_NUMBER)) {
         return false;
       }

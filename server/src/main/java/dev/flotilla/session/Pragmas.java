@@ -66,6 +66,11 @@ final class Pragmas {
     return RULES.getOrDefault(name, Rule.UNKNOWN);
   }
 
+  /** Whether it sets a number in its database's header. */
+  static boolean isInHeader(String name) {
+    return name.equals("user_version") || name.equals("application_id");
+  }
+
   /** The SQL that answers in place of a {@link Rule#FIXED_AND_ECHOED} pragma, if any does. */
   static @Nullable String echo(String name, boolean sets) {
     if (name.equals("journal_mode")) {

@@ -24,7 +24,7 @@ final class Prepared {
   private final boolean explain;
   private final boolean readOnly;
   private final boolean beginsReadOnly;
-  private final boolean plainQuery;
+  private final boolean readsDataVersion;
   private final boolean countsTable;
   private final int parameterCount;
 
@@ -44,7 +44,12 @@ final class Prepared {
     // An EXPLAIN does none of what it explains.
     this.traits = explain ? new Traits() : traits;
     this.beginsReadOnly = kind() == Kind.BEGIN && saysReadOnly(statement.sql());
-    this.plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
+    // FTS5 asks for it too, while a statement of any other kind compiles.
+    this.readsDataVersion =
+        this.traits.readsDataVersionTable()
+            || (this.traits.hasDataVersionPragma()
+                && SqlTokens.ofStatement(statement.sql()).isAt("PRAGMA"));
+    boolean plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
     this.countsTable = plainQuery && this.traits.callsCount() && isBareCount(statement.sql());
     this.parameterCount = statement.parameterCount();
     refreshColumns();
@@ -106,14 +111,34 @@ final class Prepared {
     return !readOnly && !explain;
   }
 
-  /** Whether running it can leave nothing on its connection. */
-  boolean isPlainQuery() {
-    return plainQuery;
+  boolean readsDataVersion() {
+    return readsDataVersion;
   }
 
-  /** Whether a brief turn should not even try it. A virtual table's code is not all watched. */
+  /** The authorizer cannot tell {@code VACUUM INTO ''} from {@code VACUUM}. */
+  boolean isVacuumInto() {
+    if (explain || kind() != Kind.PLAIN || columnCount > 0) {
+      return false;
+    }
+    SqlTokens tokens = SqlTokens.ofStatement(statement.sql());
+    if (!tokens.skip("VACUUM")) {
+      return false;
+    }
+    if (!tokens.isAt("INTO")) {
+      tokens.next();
+    }
+    return tokens.isAt("INTO");
+  }
+
+  /**
+   * Whether a brief turn should not even try it. A virtual table's code is not all watched, and a
+   * check of the database takes the turn's refusal of a LIKE for damage.
+   */
   boolean needsWorker() {
-    return traits.usesVirtualTable() || kind() == Kind.DEFINE || kind() == Kind.DROP;
+    return traits.usesVirtualTable()
+        || traits.inspects()
+        || kind() == Kind.DEFINE
+        || kind() == Kind.DROP;
   }
 
   /** Whether it has lately overrun a brief turn. On a starved node, any statement may have. */

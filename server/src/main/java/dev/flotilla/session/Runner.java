@@ -42,8 +42,8 @@ final class Runner {
   private final Execution execution;
   private @Nullable SqlFailure lost;
 
-  /** False while the stream has only run queries that were cached, which can set nothing. */
-  private boolean used;
+  /** Whether the statement that compiles is in a transaction that has yet to read or write. */
+  private boolean compilesUnpinned;
 
   private Runner(Sessions.Shared shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
@@ -63,7 +63,7 @@ final class Runner {
     connection.setLimit(Limit.STATEMENT_BYTES, limits.statementBytes());
     connection.setLimit(Limit.COLUMNS, limits.columns());
     connection.setLimit(Limit.PARAMETERS, limits.parameters());
-    this.freshness = new Freshness(connection, file, statements, bucket);
+    this.freshness = new Freshness(connection, sandbox, statements, bucket);
     this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
     this.execution = new Execution(connection, file, tally);
   }
@@ -72,15 +72,16 @@ final class Runner {
   static Runner borrow(Sessions.Shared shared, Backing backing, Terms terms) {
     SchemaMemo memo;
     Bucket bucket;
-    boolean isLarge;
+    int pageCount;
     backing.beginRead();
     try {
       memo = backing.schema();
       bucket = DatabaseFile.bucketOf(backing, shared);
-      isLarge = backing.pageCount() > shared.scratch().memoryShareBytes() / Backing.PAGE_BYTES;
+      pageCount = backing.pageCount();
     } finally {
       backing.endRead();
     }
+    boolean isLarge = pageCount > shared.scratch().memoryShareBytes() / Backing.PAGE_BYTES;
     Runner runner = shared.connections().take(bucket);
     if (runner != null && isLarge && !runner.sandbox.providesJournals()) {
       // SQLite's own journals cost no upcalls, but cannot leave memory.
@@ -88,10 +89,14 @@ final class Runner {
       runner = null;
     }
     if (runner == null) {
-      return new Runner(shared, new Sandbox(shared, backing, terms, memo, isLarge), bucket);
+      Sandbox sandbox = new Sandbox(shared, backing, terms, memo, isLarge);
+      if (pageCount == 0) {
+        // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
+        sandbox.guard().spend();
+      }
+      return new Runner(shared, sandbox, bucket);
     }
     runner.sandbox.attach(backing, terms, memo);
-    runner.freshness.attach(bucket);
     return runner;
   }
 
@@ -111,16 +116,13 @@ final class Runner {
   }
 
   private @Nullable Bucket detach() {
-    dropStatement();
-    if (used) {
-      if (!isPlain()) {
-        return null;
-      }
-      rollBack();
-      connection.forgetHistory();
-      sandbox.guard().setForeignKeysOn(true);
-      used = false;
+    if (sandbox.guard().isSpent() || connection.hasTemporaryDatabase()) {
+      return null;
     }
+    dropStatement();
+    rollBack();
+    connection.forgetHistory();
+    sandbox.guard().setForeignKeysOn(true);
     Bucket bucket = freshness.detach();
     shed(pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : IDLE_PAGES);
     sandbox.trim();
@@ -132,6 +134,21 @@ final class Runner {
     if (execution.isUnderWay()) {
       endStatement(/* succeeded= */ false);
     }
+  }
+
+  /**
+   * Gives up the statement that waits for the write lock if it was compiled for an earlier schema.
+   * The caller then starts it again.
+   */
+  boolean dropIfOutdated() {
+    if (!execution.isUnderWay() || sandbox.terms().isOutOfTime() || file.isSchemaAsSeen()) {
+      return false;
+    }
+    // Resetting a write zeroes changes().
+    Connection.History history = connection.history();
+    dropStatement();
+    connection.setHistory(history);
+    return true;
   }
 
   SchemaMemo schema() {
@@ -151,13 +168,12 @@ final class Runner {
         if (!inTransaction()) {
           sandbox.checkProgress();
         }
-        used = true;
         prepared = lost == null ? compiler.single(request, hash) : compiler.inspect(request);
       }
     } catch (SqliteException e) {
       throw failCompiling(e, wasInTransaction);
     } finally {
-      sandbox.relax();
+      endCompiling();
     }
     admit(prepared, request);
   }
@@ -168,12 +184,11 @@ final class Runner {
     Prepared prepared;
     try {
       freshness.beforeStatement();
-      used = true;
       prepared = compiler.next(script, lost == null);
     } catch (SqliteException e) {
       throw failCompiling(e, wasInTransaction);
     } finally {
-      sandbox.relax();
+      endCompiling();
     }
     if (prepared != null) {
       admit(prepared, null);
@@ -187,12 +202,11 @@ final class Runner {
     Prepared prepared;
     try {
       freshness.beforeStatement();
-      used = true;
       prepared = compiler.inspect(request);
     } catch (SqliteException e) {
       throw failCompiling(e, wasInTransaction);
     } finally {
-      sandbox.relax();
+      endCompiling();
     }
     try {
       DescribeResult description = prepared.describe();
@@ -210,7 +224,7 @@ final class Runner {
   void runUnchecked(String sql) {
     beginCompiling();
     try {
-      statements.clear();
+      freshness.onDefining();
       connection.executeUnchecked(sql);
     } catch (SqliteException e) {
       throw failCompiling(e, /* wasInTransaction= */ true);
@@ -225,9 +239,26 @@ final class Runner {
     if (!inTransaction) {
       freshness.endTransaction();
     }
+    compilesUnpinned = inTransaction && !file.holdsSnapshot() && !freshness.hasWritten();
     connection.setBrief(sandbox.terms().isBrief());
     sandbox.enforce(null);
     return inTransaction;
+  }
+
+  /**
+   * Connecting a virtual table reads the database, and SQLite keeps that snapshot for the rest of
+   * the transaction. The client has read nothing, so its transaction starts anew without it.
+   */
+  private void endCompiling() {
+    sandbox.relax();
+    if (compilesUnpinned && file.holdsSnapshot() && !connection.isAutocommit()) {
+      boolean defers = sandbox.guard().tiesStream() && connection.defersForeignKeys();
+      connection.execute("COMMIT");
+      tally.openingStatements().forEach(connection::execute);
+      if (defers) {
+        connection.execute("PRAGMA defer_foreign_keys = ON");
+      }
+    }
   }
 
   private SqlFailure failCompiling(SqliteException error, boolean wasInTransaction) {
@@ -244,7 +275,6 @@ final class Runner {
 
   private void admit(Prepared asked, @Nullable StatementRequest request) {
     Prepared prepared = asked;
-    used |= !prepared.isPlainQuery();
     try {
       if (prepared.kind() != Kind.ROLLBACK) {
         if (lost != null) {
@@ -254,6 +284,10 @@ final class Runner {
       }
       if (prepared.needsWorker() || (prepared.isSlow() && !sandbox.terms().isAwaited())) {
         sandbox.terms().beforeLongWork();
+      }
+      if (prepared.readsDataVersion()) {
+        // It is a counter of the connection.
+        sandbox.guard().tieStream();
       }
       if (connection.isAutocommit()) {
         sandbox.setReadOnlyTransaction(prepared.beginsReadOnly());
@@ -293,7 +327,9 @@ final class Runner {
     boolean finished;
     try {
       connection.setBrief(terms.isBrief());
-      if (prepared.kind() != Kind.ROLLBACK) {
+      if (prepared.kind() == Kind.ROLLBACK) {
+        file.onRollingBack();
+      } else {
         sandbox.enforce(execution);
       }
       finished = execution.advance(terms, prepared.writes() && sandbox.isRestricted());
@@ -304,11 +340,11 @@ final class Runner {
       if (e.getCause() instanceof NeedsWorker) {
         throw giveUp(prepared, terms);
       }
-      throw fail(SqlFailure.of(e, limits), e.code(), wasInTransaction);
+      throw fail(SqlFailure.of(e, limits), e.code(), wasInTransaction, e.mayStopHalfway());
     } catch (NeedsWorker _) {
       throw giveUp(prepared, terms);
     } catch (SqlFailure e) {
-      throw fail(e, ResultCode.ERROR, wasInTransaction);
+      throw fail(e, ResultCode.ERROR, wasInTransaction, /* mayStopHalfway= */ false);
     } finally {
       sandbox.relax();
     }
@@ -338,19 +374,18 @@ final class Runner {
     if (prepared.kind().changesRows()) {
       connection.onRowsChanged();
     }
-    freshness.afterStatement(prepared);
-    if (!succeeded || prepared.kind().rollsBack()) {
-      freshness.onUndone();
-    }
+    freshness.afterStatement(prepared, succeeded);
   }
 
-  private SqlFailure fail(SqlFailure failure, int code, boolean wasInTransaction) {
+  private SqlFailure fail(
+      SqlFailure failure, int code, boolean wasInTransaction, boolean mayStopHalfway) {
     sandbox.relax();
     Terms terms = sandbox.terms();
     terms.onRan(execution.prepared(), terms.nowNanos() - terms.checkedNanos(), 0);
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
     boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
     execution.prepared().statement().reset();
+    boolean mayBeHalfDone = mayStopHalfway && execution.mayHaveLeftRows();
     if (execution.keptChanges()) {
       tally.add(execution.effect());
     }
@@ -358,7 +393,7 @@ final class Runner {
     settle();
     // OR ROLLBACK is the client's own wish, and leaves the stream in autocommit as in SQLite.
     boolean rolledBack = wasInTransaction && code != ResultCode.CONSTRAINT;
-    if (connection.isAutocommit() ? rolledBack : mayHaveFinished) {
+    if (connection.isAutocommit() ? rolledBack : mayHaveFinished || mayBeHalfDone) {
       lose(failure);
     }
     return failure;
@@ -369,12 +404,19 @@ final class Runner {
     if (connection.isAutocommit()) {
       tally.reset();
     }
-    file.settle(rowsWritten);
+    try {
+      file.settle(rowsWritten);
+    } catch (RuntimeException e) {
+      // SQLite takes the commit for made.
+      freshness.onRolledBack();
+      throw e;
+    }
   }
 
   /** Rolls the transaction back, and tells its later statements why. */
   void lose(SqlFailure cause) {
     sandbox.relax();
+    freshness.onRolledBack();
     rollBack();
     lost =
         TRANSACTION_LOST.because(
@@ -384,14 +426,24 @@ final class Runner {
 
   /** Whether the client has a transaction to end, which may be a lost one. */
   boolean inTransaction() {
-    return used && (lost != null || !connection.isAutocommit());
+    return lost != null || !connection.isAutocommit();
   }
 
   void rollBack() {
     lost = null;
     if (!connection.isAutocommit()) {
-      connection.execute("ROLLBACK");
-      freshness.onUndone();
+      freshness.onRolledBack();
+      file.onRollingBack();
+      try {
+        connection.execute("ROLLBACK");
+      } catch (SqliteException e) {
+        // SQLite ends the transaction even if it cannot read a page on its way out.
+        if (!connection.isAutocommit()) {
+          throw e;
+        }
+        freshness.onCutShort();
+        sandbox.guard().spend();
+      }
     }
     // A commit that is still sealed belongs to a turn that gave up.
     file.dropSealed();
@@ -414,13 +466,9 @@ final class Runner {
     }
   }
 
-  private boolean isPlain() {
-    return !sandbox.guard().settingsChanged() && !connection.hasTemporaryDatabase();
-  }
-
   /** False if the stream has more on the connection than can be packed. */
   boolean pack(StreamState.Builder state) {
-    if (inTransaction() || !isPlain()) {
+    if (inTransaction() || sandbox.guard().tiesStream()) {
       return false;
     }
     Connection.History history = connection.history();
@@ -433,7 +481,6 @@ final class Runner {
   }
 
   void unpack(StreamState state) {
-    used = true;
     sandbox.guard().setForeignKeysOn(!state.getForeignKeysOff());
     connection.setHistory(
         new Connection.History(
@@ -457,11 +504,16 @@ final class Runner {
   }
 
   void close() {
-    if (execution.isUnderWay()) {
-      execution.prepared().release();
+    file.onRollingBack();
+    try {
+      if (execution.isUnderWay()) {
+        execution.prepared().release();
+      }
+      statements.clear();
+      connection.close();
+    } finally {
+      file.close();
+      sandbox.trim();
     }
-    statements.clear();
-    connection.close();
-    sandbox.trim();
   }
 }

@@ -127,6 +127,10 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   /** A node's temporary files may add up to more than its disk's reserve. */
   private void chargeFile(long bytes) {
+    if (!enforced) {
+      temporaryFiles.add(bytes);
+      return;
+    }
     if (bytes > 0
         && temporaryFiles.usedBytes() + bytes > Sessions.MODEST_TEMPORARY_BYTES
         && backing.isDiskAlmostFull()) {

@@ -71,7 +71,10 @@ public interface Session extends AutoCloseable {
   /** Goes on with a stream that was packed. Call it on a new or reset session, before it starts. */
   void unpack(StreamState state);
 
-  /** Ends the stream and any unfinished pipeline, rolls back, and gives the connection back. */
+  /**
+   * Ends the stream and any unfinished pipeline, rolls back, and gives the connection back. It does
+   * not throw: a connection that fails here is closed.
+   */
   void reset();
 
   /** Makes the pipeline's running statement, and its later ones, fail soon. For any thread. */

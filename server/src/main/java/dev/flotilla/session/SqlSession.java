@@ -5,9 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.StreamState;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A stream's life. Everything in it is used again, so that a warm read allocates nothing. */
 final class SqlSession implements Session {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlSession.class);
   private static final long OWN_HEAP_BYTES = 1024;
 
   private enum State {
@@ -161,7 +164,11 @@ final class SqlSession implements Session {
     storedSql.clear();
     pipeline.drop();
     if (open != null) {
-      open.giveBack(sound);
+      try {
+        open.giveBack(sound);
+      } catch (RuntimeException e) {
+        LOG.error("A SQLite connection failed as its stream ended, and is not used again", e);
+      }
     }
   }
 

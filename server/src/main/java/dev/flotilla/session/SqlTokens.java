@@ -43,6 +43,15 @@ final class SqlTokens {
     next();
   }
 
+  /** Starts past the empty statements that may come first. */
+  static SqlTokens ofStatement(String sql) {
+    SqlTokens tokens = new SqlTokens(sql);
+    while (tokens.isAt(";")) {
+      tokens.next();
+    }
+    return tokens;
+  }
+
   /**
    * The start of a statement, on one line, with no comment and a question mark for each literal.
    */

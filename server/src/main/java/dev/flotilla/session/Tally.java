@@ -4,6 +4,7 @@ import static com.google.common.collect.Comparators.max;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the open transaction has done and not undone. SQLite's own count keeps the rows that a
@@ -46,6 +47,7 @@ final class Tally {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Effect total = Effect.NONE;
   private boolean watchedForRollback;
+  private boolean saidBegin;
 
   /** Whether the connection's rollback detector has joined this transaction. */
   boolean isWatchedForRollback() {
@@ -69,6 +71,7 @@ final class Tally {
   /** Follows a statement that succeeded. */
   void follow(Traits statement) {
     switch (statement.kind()) {
+      case BEGIN -> saidBegin = true;
       case SAVEPOINT -> savepoints.add(new Savepoint(statement.savepoint(), total));
       case RELEASE -> {
         unwindTo(statement.savepoint());
@@ -77,6 +80,14 @@ final class Tally {
       case ROLLBACK_TO -> total = unwindTo(statement.savepoint()).before();
       default -> {}
     }
+  }
+
+  /** The statements that open a transaction with the same savepoints as this one. */
+  List<String> openingStatements() {
+    return Stream.concat(
+            saidBegin ? Stream.of("BEGIN") : Stream.empty(),
+            savepoints.stream().map(it -> "SAVEPOINT \"" + it.name().replace("\"", "\"\"") + '"'))
+        .toList();
   }
 
   private Savepoint unwindTo(String name) {
@@ -92,5 +103,6 @@ final class Tally {
       savepoints.clear();
     }
     watchedForRollback = false;
+    saidBegin = false;
   }
 }

@@ -43,6 +43,9 @@ final class Traits {
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
   private boolean hasPragma;
+  private boolean inspects;
+  private boolean hasDataVersionPragma;
+  private boolean readsDataVersionTable;
   private boolean readsTable;
   private boolean callsCount;
   private boolean callsLike;
@@ -83,9 +86,26 @@ final class Traits {
     return usesVirtualTable;
   }
 
+  /** Whether it has a PRAGMA that looks into the database, or reads any as a table. */
+  boolean inspects() {
+    return inspects;
+  }
+
+  boolean hasDataVersionPragma() {
+    return hasDataVersionPragma;
+  }
+
+  boolean readsDataVersionTable() {
+    return readsDataVersionTable;
+  }
+
   void observe(Action action, String subject, String detail, String schema) {
     switch (action) {
-      case READ -> readsTable = true;
+      case READ -> {
+        readsTable = true;
+        inspects |= Ascii.toLowerCase(subject).startsWith("pragma_");
+        readsDataVersionTable |= Ascii.equalsIgnoreCase(subject, "pragma_data_version");
+      }
       case INSERT -> observeWrite(Kind.INSERT, subject, schema);
       case UPDATE -> observeWrite(Kind.UPDATE, subject, schema);
       case DELETE -> observeWrite(Kind.DELETE, subject, schema);
@@ -106,6 +126,8 @@ final class Traits {
       case PRAGMA -> {
         // Full-text tables read pragmas of their own while a statement on them compiles.
         hasPragma = true;
+        inspects |= Pragmas.rule(Ascii.toLowerCase(subject)) == Pragmas.Rule.OPEN;
+        hasDataVersionPragma |= Ascii.equalsIgnoreCase(subject, "data_version");
         makesLikeExact |= Ascii.equalsIgnoreCase(subject, "case_sensitive_like");
         if (!detail.isEmpty()) {
           decide(Kind.PRAGMA);

@@ -142,4 +142,19 @@ class BriefTurnTest extends SessionFixture {
     assertThat(answer.toByteString().toStringUtf8()).contains("one");
     assertThat(bytes / reads).isZero();
   }
+
+  @Test
+  void checksGoToAWorkerSinceTheyWouldTakeARefusedLikeForDamage() {
+    client.run(
+        "INSERT INTO checked VALUES ('a@b')",
+        "CREATE VIEW mails AS SELECT rowid AS rowid, a FROM checked WHERE a LIKE '%@%'",
+        "CREATE VIRTUAL TABLE f USING fts4 (a, content='mails')",
+        "INSERT INTO f (f) VALUES ('rebuild')");
+    client.session.reset();
+    for (String sql : List.of("SELECT * FROM Pragma_Quick_Check", "PRAGMA integrity_check(f)")) {
+      assertThat(briefly(execute(sql))).as(sql).isEqualTo(NEEDS_WORKER);
+      assertThat(client.query(sql)).isEqualTo("ok");
+      client.session.reset();
+    }
+  }
 }

@@ -147,10 +147,13 @@ class DifferentialTest extends SessionFixture {
     }
 
     private List<Row> runOnReference() throws SQLException {
-      if (twin == null) {
-        refreshReferenceSchema();
-        twin = reference.prepareStatement(sql);
+      // A statement that has waited is compiled for the schema as it is now.
+      if (twin != null) {
+        twin.close();
+        twin = null;
       }
+      refreshReferenceSchema();
+      twin = reference.prepareStatement(sql);
       List<Row> rows = new ArrayList<>();
       ResultSet results = twin.execute() ? twin.getResultSet() : null;
       while (results != null && results.next()) {

@@ -102,4 +102,16 @@ class GuardTest extends SessionFixture {
     assertThat(client.error("DELETE FROM f_data")).contains("may not be modified");
     assertThat(client.query("PRAGMA page_count")).isEqualTo("" + database.pages().size());
   }
+
+  @Test
+  void vacuumIntoNoFileIsRefusedToo() {
+    Client client = connect("CREATE TABLE t (a)");
+    for (String sql :
+        new String[] {
+          "VACUUM INTO ''", "; /**/ vacuum main into (SELECT '')", "VACUUM temp INTO 'x'"
+        }) {
+      assertThat(client.error(sql)).as(sql).startsWith("SQLITE_AUTH");
+    }
+    client.run("VACUUM", "VACUUM main");
+  }
 }

@@ -249,4 +249,70 @@ class LimitsTest extends SessionFixture {
         .contains("large answers");
     assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("0");
   }
+
+  @Test
+  void limitNeverLeavesAStatementHalfDone() {
+    limits = SMALL;
+    Client client =
+        connect(
+            """
+            CREATE TABLE t (id INTEGER PRIMARY KEY, a); CREATE TABLE u (a, b);
+            INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, printf('%.*c', 5000000, 'c')), (4, 'd');
+            CREATE TRIGGER endless AFTER UPDATE ON u BEGIN UPDATE u SET a = a + 1; END;
+            INSERT INTO u VALUES (1, 1); PRAGMA recursive_triggers = ON
+            """);
+    String content = "SELECT sum(length(a)) FROM t UNION ALL SELECT sum(a) FROM u";
+    String before = client.query(content);
+    for (String write :
+        List.of(
+            "UPDATE t SET a = a || a",
+            "INSERT INTO u SELECT a, a FROM t",
+            "DELETE FROM t WHERE a || a > ''",
+            "INSERT INTO t (a) VALUES ('e') RETURNING (SELECT a || a FROM t WHERE id = 3)",
+            "UPDATE u SET a = 2",
+            "UPDATE t SET a = 'ee' WHERE 'e' NOT LIKE substr(a, 1, 2000)",
+            "UPDATE t SET a = 'ee' || trim(a, substr(a, 1, 2000))",
+            "INSERT INTO t (a) SELECT x.a FROM t x, t y",
+            "UPDATE t SET a = a || 'e' RETURNING a")) {
+      client.run("BEGIN");
+      assertThat(client.error(write)).as(write).containsAnyOf("limit", "trigger", "too complex");
+      if (client.send(execute("COMMIT")).hasError()) {
+        assertThat(client.error("SELECT 1")).startsWith("TRANSACTION_LOST");
+        client.run("ROLLBACK");
+      }
+      assertThat(client.query(content)).as(write).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void valueThatIsRefusedBeforeAnyRowHasChangedLeavesTheTransactionOpen() {
+    Client client = connect("CREATE TABLE t (a)");
+    client.run("BEGIN", "INSERT INTO t VALUES (1)");
+    assertThat(client.error("INSERT INTO t VALUES (zeroblob(9000000))"))
+        .startsWith("SQLITE_TOOBIG");
+    client.run("COMMIT");
+    assertThat(client.query("SELECT a FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void noLimitStopsARollback() {
+    limits = SMALL;
+    Client client = connect("CREATE TABLE t (a);" + fill(5) + ";" + fill(5));
+    int pastTheLimit = 0;
+    for (int rows = 80; rows <= 100; rows += 2) {
+      client.run("BEGIN");
+      String update = "UPDATE t SET a = zeroblob(100000) WHERE rowid <= " + rows;
+      boolean ran = client.send(execute(update)).hasOk();
+      pastTheLimit += ran && rows * 100_000L > SMALL.transactionBytes() ? 1 : 0;
+      if (rows % 3 == 0) {
+        client.session.reset();
+      } else {
+        assertThat(client.send(rows % 3 == 1 ? Requests.CLOSE : execute("ROLLBACK")).hasOk())
+            .isTrue();
+      }
+      assertThat(database.isIdle()).isTrue();
+    }
+    assertThat(pastTheLimit).as("with their last pages in SQLite's cache alone").isGreaterThan(2);
+    assertThat(client.query("SELECT count(*) FROM t WHERE a = zeroblob(100000)")).isEqualTo("0");
+  }
 }

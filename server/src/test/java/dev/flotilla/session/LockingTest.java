@@ -167,4 +167,54 @@ class LockingTest extends SessionFixture {
         .startsWith("SQLITE_CONSTRAINT");
     assertThat(other.session.inTransaction()).isFalse();
   }
+
+  @Test
+  void busyOfSqlitesOwnIsAnErrorAndNoReasonToWait() {
+    holder.run("CREATE VIRTUAL TABLE f USING fts4 (a)", "INSERT INTO f VALUES ('x')");
+    String write = "INSERT INTO t SELECT optimize(f) FROM f LIMIT 1";
+    assertThat(other.error(write)).startsWith("SQLITE_BUSY");
+    other.run("BEGIN");
+    assertThat(other.error(write)).startsWith("SQLITE_BUSY");
+    other.run("COMMIT");
+    assertThat(other.query("SELECT count(*) FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void writeThatWaitedIsJudgedByTheSchemaThatItMeets() {
+    for (StreamRequest delete :
+        List.of(execute("DELETE FROM t"), sequence("SELECT 1; DELETE FROM t"))) {
+      holder.run("BEGIN", "CREATE TABLE log (a)");
+      holder.run(
+          "CREATE TRIGGER noted AFTER DELETE ON t BEGIN INSERT INTO log VALUES (1), (2); END");
+      Run run = other.start(delete);
+      assertThat(run.advance()).isFalse();
+      holder.run("COMMIT");
+      database.overLimit = true;
+      assertThat(run.advance()).isTrue();
+      assertThat(run.results().getFirst().getError().getCode()).isEqualTo("BLOCKED");
+      database.overLimit = false;
+      holder.run("DROP TRIGGER noted", "DROP TABLE log");
+    }
+  }
+
+  @Test
+  void connectingAVirtualTableTakesNoSnapshot() {
+    holder.run(
+        "CREATE VIRTUAL TABLE f USING fts5 (a)",
+        "CREATE TABLE child (id INTEGER PRIMARY KEY, parent REFERENCES child)");
+    for (String begin : List.of("BEGIN", "SAVEPOINT outermost")) {
+      Client writer = connect(begin + "; SAVEPOINT 'S\"'; PRAGMA defer_foreign_keys = ON");
+      holder.run("BEGIN", "INSERT INTO t VALUES (2)");
+      Run run = writer.start(execute("INSERT INTO f VALUES ('x')"));
+      assertThat(run.advance()).isFalse();
+      holder.run("COMMIT");
+      assertThat(run.advance()).isTrue();
+      assertThat(run.results().getFirst().getError().getMessage()).isEmpty();
+      writer.run("INSERT INTO child VALUES (1, 9)", "ROLLBACK TO 's\"'");
+      writer.run(
+          "INSERT INTO f VALUES ('y')", begin.equals("BEGIN") ? "COMMIT" : "RELEASE outermost");
+      assertThat(writer.session.inTransaction()).isFalse();
+    }
+    assertThat(other.query("SELECT a FROM f")).isEqualTo("y,y");
+  }
 }

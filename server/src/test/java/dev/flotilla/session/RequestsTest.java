@@ -235,8 +235,10 @@ class RequestsTest extends SessionFixture {
   @Test
   void resettingLeavesNoTrace() {
     Client client = connect("CREATE TABLE t (a); INSERT INTO t VALUES (1), (2)");
+    client.run("BEGIN", "PRAGMA user_version = 3");
+    client.session.reset();
     client.send(store(1, "SELECT 'secret'"));
-    client.run("PRAGMA foreign_keys = OFF", "BEGIN", "PRAGMA user_version = 3");
+    client.run("PRAGMA foreign_keys = OFF", "BEGIN", "INSERT INTO t VALUES (1)");
     client.session.reset();
     assertThat(sessions.idleBytes()).isPositive();
     assertThat(database.isIdle()).isTrue();
@@ -276,6 +278,36 @@ class RequestsTest extends SessionFixture {
     for (int id = 1; id < 10_000; id += 97) {
       assertThat(client.query("SELECT b FROM t0 WHERE id = ?", id)).isEqualTo("" + id);
       assertThat(client.session.memoryBytes()).isLessThan(80 << 10);
+    }
+  }
+
+  @Test
+  void checkingADatabaseDoesNotTieAStreamToItsConnection() {
+    connect("CREATE TABLE t (a); CREATE VIRTUAL TABLE f USING fts5 (a)");
+    for (String sql :
+        new String[] {
+          "PRAGMA quick_check",
+          "PRAGMA integrity_check",
+          "SELECT * FROM sqlite_temp_master",
+          "ALTER TABLE t RENAME a TO b",
+          "INSERT INTO f VALUES ('x')",
+          "SELECT * FROM f('x') ORDER BY rank"
+        }) {
+      assertThat(connect(sql).session.pack()).as(sql).isNotNull();
+    }
+  }
+
+  @Test
+  void dataVersionChangesWithTheCommitsOfOtherStreamsAlone() {
+    Client writer = connect("CREATE TABLE t (a)");
+    for (String sql : new String[] {"PRAGMA data_version", "SELECT * FROM pragma_data_version"}) {
+      Client reader = connect();
+      String first = reader.query(sql);
+      assertThat(reader.session.pack()).as("no other connection has its count").isNull();
+      reader.run("INSERT INTO t VALUES (1)");
+      assertThat(reader.query(sql)).isEqualTo(first);
+      writer.run("INSERT INTO t VALUES (2)");
+      assertThat(reader.query(sql)).isNotEqualTo(first);
     }
   }
 }

@@ -49,6 +49,8 @@ class ReuseDifferentialTest {
       Twins twins = databases.get(random.nextInt(DATABASES));
       switch (random.nextInt(20)) {
         case 0 -> twins.sleep();
+        case 7 -> twins.copy(databases.get(random.nextInt(DATABASES)));
+        case 8 -> twins.behindMigration(sql.migration(), List.of("BEGIN", sql.write(), "COMMIT"));
         case 1, 2, 3, 4, 5, 6 -> twins.onLongStream(sql.transaction());
         default -> twins.onNewStream(sql.transaction());
       }
@@ -76,6 +78,30 @@ class ReuseDifferentialTest {
     void sleep() {
       longStreams.forEach(Session::reset);
       actual.sleep();
+    }
+
+    /** Databases share connections only while they look alike. */
+    void copy(Twins source) {
+      sleep();
+      actual.load(source.actual.pages());
+      reference.load(source.reference.pages());
+    }
+
+    /** The write waits for the lock, and must be answered as if it had come afterward. */
+    void behindMigration(List<String> migration, List<String> write) {
+      Session migrating = longStreams.getFirst();
+      assertThat(start(migrating, migration).advance()).isTrue();
+      Run waiting = start(brief, write);
+      boolean failedAtOnce = waiting.advance();
+      assertThat(start(migrating, List.of("COMMIT")).advance()).isTrue();
+      assertThat(failedAtOnce || waiting.advance()).isTrue();
+      brief.reset();
+      try (Session fresh = unpooled.open(reference.newBacking())) {
+        assertThat(start(fresh, migration).advance()).isTrue();
+        assertThat(start(fresh, List.of("COMMIT")).advance()).isTrue();
+      }
+      compare(write, waiting);
+      onNewStream(List.of("PRAGMA integrity_check(notes)"));
     }
 
     void onLongStream(List<String> statements) {

@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Random transactions on what a connection remembers: views, statistics and virtual tables. Many
- * statements fail. Their results are deterministic.
+ * Random transactions on what a connection remembers: columns, views, statistics and virtual
+ * tables. Many statements fail. Their results are deterministic.
  */
 final class StatefulSql {
   private static final List<String> PLAIN =
@@ -67,8 +67,11 @@ final class StatefulSql {
     if (dice < 55) {
       return List.of(query());
     }
-    if (dice < 88) {
+    if (dice < 82) {
       return List.of(write());
+    }
+    if (dice < 88) {
+      return List.of(definition());
     }
     if (dice < 92) {
       return List.of("DROP VIEW rates", view());
@@ -89,7 +92,29 @@ final class StatefulSql {
         "SELECT count(*) FROM r WHERE x0 < 4");
   }
 
-  private String write() {
+  /** A transaction that changes the schema, up to its COMMIT. */
+  List<String> migration() {
+    List<String> statements = new ArrayList<>(List.of("BEGIN IMMEDIATE"));
+    for (int left = random.nextInt(3); left >= 0; left--) {
+      statements.add(
+          pick("CREATE INDEX i%d ON notes (body)", "DROP INDEX i%d").formatted(random.nextInt(4)));
+    }
+    return statements;
+  }
+
+  /** Most of these fail, some only after SQLite has loaded the schema that they would make. */
+  private String definition() {
+    return pick(
+        "ALTER TABLE notes ADD COLUMN d DEFAULT 1 CHECK (body IS NULL)",
+        "ALTER TABLE users ADD COLUMN d CHECK (typo > 0)",
+        "ALTER TABLE notes DROP COLUMN d",
+        "ALTER TABLE users ALTER COLUMN b TO b DEFAULT " + key(),
+        "ALTER TABLE notes ALTER COLUMN id TO id INTEGER PRIMARY KEY AUTOINCREMENT",
+        "CREATE UNIQUE INDEX once ON notes (body)",
+        "DROP INDEX once");
+  }
+
+  String write() {
     return pick(
         "INSERT OR IGNORE INTO users VALUES (%d, %d, %d)".formatted(key(), key() % 2, key()),
         pick("UPDATE users SET a = id, b = 0", "UPDATE users SET a = 0, b = id"),

@@ -98,6 +98,7 @@ public final class Connection implements AutoCloseable {
   private History inherited = History.NONE;
   private long inheritedChanges;
   private long netRowsAdded;
+  private long rowsChanged;
   private boolean brief;
   private volatile boolean refusesPatterns;
 
@@ -240,6 +241,14 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /** Whether {@code PRAGMA defer_foreign_keys} is on, as it is only until the transaction ends. */
+  public boolean defersForeignKeys() {
+    try (Script script = Script.of("PRAGMA defer_foreign_keys");
+        Statement statement = requireNonNull(prepareNext(script))) {
+      return statement.step() == Statement.Step.ROW && statement.getLong(0) != 0;
+    }
+  }
+
   /**
    * Has SQLite load the schema again if it has changed. It compiles against the one that it last
    * read, and often does not check it. An unknown table does make it check, and unlike a query that
@@ -363,6 +372,16 @@ public final class Connection implements AutoCloseable {
     return netRowsAdded;
   }
 
+  /** Rows of any database that were inserted, updated or deleted while rows were counted. */
+  public long rowsChanged() {
+    return rowsChanged;
+  }
+
+  /** The error of a step that has just given {@link Statement.Step#BUSY}. */
+  public SqliteException busyError() {
+    return error(ResultCode.BUSY);
+  }
+
   /** Frees the cached pages that are not in use. */
   public void releaseMemory() {
     enter();
@@ -446,8 +465,11 @@ public final class Connection implements AutoCloseable {
     supervisor.checkAllocation(bytes);
   }
 
-  void rowsAdded(int count) {
-    netRowsAdded += count;
+  void onRowChanging(Action action, boolean inMain) {
+    rowsChanged++;
+    if (inMain && action != Action.UPDATE) {
+      netRowsAdded += action == Action.INSERT ? 1 : -1;
+    }
   }
 
   Api api() {

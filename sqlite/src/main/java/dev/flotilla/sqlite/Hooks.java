@@ -59,10 +59,7 @@ final class Hooks {
 
   static void rowChanging(long context, long database, int code, long schema) {
     boolean inMain = Memory.getByte(schema) == 'm';
-    Action action = Action.of(code);
-    if (inMain && action != Action.UPDATE) {
-      CallingThread.caller().rowsAdded(action == Action.INSERT ? 1 : -1);
-    }
+    CallingThread.caller().onRowChanging(Action.of(code), inMain);
   }
 
   static void changes(long result) {
