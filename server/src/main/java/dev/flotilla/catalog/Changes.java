@@ -103,7 +103,7 @@ public final class Changes {
   /** Whether a replay needs the entry only to undo an earlier one, if at all. */
   static boolean leavesNothing(Entry entry) {
     return switch (entry.getChangeCase()) {
-      case DATABASE_DELETED, GROUP_DELETED, OBJECT_RESTORED, OBJECT_REMOVED -> true;
+      case DATABASE_DELETED, GROUP_DELETED, OBJECT_RESTORED, OBJECT_REMOVED, REFUSAL -> true;
       case OPENING -> entry.getSequence() > 1;
       default -> false;
     };

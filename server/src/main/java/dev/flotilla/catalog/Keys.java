@@ -113,7 +113,7 @@ final class Keys {
       case CHECKPOINT -> List.of(CHECKPOINT);
       case LAST_ENTRIES -> List.of(lastEntries(entry.getLastEntries().getBlock()));
       case SHARD_NUMBERS -> List.of(SHARD_NUMBERS);
-      case OPENING, OBJECT_RESTORED, OBJECT_REMOVED -> List.of();
+      case OPENING, OBJECT_RESTORED, OBJECT_REMOVED, REFUSAL -> List.of();
       case CHANGE_NOT_SET ->
           throw new IllegalStateException(
               "catalog entry " + entry.getSequence() + " was written by a later release");

@@ -7,6 +7,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.OrderReceiver;
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -107,7 +109,8 @@ public final class Replicas {
     network.serve(PeerCalls.HASH, (_, point) -> member(point.getShard()).hashAt(point.getIndex()));
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
-    network.serve(ReplicaCalls.OVERRIDE, (_, request) -> override(request));
+    new OrderReceiver(context).serve(ReplicaCalls.OVERRIDE, this::override);
+    network.serve(ReplicaCalls.DESCRIBE_COPY, (_, about) -> describeCopy(about.getShard()));
     network.onPeerGone(this::onGone);
     context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
     context.metrics().gauge("flotilla.raft.log.entries", logEntries);
@@ -391,13 +394,19 @@ public final class Replicas {
     return member.confirmLeadership().thenApply(_ -> answer);
   }
 
-  private CompletableFuture<Overridden> override(OverrideSafety order) {
+  private CompletableFuture<Overridden> override(OverrideSafety order, Validity validity) {
+    validity.check();
     int shard = order.getShard();
     Member member = members.get(shard);
-    if (member != null && !order.getFromBackup() && Recovering.tryOverride(member.raft)) {
+    if (member != null && Recovering.tryOverride(member.raft)) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
       member.settle();
     }
+    return describeCopy(shard);
+  }
+
+  private CompletableFuture<Overridden> describeCopy(int shard) {
+    Member member = members.get(shard);
     return completedFuture(
         Overridden.newBuilder()
             .setEmpty(member == null || member.raft.isEmpty())

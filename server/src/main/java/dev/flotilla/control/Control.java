@@ -24,11 +24,12 @@ import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
+import dev.flotilla.protocol.OrderMethod;
+import dev.flotilla.protocol.OrderReceiver;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Space;
-import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
@@ -73,6 +74,7 @@ public final class Control {
   private static final Duration LINGER = Duration.ofMillis(1_500);
 
   private final NodeContext context;
+  private final OrderReceiver orders;
   private final CatalogLog log;
   private final Trimmer trimmer;
   private final StoreQueue store;
@@ -86,6 +88,7 @@ public final class Control {
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
     this.context = context;
+    this.orders = new OrderReceiver(context);
     this.log = new CatalogLog(context, Space.CONTROL);
     this.trimmer = new Trimmer(context.loop(), log);
     this.store = new StoreQueue(context, store, operationsPerSecond);
@@ -116,7 +119,8 @@ public final class Control {
     serve(MoveCalls.START, _ -> OPERATOR, active -> active.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
-    context.network().serve(FleetCalls.REFOUND, (_, order) -> active().refounding.refound(order));
+    orders.serve(
+        FleetCalls.REFOUND, (order, validity) -> active().refounding.refound(order, validity));
     context.network().serve(BackupCalls.FEED, (_, query) -> active().refounding.feed(query));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);
@@ -246,19 +250,17 @@ public final class Control {
   }
 
   private <Q extends MessageLite, A extends MessageLite> void serve(
-      Method<Q, A> method,
+      OrderMethod<Q, A> method,
       ToLongFunction<Q> account,
       Function<ActiveSequencer, BiConsumer<Request<A>, Q>> decision) {
-    context
-        .network()
-        .serve(
-            method,
-            (_, call) -> {
-              ActiveSequencer current = active();
-              BiConsumer<Request<A>, Q> decide = decision.apply(current);
-              return current.admission.admit(
-                  account.applyAsLong(call), request -> decide.accept(request, call));
-            });
+    orders.serve(
+        method,
+        (call, validity) -> {
+          ActiveSequencer current = active();
+          BiConsumer<Request<A>, Q> decide = decision.apply(current);
+          return current.admission.admit(
+              account.applyAsLong(call), validity, request -> decide.accept(request, call));
+        });
   }
 
   private CompletableFuture<Empty> repair(Drift drift) {

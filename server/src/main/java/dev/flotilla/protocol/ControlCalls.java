@@ -22,45 +22,38 @@ import dev.flotilla.wire.control.UpdateAccount;
  * NOT_FOUND} that depend on one.
  */
 public final class ControlCalls {
-  public static final Method<CreateAccount, Account> CREATE_ACCOUNT =
-      new Method<>(
-          100, "control.create_account", Lane.REQUEST, CreateAccount.parser(), Account.parser());
+  public static final OrderMethod<CreateAccount, Account> CREATE_ACCOUNT =
+      new OrderMethod<>(100, "control.create_account", CreateAccount.parser(), Account.parser());
 
-  public static final Method<UpdateAccount, Account> UPDATE_ACCOUNT =
-      new Method<>(
-          101, "control.update_account", Lane.REQUEST, UpdateAccount.parser(), Account.parser());
+  public static final OrderMethod<UpdateAccount, Account> UPDATE_ACCOUNT =
+      new OrderMethod<>(101, "control.update_account", UpdateAccount.parser(), Account.parser());
 
-  public static final Method<CreateDatabase, Database> CREATE_DATABASE =
-      new Method<>(
-          102, "control.create_database", Lane.REQUEST, CreateDatabase.parser(), Database.parser());
+  public static final OrderMethod<CreateDatabase, Database> CREATE_DATABASE =
+      new OrderMethod<>(102, "control.create_database", CreateDatabase.parser(), Database.parser());
 
-  public static final Method<DeleteDatabase, Database> DELETE_DATABASE =
-      new Method<>(
-          103, "control.delete_database", Lane.REQUEST, DeleteDatabase.parser(), Database.parser());
+  public static final OrderMethod<DeleteDatabase, Database> DELETE_DATABASE =
+      new OrderMethod<>(103, "control.delete_database", DeleteDatabase.parser(), Database.parser());
 
   /** The sequencer chooses the id. */
-  public static final Method<Group, Group> CREATE_GROUP =
-      new Method<>(104, "control.create_group", Lane.REQUEST, Group.parser(), Group.parser());
+  public static final OrderMethod<Group, Group> CREATE_GROUP =
+      new OrderMethod<>(104, "control.create_group", Group.parser(), Group.parser());
 
   /** Refused while the group has databases. */
-  public static final Method<DeleteGroup, Group> DELETE_GROUP =
-      new Method<>(105, "control.delete_group", Lane.REQUEST, DeleteGroup.parser(), Group.parser());
+  public static final OrderMethod<DeleteGroup, Group> DELETE_GROUP =
+      new OrderMethod<>(105, "control.delete_group", DeleteGroup.parser(), Group.parser());
 
-  public static final Method<ChangeDatabase, Database> CHANGE_DATABASE =
-      new Method<>(
-          120, "control.change_database", Lane.REQUEST, ChangeDatabase.parser(), Database.parser());
+  public static final OrderMethod<ChangeDatabase, Database> CHANGE_DATABASE =
+      new OrderMethod<>(120, "control.change_database", ChangeDatabase.parser(), Database.parser());
 
   /** Raises the group's token generation by one. */
-  public static final Method<RotateGroup, Group> ROTATE_GROUP =
-      new Method<>(121, "control.rotate_group", Lane.REQUEST, RotateGroup.parser(), Group.parser());
+  public static final OrderMethod<RotateGroup, Group> ROTATE_GROUP =
+      new OrderMethod<>(121, "control.rotate_group", RotateGroup.parser(), Group.parser());
 
-  public static final Method<ApiTokenName, Account> CREATE_API_TOKEN =
-      new Method<>(
-          180, "control.create_api_token", Lane.REQUEST, ApiTokenName.parser(), Account.parser());
+  public static final OrderMethod<ApiTokenName, Account> CREATE_API_TOKEN =
+      new OrderMethod<>(180, "control.create_api_token", ApiTokenName.parser(), Account.parser());
 
-  public static final Method<ApiTokenName, Account> REVOKE_API_TOKEN =
-      new Method<>(
-          181, "control.revoke_api_token", Lane.REQUEST, ApiTokenName.parser(), Account.parser());
+  public static final OrderMethod<ApiTokenName, Account> REVOKE_API_TOKEN =
+      new OrderMethod<>(181, "control.revoke_api_token", ApiTokenName.parser(), Account.parser());
 
   /** Asks for repairs. The sequencer makes those that its own map bears out, at a limited rate. */
   public static final Method<Drift, Empty> REPAIR =

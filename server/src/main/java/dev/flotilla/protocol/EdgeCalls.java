@@ -3,6 +3,7 @@ package dev.flotilla.protocol;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.copy.Requester;
 import dev.flotilla.wire.shard.Attempts;
 
 /** What an edge serves to hosts. */
@@ -14,6 +15,10 @@ public final class EdgeCalls {
   /** One-way: these attempts have kept a worker for long. */
   public static final Method<Attempts, Empty> HEAVY =
       new Method<>(451, "edge.heavy", Lane.REQUEST, Attempts.parser(), Empty.parser());
+
+  /** Fails unless the client of this restore is still waiting for it. */
+  public static final Method<Requester, Empty> RESTORE_AWAITED =
+      new Method<>(459, "edge.restore_awaited", Lane.REQUEST, Requester.parser(), Empty.parser());
 
   private EdgeCalls() {}
 }

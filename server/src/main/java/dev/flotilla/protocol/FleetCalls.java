@@ -14,12 +14,12 @@ import dev.flotilla.wire.raft.OverrideSafety;
 /** The calls that keep track of the fleet's nodes. */
 public final class FleetCalls {
   /** The sequencer adds a node, gives it a new address, or starts or ends its drain. */
-  public static final Method<NodeRecord, NodeRecord> PUT_NODE =
-      new Method<>(140, "control.put_node", Lane.REQUEST, NodeRecord.parser(), NodeRecord.parser());
+  public static final OrderMethod<NodeRecord, NodeRecord> PUT_NODE =
+      new OrderMethod<>(140, "control.put_node", NodeRecord.parser(), NodeRecord.parser());
 
   /** The sequencer forgets the node of this name, which must be drained. It can be repeated. */
-  public static final Method<NodeRecord, Empty> REMOVE_NODE =
-      new Method<>(141, "control.remove_node", Lane.REQUEST, NodeRecord.parser(), Empty.parser());
+  public static final OrderMethod<NodeRecord, Empty> REMOVE_NODE =
+      new OrderMethod<>(141, "control.remove_node", NodeRecord.parser(), Empty.parser());
 
   /** Any host answers for itself and for the others that the call names. */
   public static final Method<HostPoll, SiteSummary> POLL_HOSTS =
@@ -33,8 +33,8 @@ public final class FleetCalls {
    * The sequencer founds a shard anew. {@code CONFLICT} unless every member says that it has no
    * copy.
    */
-  public static final Method<OverrideSafety, Empty> REFOUND =
-      new Method<>(142, "control.refound", Lane.REQUEST, OverrideSafety.parser(), Empty.parser());
+  public static final OrderMethod<OverrideSafety, Empty> REFOUND =
+      new OrderMethod<>(142, "control.refound", OverrideSafety.parser(), Empty.parser());
 
   /** One-way, to hosts: a ledger shard has lost its totals, so send them all again. */
   public static final Method<Empty, Empty> RECOUNT =

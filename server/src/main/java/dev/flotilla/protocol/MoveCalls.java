@@ -14,12 +14,12 @@ import dev.flotilla.wire.move.Pulled;
 /** The calls that move a database between shards. Each can be repeated. */
 public final class MoveCalls {
   /** To the sequencer. Answered once the target has the order, with {@code moving_to} set. */
-  public static final Method<MoveDatabase, Database> START =
-      new Method<>(130, "move.start", Lane.REQUEST, MoveDatabase.parser(), Database.parser());
+  public static final OrderMethod<MoveDatabase, Database> START =
+      new OrderMethod<>(130, "move.start", MoveDatabase.parser(), Database.parser());
 
   /** To the sequencer, for the catalog's record of the database. The shard is ignored. */
-  public static final Method<MoveDatabase, Database> WATCH =
-      new Method<>(131, "move.watch", Lane.REQUEST, MoveDatabase.parser(), Database.parser());
+  public static final OrderMethod<MoveDatabase, Database> WATCH =
+      new OrderMethod<>(131, "move.watch", MoveDatabase.parser(), Database.parser());
 
   /** From the target to the sequencer. */
   public static final Method<EndMove, Empty> END =

@@ -22,9 +22,13 @@ public final class ReplicaCalls {
    * hold is lost, even if it was acknowledged. Send it to all members at once. One that has a
    * leader does nothing.
    */
-  public static final Method<OverrideSafety, Overridden> OVERRIDE =
+  public static final OrderMethod<OverrideSafety, Overridden> OVERRIDE =
+      new OrderMethod<>(501, "replica.override", OverrideSafety.parser(), Overridden.parser());
+
+  /** What a member would answer to an override. It changes nothing. */
+  public static final Method<OverrideSafety, Overridden> DESCRIBE_COPY =
       new Method<>(
-          501, "replica.override", Lane.REQUEST, OverrideSafety.parser(), Overridden.parser());
+          510, "replica.describe_copy", Lane.REQUEST, OverrideSafety.parser(), Overridden.parser());
 
   private ReplicaCalls() {}
 }

@@ -33,8 +33,8 @@ public final class Gateway {
   /** The calls that come at the rate of creates, each on the lane that it goes on by. */
   static final ImmutableMap<Integer, Method<?, ?>> ONWARD =
       Stream.<Method<?, ?>>of(
-              ControlCalls.CREATE_DATABASE.on(Lane.TRUNK),
-              ControlCalls.DELETE_DATABASE.on(Lane.TRUNK),
+              ControlCalls.CREATE_DATABASE.carrier().on(Lane.TRUNK),
+              ControlCalls.DELETE_DATABASE.carrier().on(Lane.TRUNK),
               ShardCalls.FOLLOW)
           .collect(toImmutableMap(Method::number, method -> method));
 

@@ -14,13 +14,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -56,8 +52,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private static final int NO_SUCH_INTERFACE = Integer.MAX_VALUE;
 
-  private static final boolean EPOLL = Epoll.isAvailable();
-
   private final SingleThreadIoEventLoop eventLoop;
   private final Consumer<Throwable> halt;
 
@@ -70,7 +64,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.eventLoop =
         new BalancedEventLoop(
             task -> new FastThreadLocalThread(null, task, name, SqlThread.STACK_BYTES),
-            EPOLL ? WatchedSockets.newFactory() : NioIoHandler.newFactory());
+            WatchedSockets.newFactory());
     this.halt = halt;
   }
 
@@ -93,8 +87,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     servers.forEach((loop, server) -> serve.put(loop.eventLoop, server));
     return new ServerBootstrap()
         .group(eventLoop, groupOf(serve.keySet()))
-        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(ChannelOption.RECVBUF_ALLOCATOR, EPOLL ? new BurstAccepts() : null)
+        .channel(EpollServerSocketChannel.class)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new BurstAccepts())
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -132,7 +126,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   public Class<? extends SocketChannel> clientChannel() {
-    return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    return EpollSocketChannel.class;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
@@ -272,8 +273,11 @@ final class Rig {
   void override(int shard, List<String> nodes) {
     OverrideSafety request = OverrideSafety.newBuilder().setShard(shard).build();
     for (String node : nodes) {
+      NodeContext context = world.context(node);
+      long deadlineNanos = context.loop().nanoTime() + CALL_TIMEOUT.toNanos();
       world.await(
-          world.context(node).network().call(node, ReplicaCalls.OVERRIDE, request, CALL_TIMEOUT));
+          new OrderSender(context.loop(), context.network())
+              .call(node, ReplicaCalls.OVERRIDE, request, deadlineNanos));
     }
   }
 

@@ -9,6 +9,8 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.OrderMethod;
+import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingReplica;
@@ -58,6 +60,7 @@ final class CatalogRig {
   private final Map<String, Consumer<NodeStatus.Builder>> describers = new HashMap<>();
   private final Map<String, Control> controlRoles = new HashMap<>();
   private final int operationsPerSecond;
+  private OrderSender orders;
 
   CatalogRig(long seed, Topology fleet, int operationsPerSecond) {
     List<Node> nodes = new ArrayList<>(fleet.nodes());
@@ -173,7 +176,16 @@ final class CatalogRig {
     return world.context(CLIENT).network().call(node, method, request, TIMEOUT);
   }
 
-  <Q extends MessageLite, A extends MessageLite> A manage(Method<Q, A> method, Q request) {
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, OrderMethod<Q, A> method, Q request) {
+    NodeContext client = world.context(CLIENT);
+    if (orders == null) {
+      orders = new OrderSender(client.loop(), client.network());
+    }
+    return orders.call(node, method, request, client.loop().nanoTime() + TIMEOUT.toNanos());
+  }
+
+  <Q extends MessageLite, A extends MessageLite> A manage(OrderMethod<Q, A> method, Q request) {
     return world.await(call(sequencer(), method, request));
   }
 

@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.catalog.Refusals;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
@@ -11,6 +12,7 @@ import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Refusal;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
@@ -163,11 +165,15 @@ class ManagementTest {
     branch.setSeed(seed.setLayer(FakeShards.LOST_SOURCE));
     assertThat(codeOf(rig.send(branch))).isEqualTo(Code.UNAVAILABLE);
     assertThat(rig.shards.objects()).hasSize(1);
-    assertThat(codeOf(rig.send(branch.clone().setOnlyIfRepeat(true)))).isEqualTo(Code.NOT_FOUND);
+    Refusal outOfReach = Refusals.of(Code.OVERLOADED.because("the source is busy"));
+    assertThat(codeOf(rig.send(branch.clone().setRefusal(outOfReach)))).isEqualTo(Code.OVERLOADED);
 
     Database born = world.await(rig.send(branch.setSeed(seed.setLayer(source.getSequence()))));
     assertThat(born.getRoute().getShard()).isEqualTo(source.getShard());
-    assertThat(world.await(rig.send(branch.setOnlyIfRepeat(true)))).isEqualTo(born);
+    assertThat(
+            world.await(
+                rig.send(branch.setRefusal(Refusals.of(Code.NOT_FOUND.because("no source"))))))
+        .isEqualTo(born);
   }
 
   @Test

@@ -167,7 +167,8 @@ class MovesTest {
 
   private void report(Database moving) {
     Database.Builder there = moving.toBuilder().setRoute(moving.getMovingTo());
-    rig.manage(MoveCalls.END, EndMove.newBuilder().setDatabase(there).build());
+    rig.world.await(
+        rig.call(rig.sequencer(), MoveCalls.END, EndMove.newBuilder().setDatabase(there).build()));
   }
 
   private Database rotate() {

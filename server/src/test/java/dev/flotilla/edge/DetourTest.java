@@ -8,6 +8,7 @@ import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.NodeContext;
@@ -52,9 +53,17 @@ class DetourTest {
     Management management = near.management();
     Account account =
         world.await(
-            management.accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
+            management
+                .accounts()
+                .create(
+                    "acme",
+                    OptionalLong.empty(),
+                    OptionalLong.empty(),
+                    new Deadline(near.context().loop())));
     Claims.Api claims =
-        management.authorize(world.await(management.apiTokens().forOperator(account)));
+        management.authorize(
+            world.await(
+                management.apiTokens().forOperator(account, new Deadline(near.context().loop()))));
     Database app = world.await(NewDatabases.create(near, claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);
     Edge edge = roles.get(EDGE).edge().orElseThrow();

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
+import dev.flotilla.catalog.Refusals;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.OrderReceiver;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
@@ -111,22 +113,19 @@ public final class FakePeers {
                     .setShard(copy.getShard())
                     .setRevision(copy.getSnapshot().getRevision())
                     .build()));
-    world
-        .context("standby")
-        .network()
+    new OrderReceiver(world.context("standby"))
         .serve(
             ControlCalls.CREATE_DATABASE,
             (_, _) -> failedFuture(Code.NOT_LEADER.because("a standby")));
-    world
-        .context("sequencer")
-        .network()
+    new OrderReceiver(world.context("sequencer"))
         .serve(
             ControlCalls.CREATE_DATABASE,
-            (_, create) -> {
+            (create, validity) -> {
               if (createRefusal.isPresent()) {
                 refusedCreates++;
                 throw createRefusal.get();
               }
+              validity.check();
               return completedFuture(create(create));
             });
   }
@@ -175,8 +174,8 @@ public final class FakePeers {
     if (first != null) {
       return first;
     }
-    if (request.getOnlyIfRepeat()) {
-      throw Code.NOT_FOUND.because("not a repeat");
+    if (request.hasRefusal()) {
+      throw Refusals.failure(request.getRefusal());
     }
     Database database = create(request.getName(), 1000);
     if (!request.getIdempotencyKey().isEmpty()) {

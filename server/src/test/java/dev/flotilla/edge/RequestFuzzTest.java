@@ -13,6 +13,7 @@ import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fuzz.Fuzz;
@@ -64,8 +65,16 @@ class RequestFuzzTest {
     Management management = edge.management();
     Account account =
         world.await(
-            management.accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
-    apiToken = world.await(management.apiTokens().forOperator(account));
+            management
+                .accounts()
+                .create(
+                    "acme",
+                    OptionalLong.empty(),
+                    OptionalLong.empty(),
+                    new Deadline(edge.context().loop())));
+    apiToken =
+        world.await(
+            management.apiTokens().forOperator(account, new Deadline(edge.context().loop())));
     Claims.Api claims = management.authorize(apiToken);
     Database app = world.await(NewDatabases.create(edge, claims, NewDatabases.empty("app")));
     token = management.databases().token(claims, app, Terms.FULL);

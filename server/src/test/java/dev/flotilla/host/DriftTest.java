@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
@@ -48,7 +49,14 @@ class DriftTest implements ShardState.Listener {
             context.name(),
             Roles.start(context, PlainServices.of(context, catalog, temporary, 1 << 20))));
     world.runFor(Duration.ofSeconds(15));
-    world.await(management().accounts().create("acme", OptionalLong.empty(), OptionalLong.empty()));
+    world.await(
+        management()
+            .accounts()
+            .create(
+                "acme",
+                OptionalLong.empty(),
+                OptionalLong.empty(),
+                new Deadline(edge().context().loop())));
     account = world.await(management().accounts().identify("acme"));
     database = world.await(NewDatabases.create(edge(), account, NewDatabases.empty("one")));
   }

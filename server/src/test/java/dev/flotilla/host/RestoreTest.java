@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.Empty;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
@@ -16,6 +18,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.CopyTemplate;
 import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Requester;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.shard.Answer;
@@ -27,6 +30,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +40,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreTest extends OneDatabase {
   private static final String SOUND =
       "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check = 'ok'";
+
+  private BooleanSupplier isAwaited = () -> true;
+
+  @BeforeEach
+  void standInForTheEdge() {
+    world
+        .context("test")
+        .network()
+        .serve(
+            EdgeCalls.RESTORE_AWAITED,
+            (_, _) -> {
+              if (!isAwaited.getAsBoolean()) {
+                throw Code.UNAVAILABLE.because("its client no longer waits");
+              }
+              return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+            });
+  }
 
   @Test
   void aRestoreIsOneWriteThatCanBeUndone() {
@@ -54,6 +77,22 @@ class RestoreTest extends OneDatabase {
 
     assertThat(rig.number(database, "SELECT sum(v) FROM u")).isEqualTo(8);
     assertThat(rig.number(database, SOUND)).isOne();
+  }
+
+  /** The second question comes when the database has already stopped taking writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneThatItsClientHasGivenUpReplacesNothing(int byQuestion) {
+    rig.run(database, fill(3));
+    Snapshot before = rig.snapshot(database);
+    rig.run(database, "DELETE FROM t WHERE rowid = 1");
+    AtomicInteger questions = new AtomicInteger();
+    isAwaited = () -> questions.incrementAndGet() < byQuestion;
+
+    assertThat(world.awaitFailure(restore(before)).code()).isEqualTo(Code.UNAVAILABLE);
+
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+    rig.run(database, "DELETE FROM t");
   }
 
   @Test
@@ -313,6 +352,7 @@ class RestoreTest extends OneDatabase {
             .setRoute(database.getRoute())
             .setGrant(GRANT)
             .setContent(content)
+            .setRequester(Requester.newBuilder().setEdge("test"))
             .build());
   }
 }

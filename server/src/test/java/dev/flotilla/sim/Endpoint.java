@@ -51,13 +51,19 @@ final class Endpoint implements Network {
       String node, Method<Q, A> method, Q request, Duration timeout) {
     Link link = network.link(machine, node);
     Call<A> call = new Call<>(link, method, timeout);
+    Message message = new Message(machine.name(), node, method, request, false);
     if (loop.isStopped() || !link.isBelievedToWork() || !mayConnect(node, link)) {
       call.failSoon(Code.UNREACHABLE.because(node + " is out of reach"));
-    } else if (network.loses(new Message(machine.name(), node, method, request, false))) {
+    } else if (network.loses(message)) {
       link.breakConnection(method.lane());
     } else {
       Endpoint peer = link.peer().endpoint();
-      link.carry(method.lane(), peer, () -> peer.answer(this, method, request, call));
+      Runnable arrival = () -> peer.answer(this, method, request, call);
+      if (network.holdsBack(message, () -> peer.loop().receive(arrival))) {
+        link.breakConnection(method.lane());
+      } else {
+        link.carry(method.lane(), peer, arrival);
+      }
     }
     return call.result;
   }

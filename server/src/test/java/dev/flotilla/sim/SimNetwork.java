@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ public final class SimNetwork {
   private Predicate<Message> doomed = _ -> false;
   private ToLongBiFunction<Node, Node> latencyNanos =
       (from, to) -> LATENCY_NANOS[from.distanceTo(to)];
+  private Function<Message, Duration> lateness = _ -> Duration.ZERO;
   private double lossRate;
   private double delayRate;
   private long delayNanos;
@@ -59,6 +61,14 @@ public final class SimNetwork {
   /** Loses the messages that match, in place of any earlier rule. Each breaks its connection. */
   public void dropIf(Predicate<Message> rule) {
     doomed = rule;
+  }
+
+  /**
+   * Breaks the connection of each call that {@code rule} gives a time for, and yet delivers the
+   * call so much later, as a paused proxy would. It takes the place of any earlier rule.
+   */
+  public void deliverLate(Function<Message, Duration> rule) {
+    lateness = rule;
   }
 
   /** Gives each pair of nodes its least one-way delay. */
@@ -114,6 +124,15 @@ public final class SimNetwork {
 
   public boolean isCut(String from, String to) {
     return !cuts.isEmpty() && cuts.contains(new Direction(from, to));
+  }
+
+  /** Runs {@code arrival} later if {@code message} is to be late, and says whether it is. */
+  boolean holdsBack(Message message, Runnable arrival) {
+    Duration late = message.from().equals(message.to()) ? Duration.ZERO : lateness.apply(message);
+    if (late.isPositive()) {
+      world.after(late, arrival);
+    }
+    return late.isPositive();
   }
 
   Link link(Machine from, String to) {

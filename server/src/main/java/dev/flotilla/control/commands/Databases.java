@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.catalog.Refusals;
 import dev.flotilla.control.placement.ShardChooser;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Ids;
@@ -29,6 +30,7 @@ import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the creates, changes and deletes of databases. */
@@ -41,6 +43,7 @@ public final class Databases {
   private final Sequencer sequencer;
   private final ShardChooser chooser;
   private final Moves moves;
+  private final KeptRefusals refusals;
 
   /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
@@ -52,27 +55,39 @@ public final class Databases {
     this.sequencer = sequencer;
     this.chooser = chooser;
     this.moves = moves;
+    this.refusals = new KeptRefusals(map, sequencer);
   }
 
   public void create(Request<Database> request, CreateDatabase create) {
     String name = create.getName();
-    ByteString key = requestKey("create", create.getAccount(), name, create.getIdempotencyKey());
+    ByteString key = keyOf(create);
     Entry first = key.isEmpty() ? null : map.request(key);
     Entry latest = map.database(create.getAccount(), name);
     CompletableFuture<Void> settled =
         latest == null ? completedFuture(null) : sequencer.settling(latest);
-    if (first != null && !first.getUnborn()) {
+    if (first != null && first.hasRefusal()) {
+      refusals.repeat(request, first);
+    } else if (first != null && !first.getUnborn()) {
       answerOnceBorn(request, first);
     } else if (!settled.isDone()) {
       // Until then a deleted object can still answer to the name, and a new one may yet be unborn.
       request.decideAfter(settled, () -> create(request, create));
-    } else if (create.getOnlyIfRepeat()) {
-      request.refuse(null, Code.NOT_FOUND.because("the seed's source does not exist"));
+    } else if (create.hasRefusal()) {
+      refuse(request, create, null, Refusals.failure(create.getRefusal()));
     } else if (latest != null && Changes.isLiveDatabase(latest)) {
-      request.refuse(null, Code.CONFLICT.because("a database named " + name + " already exists"));
+      refuse(
+          request,
+          create,
+          null,
+          Code.CONFLICT.because("a database named " + name + " already exists"));
     } else {
       createUnderFreeName(request, create.hasSeed() ? followingSource(create) : create, key);
     }
+  }
+
+  private void refuse(
+      Request<Database> request, CreateDatabase create, @Nullable Entry basis, Failure verdict) {
+    refusals.refuse(request, keyOf(create), basis, verdict, () -> create(request, create));
   }
 
   private CreateDatabase followingSource(CreateDatabase branch) {
@@ -92,11 +107,17 @@ public final class Databases {
     if (ledgerShard == null) {
       request.refuse(null, Accounts.noSuchAccount());
     } else if (group == null) {
-      request.refuse(
+      refuse(
+          request,
+          create,
           map.accounts().groupEntry(create.getAccount(), create.getGroup()),
           Code.BAD_REQUEST.because("there is no group " + create.getGroup()));
     } else if (create.getOverLimit()) {
-      request.refuse(null, Code.BLOCKED.because("the organization is over its storage limit"));
+      refuse(
+          request,
+          create,
+          null,
+          Code.BLOCKED.because("the organization is over its storage limit"));
     } else {
       Database database = newDatabase(create, ledgerShard, group);
       int shard = database.getRoute().getShard();
@@ -174,16 +195,20 @@ public final class Databases {
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
     Entry latest = map.database(delete.getAccount(), name);
-    if (first != null) {
+    Consumer<Failure> refuse =
+        verdict -> refusals.refuse(request, key, latest, verdict, () -> delete(request, delete));
+    if (first != null && first.hasRefusal()) {
+      refusals.repeat(request, first);
+    } else if (first != null) {
       request.onceSettled(first, () -> request.answer().complete(first.getDatabaseDeleted()));
     } else if (latest == null || latest.hasDatabaseDeleted()) {
-      request.refuse(latest, noSuchDatabase(name));
+      refuse.accept(noSuchDatabase(name));
     } else if (mayBeUnborn(latest)) {
       request.decideAfter(sequencer.settling(latest), () -> delete(request, delete));
     } else if (delete.getOnlyIfExpired() && !hasExpired(Changes.database(latest))) {
-      request.refuse(latest, Code.CONFLICT.because(name + " has not expired"));
+      refuse.accept(Code.CONFLICT.because(name + " has not expired"));
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
-      request.refuse(latest, Code.FORBIDDEN.because(name + " has delete protection on"));
+      refuse.accept(Code.FORBIDDEN.because(name + " has delete protection on"));
     } else if (Moves.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
     } else {
@@ -283,6 +308,10 @@ public final class Databases {
 
   static Failure noSuchDatabase(String name) {
     return Code.NOT_FOUND.because("there is no database named " + name);
+  }
+
+  private static ByteString keyOf(CreateDatabase create) {
+    return requestKey("create", create.getAccount(), create.getName(), create.getIdempotencyKey());
   }
 
   /** A key means something only for one verb and one name. It is empty if the caller gave none. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.control.sequencer.Admission;
 import dev.flotilla.control.sequencer.Checkpoints;
 import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.DeleteDatabase;
@@ -71,7 +72,8 @@ public final class Expiries {
             .build();
     return completedFuture(delete.getAccount())
         .thenCompose(account ->
-            admission.<Database>admit(account, request -> databases.delete(request, delete)))
+            admission.<Database>admit(
+                account, Validity.UNLIMITED, request -> databases.delete(request, delete)))
         .handle((deleted, _) -> {
           if (deleted != null) {
             LOG.atInfo()

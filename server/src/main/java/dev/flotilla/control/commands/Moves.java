@@ -12,6 +12,7 @@ import dev.flotilla.control.sequencer.Request;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.MoveCalls;
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -73,7 +74,7 @@ public final class Moves {
   public CompletableFuture<Database> move(long account, String name, int shard) {
     MoveDatabase order =
         MoveDatabase.newBuilder().setAccount(account).setName(name).setShard(shard).build();
-    Request<Database> request = new Request<>(epoch, sequencer);
+    Request<Database> request = new Request<>(epoch, sequencer, Validity.UNLIMITED);
     request.decide(() -> {
       sequencer.checkAvailable();
       start(request, order);

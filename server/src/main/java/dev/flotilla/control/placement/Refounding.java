@@ -14,6 +14,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -60,7 +61,8 @@ public final class Refounding {
   }
 
   /** The members come from here, since those of an old placement may be empty for having left. */
-  public CompletableFuture<Empty> refound(OverrideSafety order) {
+  public CompletableFuture<Empty> refound(OverrideSafety order, Validity validity) {
+    validity.check();
     Entry placed = epoch.log.map().placementEntries().get(order.getShard());
     if (placed == null) {
       throw Code.NOT_FOUND.because("there is no shard " + order.getShard());
@@ -70,10 +72,11 @@ public final class Refounding {
     for (String member :
         Iterables.concat(placement.getMembersList(), placement.getWantedMembersList())) {
       answers.computeIfAbsent(
-          member, _ -> network.call(member, ReplicaCalls.OVERRIDE, order, TIMEOUT));
+          member, _ -> network.call(member, ReplicaCalls.DESCRIBE_COPY, order, TIMEOUT));
     }
     return Futures.all(List.copyOf(answers.values()))
         .thenCompose(_ -> sequencer.confirmLeadership())
+        .thenRun(validity::check)
         .thenCompose(
             _ -> found(order, placement, Maps.transformValues(answers, CompletableFuture::join)))
         .thenApply(_ -> Empty.getDefaultInstance());

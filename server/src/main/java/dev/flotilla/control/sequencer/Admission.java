@@ -3,6 +3,7 @@ package dev.flotilla.control.sequencer;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import io.micrometer.core.instrument.Counter;
@@ -50,7 +51,8 @@ public final class Admission {
     epoch.onEnd(_ -> abandonAll());
   }
 
-  public <A> CompletableFuture<A> admit(long account, Consumer<Request<A>> decision) {
+  public <A> CompletableFuture<A> admit(
+      long account, Validity validity, Consumer<Request<A>> decision) {
     if (closed) {
       throw Code.NOT_LEADER.because("this sequencer is ending its term");
     }
@@ -59,7 +61,7 @@ public final class Admission {
       shed.increment();
       throw Code.OVERLOADED.because("the organization has too many changes under way");
     }
-    Request<A> request = new Request<>(epoch, sequencer);
+    Request<A> request = new Request<>(epoch, sequencer, validity);
     places.overdraw(account, 1);
     request.answer().whenComplete((_, _) -> places.giveBack(account, 1));
     if (byDeadline.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.flotilla.control.sequencer;
 
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Entry;
 import java.util.concurrent.CompletableFuture;
@@ -9,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class Request<A> {
   private final Epoch epoch;
   private final Sequencer sequencer;
+  private final Validity validity;
   private final CompletableFuture<A> answer = new CompletableFuture<>();
 
   /** The entry that carries out the call, or 0 while there is none. */
   private long sequence;
 
-  public Request(Epoch epoch, Sequencer sequencer) {
+  public Request(Epoch epoch, Sequencer sequencer, Validity validity) {
+    this.validity = validity;
     this.epoch = epoch;
     this.sequencer = sequencer;
   }
@@ -57,10 +60,11 @@ public final class Request<A> {
     certain.thenRun(() -> answer.completeExceptionally(verdict));
   }
 
-  /** Runs {@code decision} now, unless the call has been answered. */
+  /** Runs {@code decision} now, unless the call has been answered or has expired. */
   public void decide(Runnable decision) {
     try {
       if (!answer.isDone()) {
+        validity.check();
         decision.run();
       }
     } catch (Failure failure) {

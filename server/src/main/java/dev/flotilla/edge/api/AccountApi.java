@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.flotilla.auth.Claims;
-import dev.flotilla.edge.api.Endpoint.Trait;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
@@ -41,15 +40,18 @@ final class AccountApi {
     routes.forAccount(Endpoint.get("/v1/organizations"), (account, _) -> listOwn(account));
     routes.forAccount(Endpoint.get(ORGANIZATION), (account, _) -> get(account));
     routes.forAccount(Endpoint.get(GROUPS), (account, _) -> listGroups(account));
-    routes.forAccount(Endpoint.post(GROUPS).with(Trait.TIMED), NewGroup.class, this::createGroup);
+    routes.forAccount(Endpoint.post(GROUPS), NewGroup.class, this::createGroup);
     routes.forAccount(
         Endpoint.get(GROUP), (account, call) -> view(groups.get(account, call.get("group"))));
     routes.forAccount(
-        Endpoint.delete(GROUP).with(Trait.TIMED),
+        Endpoint.delete(GROUP),
         (account, call) -> view(groups.delete(account, call.get("group"), call.deadline())));
     routes.forAccount(
         Endpoint.post(GROUP + "/auth/rotate"),
-        (account, call) -> groups.rotate(account, call.get("group")).thenApply(_ -> Json.object()));
+        (account, call) ->
+            groups
+                .rotate(account, call.get("group"), call.deadline())
+                .thenApply(_ -> Json.object()));
   }
 
   private CompletableFuture<?> locations() {

@@ -48,13 +48,13 @@ final class ApiTokenApi {
       throw Code.BAD_REQUEST.because("\"organization\" can only be " + account.slug());
     }
     return tokens
-        .create(account, call.get("token"))
+        .create(account, call.get("token"), call.deadline())
         .thenApply(minted -> view(minted.record()).put("token", minted.jwt()));
   }
 
   private CompletableFuture<?> revoke(Claims.Api account, Call call) {
     String name = call.get("token");
-    return tokens.revoke(account, name).thenApply(_ -> Json.object("token", name));
+    return tokens.revoke(account, name, call.deadline()).thenApply(_ -> Json.object("token", name));
   }
 
   private static ObjectNode view(ApiToken token) {

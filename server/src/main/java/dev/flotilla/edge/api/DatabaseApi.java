@@ -19,6 +19,7 @@ import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.Restores;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
@@ -88,16 +89,16 @@ final class DatabaseApi {
   }
 
   void addTo(Routes routes) {
-    routes.forAccount(
-        Endpoint.post(DATABASES).with(Trait.TIMED, Trait.KEYED), Create.class, this::create);
+    routes.forAccount(Endpoint.post(DATABASES).with(Trait.KEYED), Create.class, this::create);
     routes.forAccount(
         Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
         (account, call) -> list(account, call, parentId(call)));
     routes.forAccount(
         Endpoint.get(DATABASE + "/branches").taking("group", "limit", "cursor"), this::branches);
     routes.forAccount(Endpoint.get(DATABASE), this::get);
-    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.TIMED, Trait.KEYED), this::delete);
-    routes.forAccount(Endpoint.post(DATABASE + "/restore"), Restore.class, this::restore);
+    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.KEYED), this::delete);
+    routes.forAccount(
+        Endpoint.post(DATABASE + "/restore").with(Trait.SLOW), Restore.class, this::restore);
     routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);
     routes.forAccount(Endpoint.get(DATABASE + "/configuration"), this::configuration);
     routes.forAccount(Endpoint.patch(DATABASE + "/configuration"), Settings.class, this::configure);
@@ -115,7 +116,11 @@ final class DatabaseApi {
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
     return checkLocation(account, wanted.group(), nullToEmpty(body.location()))
-        .thenCompose(_ -> databases.create(account, wanted, call.deadline()))
+        .handle((_, thrown) ->
+            thrown == null
+                ? databases.create(account, wanted, call.deadline())
+                : databases.refuse(account, wanted, Failure.of(thrown), call.deadline()))
+        .thenCompose(outcome -> outcome)
         .thenApply(database -> {
           ObjectNode answer = Json.object("database", view(account, call.request(), database));
           return Boolean.TRUE.equals(body.token())
@@ -232,13 +237,22 @@ final class DatabaseApi {
     String name = call.get("name");
     Optional<Instant> at = Optional.ofNullable(body.timestamp()).map(Fields.Time::instant);
     return restores
-        .restore(account, name, new NewDatabase.Source(requireNonNullElse(body.source(), name), at))
+        .restore(
+            account,
+            name,
+            new NewDatabase.Source(requireNonNullElse(body.source(), name), at),
+            call.deadline(),
+            call.request()::isAwaited)
         .thenApply(_ -> Json.object("database", name));
   }
 
   private CompletableFuture<?> rotate(Claims.Api account, Call call) {
     return databases
-        .change(account, call.get("name"), ChangeDatabase.newBuilder().setRotateTokens(true))
+        .change(
+            account,
+            call.get("name"),
+            ChangeDatabase.newBuilder().setRotateTokens(true),
+            call.deadline())
         .thenApply(_ -> Json.object());
   }
 
@@ -257,7 +271,9 @@ final class DatabaseApi {
     if (body.expiration() != null) {
       change.setLifetimeSeconds(lifetime(body.expiration()).toSeconds());
     }
-    return databases.change(account, call.get("name"), change).thenApply(Views::configuration);
+    return databases
+        .change(account, call.get("name"), change, call.deadline())
+        .thenApply(Views::configuration);
   }
 
   private ObjectNode view(Claims.Api account, Request request, Database database) {

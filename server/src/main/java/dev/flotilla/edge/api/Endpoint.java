@@ -20,8 +20,8 @@ import java.util.Set;
 record Endpoint(String method, List<String> pattern, List<String> parameters, Set<Trait> traits) {
   /** How a call differs from the usual. */
   enum Trait {
-    /** The connection's loop holds it to {@link Call#deadline}. */
-    TIMED,
+    /** Its change begins by {@link Call#deadline}, as any does, but its answer may come later. */
+    SLOW,
     /** A repeat with the same {@code Idempotency-Key} gives the first answer. */
     KEYED,
     /** It changes nothing, so it is safe to repeat with a key or without. */

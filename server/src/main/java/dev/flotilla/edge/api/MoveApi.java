@@ -33,7 +33,8 @@ final class MoveApi {
 
   private CompletableFuture<?> start(Call call, Move body) {
     int shard = Ints.saturatedCast(body.shard().value());
-    return answer(call, it -> management.databases().move(it, call.get("name"), shard));
+    return answer(
+        call, it -> management.databases().move(it, call.get("name"), shard, call.deadline()));
   }
 
   private CompletableFuture<?> answer(

@@ -62,12 +62,18 @@ final class NodeApi {
             .setRevision(body.revision() == null ? 0 : body.revision().value())
             .setState(Boolean.TRUE.equals(body.drain()) ? State.DRAINING : State.ACTIVE)
             .build();
-    return management.fleet().putNode(record).thenApply(it -> view(it.getName(), it.getState()));
+    return management
+        .fleet()
+        .putNode(record, call.deadline())
+        .thenApply(it -> view(it.getName(), it.getState()));
   }
 
   private CompletableFuture<?> remove(Call call) {
     String name = name(call.get("node"));
-    return management.fleet().removeNode(name).thenApply(_ -> view(name, State.REMOVED));
+    return management
+        .fleet()
+        .removeNode(name, call.deadline())
+        .thenApply(_ -> view(name, State.REMOVED));
   }
 
   private static String name(String text) {

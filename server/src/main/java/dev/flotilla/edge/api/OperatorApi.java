@@ -43,29 +43,32 @@ final class OperatorApi {
   }
 
   void addTo(Routes routes) {
-    routes.forOperator(
-        Endpoint.post(ADMIN + "/organizations"), NewAccount.class, (_, body) -> create(body));
+    routes.forOperator(Endpoint.post(ADMIN + "/organizations"), NewAccount.class, this::create);
     routes.forOperator(Endpoint.get(ACCOUNT), this::get);
     routes.forOperator(Endpoint.patch(ACCOUNT), AccountChange.class, this::update);
     routes.forOperator(Endpoint.post(ACCOUNT + "/auth/tokens").with(Trait.HARMLESS), this::mint);
     routes.forOperator(Endpoint.get(ACCOUNT + "/databases/{name}"), this::locate);
     routes.forOperator(
-        Endpoint.post(ADMIN + "/shards/{shard}/override"), Consent.class, this::override);
+        Endpoint.post(ADMIN + "/shards/{shard}/override").with(Trait.SLOW),
+        Consent.class,
+        this::override);
     routes.forOperator(
-        Endpoint.post(ADMIN + "/shards/{shard}/restore"), Consent.class, this::restore);
-    routes.forOperator(
-        Endpoint.delete(ADMIN + "/quarantine/{id}"), call -> release(call.get("id")));
+        Endpoint.post(ADMIN + "/shards/{shard}/restore").with(Trait.SLOW),
+        Consent.class,
+        this::restore);
+    routes.forOperator(Endpoint.delete(ADMIN + "/quarantine/{id}").with(Trait.SLOW), this::release);
   }
 
-  private CompletableFuture<?> create(NewAccount body) {
+  private CompletableFuture<?> create(Call call, NewAccount body) {
     Fields.Count limit = body.storageLimitBytes();
     Fields.Count history = body.historySeconds();
     return accounts
         .create(
             body.slug(),
             limit == null ? OptionalLong.empty() : OptionalLong.of(limit.value()),
-            history == null ? OptionalLong.empty() : OptionalLong.of(checkHistory(history.value())))
-        .thenCompose(this::withToken);
+            history == null ? OptionalLong.empty() : OptionalLong.of(checkHistory(history.value())),
+            call.deadline())
+        .thenCompose(account -> withToken(account, call));
   }
 
   private CompletableFuture<?> get(Call call) {
@@ -88,7 +91,8 @@ final class OperatorApi {
     }
     return accounts
         .identify(call.get("org"))
-        .thenCompose(account -> accounts.update(change.setAccount(account.account()).build()))
+        .thenCompose(account ->
+            accounts.update(change.setAccount(account.account()).build(), call.deadline()))
         .thenApply(Views::account);
   }
 
@@ -109,7 +113,7 @@ final class OperatorApi {
                 + " hold");
     return management
         .fleet()
-        .override(shard)
+        .override(shard, call.deadline())
         .thenApply(members -> Json.object().put("shard", shard).putPOJO("members", members));
   }
 
@@ -117,7 +121,7 @@ final class OperatorApi {
     int shard = shardAtRisk(call, body, "a restore loses the writes that the backup lacks");
     return management
         .fleet()
-        .restore(shard)
+        .restore(shard, call.deadline())
         .thenApply(loading ->
             Json.object()
                 .put("shard", shard)
@@ -140,15 +144,16 @@ final class OperatorApi {
     return shard;
   }
 
-  private CompletableFuture<?> release(String id) {
+  private CompletableFuture<?> release(Call call) {
+    String id = call.get("id");
     return management
         .fleet()
-        .release(id)
+        .release(id, call.deadline())
         .thenApply(missed -> Json.object().put("id", id).putPOJO("unreachable", missed));
   }
 
   private CompletableFuture<?> mint(Call call) {
-    return accounts.get(call.get("org")).thenCompose(this::withToken);
+    return accounts.get(call.get("org")).thenCompose(account -> withToken(account, call));
   }
 
   private CompletableFuture<?> locate(Call call) {
@@ -165,10 +170,10 @@ final class OperatorApi {
                 .putPOJO("usage", Views.usage(object.getUsage())));
   }
 
-  private CompletableFuture<ObjectNode> withToken(Account account) {
+  private CompletableFuture<ObjectNode> withToken(Account account, Call call) {
     return management
         .apiTokens()
-        .forOperator(account)
+        .forOperator(account, call.deadline())
         .thenApply(token -> Views.account(account).put("api_token", token));
   }
 }

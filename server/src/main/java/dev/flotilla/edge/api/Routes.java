@@ -132,9 +132,12 @@ final class Routes {
         body -> {
           Supplier<CompletableFuture<Response>> answer =
               () -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body));
-          return call.endpoint().is(Trait.TIMED)
-              ? call.deadline().keep(call.request().age(), answer)
-              : answer.get();
+          if (!call.endpoint().method().equals("GET")) {
+            call.deadline().begin(call.request()::age);
+          }
+          return call.endpoint().is(Trait.HARMLESS) || call.endpoint().is(Trait.SLOW)
+              ? answer.get()
+              : call.deadline().keep(answer);
         });
   }
 

@@ -53,10 +53,14 @@ public final class Request {
 
   /**
    * How long ago the kernel received the client's latest bytes. They wait there, unseen, while the
-   * connection has not been accepted or its loop is busy.
+   * connection has not been accepted or its loop is busy. A socket that has closed cannot tell, so
+   * its request counts as too old for anything.
    */
   public Duration age() {
-    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+    if (!channel.isOpen()) {
+      return Duration.ofDays(1);
+    }
+    return channel instanceof EpollSocketChannel socket
         ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
         : Duration.ZERO;
   }

@@ -28,7 +28,7 @@ public final class Accounts {
   }
 
   public CompletableFuture<Account> create(
-      String slug, OptionalLong storageLimitBytes, OptionalLong historySeconds) {
+      String slug, OptionalLong storageLimitBytes, OptionalLong historySeconds, Deadline deadline) {
     CreateAccount.Builder request = CreateAccount.newBuilder().setSlug(Names.check("slug", slug));
     if (slug.startsWith("-") || slug.contains("--")) {
       throw Code.BAD_REQUEST.because(
@@ -37,11 +37,11 @@ public final class Accounts {
     }
     storageLimitBytes.ifPresent(request::setStorageLimitBytes);
     historySeconds.ifPresent(request::setHistorySeconds);
-    return sequencer.call(ControlCalls.CREATE_ACCOUNT, request.build());
+    return sequencer.call(ControlCalls.CREATE_ACCOUNT, request.build(), deadline);
   }
 
-  public CompletableFuture<Account> update(UpdateAccount change) {
-    return sequencer.call(ControlCalls.UPDATE_ACCOUNT, change);
+  public CompletableFuture<Account> update(UpdateAccount change, Deadline deadline) {
+    return sequencer.call(ControlCalls.UPDATE_ACCOUNT, change, deadline);
   }
 
   /** The account with every acknowledged change. */

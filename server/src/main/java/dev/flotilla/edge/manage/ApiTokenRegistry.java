@@ -9,9 +9,9 @@ import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.ApiToken;
 import dev.flotilla.wire.control.ApiTokenName;
@@ -69,40 +69,40 @@ public final class ApiTokenRegistry {
     return accounts.get(account.slug()).thenApply(found -> found.getApiTokens().getLiveList());
   }
 
-  public CompletableFuture<Minted> create(Claims.Api account, String name) {
-    return change(ControlCalls.CREATE_API_TOKEN, account.account(), name)
+  public CompletableFuture<Minted> create(Claims.Api account, String name, Deadline deadline) {
+    return change(ControlCalls.CREATE_API_TOKEN, account.account(), name, deadline)
         .thenApply(changed -> mint(changed, name).orElseThrow());
   }
 
   /** It holds here at once, and on other edges within a few seconds. */
-  public CompletableFuture<?> revoke(Claims.Api account, String name) {
-    return change(ControlCalls.REVOKE_API_TOKEN, account.account(), name);
+  public CompletableFuture<?> revoke(Claims.Api account, String name, Deadline deadline) {
+    return change(ControlCalls.REVOKE_API_TOKEN, account.account(), name, deadline);
   }
 
   /** The token named {@code default}, which is made anew if it has been revoked. */
-  public CompletableFuture<String> forOperator(Account account) {
+  public CompletableFuture<String> forOperator(Account account, Deadline deadline) {
     cache.learn(account);
     String name = TokenLists.DEFAULT_NAME;
     return mint(account, name)
         .map(minted -> completedFuture(minted.jwt()))
         .orElseGet(() ->
-            change(ControlCalls.CREATE_API_TOKEN, account.getId(), name)
+            change(ControlCalls.CREATE_API_TOKEN, account.getId(), name, deadline)
                 .exceptionallyCompose(thrown ->
                     Failure.of(thrown).code() == Code.CONFLICT
                         ? accounts.get(account.getSlug())
                         : failedFuture(thrown))
-                .thenCompose(this::forOperator));
+                .thenCompose(changed -> forOperator(changed, deadline)));
   }
 
   private CompletableFuture<Account> change(
-      Method<ApiTokenName, Account> method, long account, String name) {
+      OrderMethod<ApiTokenName, Account> method, long account, String name, Deadline deadline) {
     ApiTokenName request =
         ApiTokenName.newBuilder()
             .setAccount(account)
             .setName(Names.check("an API token's name", name))
             .build();
     return sequencer
-        .call(method, request)
+        .call(method, request, deadline)
         .thenApply(changed -> {
           cache.learn(changed);
           return changed;

@@ -35,6 +35,9 @@ final class Branches {
   /** Between the snapshots of one source. A near leader would answer too soon for any sharing. */
   private static final Duration SNAPSHOT_PAUSE = Duration.ofMillis(2);
 
+  /** A repeat that comes later begins anew. Its shard keeps an unused copy for no longer. */
+  private static final Duration RESUMABLE = Duration.ofMinutes(2);
+
   private static final int TRACKED_SOURCES = 1_000;
 
   private record Wanted(DatabaseName source, Optional<Instant> at) {}
@@ -52,7 +55,7 @@ final class Branches {
    * The snapshots of keyed calls that ended unknown while they were being copied. A repeat goes on
    * with the same one, or a busy source could never be branched to another site.
    */
-  private final Cache<Attempt, Snapshot> unfinished = Caches.bounded(TRACKED_SOURCES).build();
+  private final Cache<Attempt, Snapshot> unfinished;
 
   private final Loop loop;
   private final Reads reads;
@@ -61,6 +64,8 @@ final class Branches {
 
   Branches(NodeContext context, Reads reads, Locator locator, AccountCache accounts) {
     this.loop = context.loop();
+    this.unfinished =
+        Caches.bounded(TRACKED_SOURCES).ticker(loop::nanoTime).expireAfterWrite(RESUMABLE).build();
     this.reads = reads;
     this.locator = locator;
     this.templates = new Templates(context, reads, accounts);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Terms;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.catalog.Refusals;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
@@ -67,18 +68,7 @@ public final class Databases {
 
   public CompletableFuture<Database> create(
       Claims.Api account, NewDatabase wanted, Deadline deadline) {
-    DatabaseName name = new DatabaseName(account.account(), wanted.name());
-    CreateDatabase.Builder request =
-        CreateDatabase.newBuilder()
-            .setAccount(account.account())
-            .setName(wanted.name())
-            .setGroup(Groups.checkName(wanted.group()))
-            .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
-            .setLifetimeSeconds(wanted.lifetime().toSeconds())
-            .setNearSite(context.self().site());
-    if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
-      request.setConfiguration(wanted.configuration());
-    }
+    CreateDatabase.Builder request = request(account, wanted);
     return isOverLimit(account, deadline)
         .thenApply(request::setOverLimit)
         .thenCompose(_ ->
@@ -88,9 +78,31 @@ public final class Databases {
                 .orElseGet(
                     () -> sequencer.call(ControlCalls.CREATE_DATABASE, request.build(), deadline)))
         .thenApply(database -> {
-          locator.remember(name, database.getRoute());
+          locator.remember(new DatabaseName(account.account(), wanted.name()), database.getRoute());
           return database;
         });
+  }
+
+  /** Fails a create for what this edge has found, unless it repeats an earlier one. */
+  public CompletableFuture<Database> refuse(
+      Claims.Api account, NewDatabase wanted, Failure refusal, Deadline deadline) {
+    return repeatOr(refusal, request(account, wanted), deadline);
+  }
+
+  private CreateDatabase.Builder request(Claims.Api account, NewDatabase wanted) {
+    DatabaseName name = new DatabaseName(account.account(), wanted.name());
+    CreateDatabase.Builder request =
+        CreateDatabase.newBuilder()
+            .setAccount(name.account())
+            .setName(name.name())
+            .setGroup(Groups.checkName(wanted.group()))
+            .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
+            .setLifetimeSeconds(wanted.lifetime().toSeconds())
+            .setNearSite(context.self().site());
+    if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
+      request.setConfiguration(wanted.configuration());
+    }
+    return request;
   }
 
   /** An edge that has just started knows nothing yet, and asks for as long as the call allows. */
@@ -136,26 +148,26 @@ public final class Databases {
         .thenCompose(outcome -> outcome);
   }
 
-  /** A repeat gives its first answer even if the source has gone since. */
+  /** A repeat gives its first answer even if the source has gone since, or has come. */
   private CompletableFuture<Database> repeatOr(
-      Failure noSource, CreateDatabase.Builder request, Deadline deadline) {
+      Failure refusal, CreateDatabase.Builder request, Deadline deadline) {
     if (request.getIdempotencyKey().isEmpty()) {
-      return failedFuture(noSource);
+      return failedFuture(refusal);
     }
-    return sequencer
-        .call(ControlCalls.CREATE_DATABASE, request.setOnlyIfRepeat(true).build(), deadline)
-        .exceptionallyCompose(thrown -> {
-          Failure failure = Failure.of(thrown);
-          return failedFuture(failure.code() == Code.NOT_FOUND ? noSource : failure);
-        });
+    // A code that sends one node on to another would be misread when it comes back.
+    Failure plain = refusal.code().forClients().because(refusal.getMessage());
+    return sequencer.call(
+        ControlCalls.CREATE_DATABASE, request.setRefusal(Refusals.of(plain)).build(), deadline);
   }
 
   /** Applies the fields that {@code change} sets. The object has them by the time of the answer. */
   public CompletableFuture<Database> change(
-      Claims.Api account, String name, ChangeDatabase.Builder change) {
+      Claims.Api account, String name, ChangeDatabase.Builder change, Deadline deadline) {
     DatabaseName key = new DatabaseName(account.account(), name);
     return sequencer.call(
-        ControlCalls.CHANGE_DATABASE, change.setAccount(key.account()).setName(key.name()).build());
+        ControlCalls.CHANGE_DATABASE,
+        change.setAccount(key.account()).setName(key.name()).build(),
+        deadline);
   }
 
   public CompletableFuture<Database> delete(
@@ -176,13 +188,14 @@ public final class Databases {
   }
 
   /** Starts a move to another shard. The shards finish it by themselves. */
-  public CompletableFuture<Database> move(Claims.Api account, String name, int shard) {
-    return sequencer.call(MoveCalls.START, about(account, name).setShard(shard).build());
+  public CompletableFuture<Database> move(
+      Claims.Api account, String name, int shard, Deadline deadline) {
+    return sequencer.call(MoveCalls.START, about(account, name).setShard(shard).build(), deadline);
   }
 
   /** The catalog's record of a database, which shows a move that is under way. */
   public CompletableFuture<Database> watchMove(Claims.Api account, String name) {
-    return sequencer.call(MoveCalls.WATCH, about(account, name).build());
+    return sequencer.read(MoveCalls.WATCH, about(account, name).build());
   }
 
   private static MoveDatabase.Builder about(Claims.Api account, String name) {

@@ -34,15 +34,20 @@ public final class Deadline {
   private final AtomicReference<State> state = new AtomicReference<>(State.UNSENT);
   private long arrivedNanos;
 
-  /** The time runs from now, unless {@link #keep} says otherwise. */
+  /** The time runs from now, unless {@link #begin} says otherwise. */
   public Deadline(Loop loop) {
     this.loop = loop;
     this.arrivedNanos = loop.nanoTime();
   }
 
-  /** Makes a call that arrived {@code age} ago. Use it on the connection's loop. */
-  public <T> CompletableFuture<T> keep(Duration age, Supplier<CompletableFuture<T>> call) {
-    arrivedNanos = loop.nanoTime() - age.toNanos();
+  /** The call arrived {@code age} ago. A pause in between makes it older, and never younger. */
+  public void begin(Supplier<Duration> age) {
+    long now = loop.nanoTime();
+    arrivedNanos = now - age.get().toNanos();
+  }
+
+  /** Makes the call, and answers in time. Use it on the connection's loop. */
+  public <T> CompletableFuture<T> keep(Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> answer = call.get();
     Loop.Timer timer =
         loop.schedule(
@@ -68,9 +73,17 @@ public final class Deadline {
     return untilLastSend().isPositive() && state.compareAndSet(State.UNSENT, State.SENT);
   }
 
-  /** How long to wait for the reply to a change that is sent now. */
-  Duration timeout() {
-    return until(LAST_REPLY);
+  /** The time on {@code clock} after which the change is not made, nor its reply awaited. */
+  long expiryNanos(Loop clock) {
+    long now = clock.nanoTime();
+    return now + arrivedNanos + LAST_REPLY.toNanos() - loop.nanoTime();
+  }
+
+  /** Throws if the call is too old for its change to begin. */
+  void check() {
+    if (untilLastSend().isZero()) {
+      throw tooLate();
+    }
   }
 
   /** What was sent is known to have changed nothing. */

@@ -11,6 +11,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
+import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -50,6 +51,7 @@ public final class Fleet {
   private final NodeContext context;
   private final Reads reads;
   private final SequencerClient sequencer;
+  private final OrderSender orders;
   private final NodePoll nodePoll;
   private final SharedRun<FleetStatus> statusPolls;
   private final SharedRun<Placements> probes;
@@ -58,6 +60,7 @@ public final class Fleet {
     this.sequencer = sequencer;
     this.context = context;
     this.reads = reads;
+    this.orders = new OrderSender(context.loop(), context.network());
     this.nodePoll = new NodePoll(context.network());
     Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
     this.statusPolls = new SharedRun<>(context.loop(), pause, this::pollStatus);
@@ -80,12 +83,13 @@ public final class Fleet {
   }
 
   /** Adds a node, gives it a new address, or starts or calls off its drain. */
-  public CompletableFuture<NodeRecord> putNode(NodeRecord node) {
-    return sequencer.call(FleetCalls.PUT_NODE, node);
+  public CompletableFuture<NodeRecord> putNode(NodeRecord node, Deadline deadline) {
+    return sequencer.call(FleetCalls.PUT_NODE, node, deadline);
   }
 
-  public CompletableFuture<Empty> removeNode(String name) {
-    return sequencer.call(FleetCalls.REMOVE_NODE, NodeRecord.newBuilder().setName(name).build());
+  public CompletableFuture<Empty> removeNode(String name, Deadline deadline) {
+    return sequencer.call(
+        FleetCalls.REMOVE_NODE, NodeRecord.newBuilder().setName(name).build(), deadline);
   }
 
   /** Fails unless a routing replica of some site has the catalog, and answers this edge. */
@@ -109,26 +113,29 @@ public final class Fleet {
    * If no member has one, the shard is founded anew. Gives the members that took the order, once
    * the shard has a leader.
    */
-  public CompletableFuture<List<String>> override(int shard) {
-    return placement(shard).thenCompose(this::override);
+  public CompletableFuture<List<String>> override(int shard, Deadline deadline) {
+    return placement(shard).thenCompose(placement -> override(placement, deadline));
   }
 
   /**
    * Takes the restore of a shard that has no copy a step further, and says how far it is. One
    * member loads the backup, and the call that finds it ready has the shard founded anew on that.
    */
-  public CompletableFuture<Loading> restore(int shard) {
+  public CompletableFuture<Loading> restore(int shard, Deadline deadline) {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard).setFromBackup(true).build();
     return placement(shard)
         .thenApply(Placement::getMembersList)
         .thenCompose(members ->
             nodePoll
-                .ask(members, ReplicaCalls.OVERRIDE, order, TIMEOUT)
-                .thenCompose(answers -> restore(order, members, answers)));
+                .ask(members, ReplicaCalls.DESCRIBE_COPY, order, TIMEOUT)
+                .thenCompose(answers -> restore(order, members, answers, deadline)));
   }
 
   private CompletableFuture<Loading> restore(
-      OverrideSafety order, List<String> members, Map<String, Overridden> answers) {
+      OverrideSafety order,
+      List<String> members,
+      Map<String, Overridden> answers,
+      Deadline deadline) {
     int shard = order.getShard();
     boolean isFounded =
         answers.values().stream().anyMatch(it -> !it.getEmpty() && it.getRestoredEra() > 0);
@@ -143,7 +150,9 @@ public final class Fleet {
             return completedFuture(loading);
           }
           CompletableFuture<?> founded =
-              isFounded ? completedFuture(null) : sequencer.call(FleetCalls.REFOUND, order);
+              isFounded
+                  ? completedFuture(null)
+                  : sequencer.call(FleetCalls.REFOUND, order, deadline);
           return founded
               .thenCompose(_ ->
                   Futures.unavailableIfLost(
@@ -170,7 +179,9 @@ public final class Fleet {
   }
 
   private CompletableFuture<Placement> placement(int shard) {
-    return placements()
+    // Routing may be as badly off as the shard, and must not use up the order's time.
+    return Futures.within(context.loop(), TIMEOUT, placements(), Deadline::tooLate)
+        .exceptionally(_ -> reads.knownShards())
         .thenApply(all ->
             all.stream()
                 .filter(placement -> placement.getShard() == shard)
@@ -181,7 +192,8 @@ public final class Fleet {
   /**
    * Ends a database's quarantine. Gives the hosts that did not answer, and so may still keep it.
    */
-  public CompletableFuture<List<String>> release(String id) {
+  public CompletableFuture<List<String>> release(String id, Deadline deadline) {
+    deadline.check();
     List<String> hosts =
         context.topology().with(Role.HOST).stream().map(Topology.Node::name).toList();
     return nodePoll
@@ -200,10 +212,13 @@ public final class Fleet {
                 shards -> context.offload(() -> new Reports(topology, reports).status(shards))));
   }
 
-  private CompletableFuture<List<String>> override(Placement shard) {
+  private CompletableFuture<List<String>> override(Placement shard, Deadline deadline) {
+    deadline.check();
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
-    return nodePoll
-        .ask(shard.getMembersList(), ReplicaCalls.OVERRIDE, order, TIMEOUT)
+    long expiryNanos = deadline.expiryNanos(context.loop());
+    return NodePoll.gather(
+            shard.getMembersList(),
+            member -> orders.call(member, ReplicaCalls.OVERRIDE, order, expiryNanos))
         .thenCompose(answers -> {
           List<String> absent =
               shard.getMembersList().stream()
@@ -218,7 +233,7 @@ public final class Fleet {
             throw stillStuck(shard.getShard(), absent);
           }
           CompletableFuture<?> ordered =
-              noCopy ? sequencer.call(FleetCalls.REFOUND, order) : completedFuture(null);
+              noCopy ? sequencer.call(FleetCalls.REFOUND, order, deadline) : completedFuture(null);
           return ordered
               .thenCompose(_ -> awaitLeader(shard.getShard(), absent))
               .thenApply(_ -> List.copyOf(answers.keySet()));

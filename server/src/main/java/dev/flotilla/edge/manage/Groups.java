@@ -89,10 +89,10 @@ public final class Groups {
   }
 
   /** Voids the group's tokens: here at once, and on other edges within a few seconds. */
-  public CompletableFuture<Void> rotate(Claims.Api account, String name) {
+  public CompletableFuture<Void> rotate(Claims.Api account, String name, Deadline deadline) {
     RotateGroup request =
         RotateGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build();
-    return sequencer.call(ControlCalls.ROTATE_GROUP, request).thenAccept(cache::learn);
+    return sequencer.call(ControlCalls.ROTATE_GROUP, request, deadline).thenAccept(cache::learn);
   }
 
   static String checkName(String name) {

@@ -43,7 +43,7 @@ public final class Management {
     this.accounts = new Accounts(sequencer, reads);
     this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
-    this.restores = new Restores(reads, locator);
+    this.restores = new Restores(context, reads, locator);
     this.databases =
         new Databases(
             context,

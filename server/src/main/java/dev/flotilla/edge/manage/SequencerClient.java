@@ -7,10 +7,11 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.OrderMethod;
+import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ final class SequencerClient {
   private static final Duration OUTAGE = Duration.ofSeconds(5);
 
   private final NodeContext context;
-  private final Gateways gateways;
+  private final OrderSender orders;
 
   /** The position among the control nodes of the last one that acted as the sequencer. */
   private int active;
@@ -47,17 +48,17 @@ final class SequencerClient {
 
   SequencerClient(NodeContext context) {
     this.context = context;
-    this.gateways = Gateways.toCentre(context);
+    this.orders = new OrderSender(context.loop(), Gateways.toCentre(context));
   }
 
-  /** For a call whose time begins now. */
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
-      Method<Q, A> method, Q request) {
+  /** For a call that changes nothing. Its time begins now. */
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
+      OrderMethod<Q, A> method, Q request) {
     return call(method, request, new Deadline(context.loop()));
   }
 
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
-      Method<Q, A> method, Q request, Deadline deadline) {
+      OrderMethod<Q, A> method, Q request, Deadline deadline) {
     if (context.topology().with(Role.CONTROL).isEmpty()) {
       return failedFuture(Code.UNAVAILABLE.because("the cluster has no control node"));
     }
@@ -85,7 +86,7 @@ final class SequencerClient {
     private final CompletableFuture<A> result = new CompletableFuture<>();
     private final List<Topology.Node> nodes = context.topology().with(Role.CONTROL);
     private final int first = active;
-    private final Method<Q, A> method;
+    private final OrderMethod<Q, A> method;
     private final Q request;
     private final Deadline deadline;
     private int attempts;
@@ -93,7 +94,7 @@ final class SequencerClient {
     /** The last reason that a control node gave for taking no change. */
     private @Nullable Failure refusal;
 
-    Call(Method<Q, A> method, Q request, Deadline deadline) {
+    Call(OrderMethod<Q, A> method, Q request, Deadline deadline) {
       this.method = method;
       this.request = request;
       this.deadline = deadline;
@@ -105,8 +106,8 @@ final class SequencerClient {
         return;
       }
       int position = (first + attempts++) % nodes.size();
-      gateways
-          .call(nodes.get(position).name(), method, request, deadline.timeout())
+      orders
+          .call(nodes.get(position).name(), method, request, deadline.expiryNanos(context.loop()))
           .whenComplete((answer, thrown) -> {
             if (thrown == null) {
               active = position;

@@ -15,6 +15,7 @@ import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Divergence;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -22,6 +23,7 @@ import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.ReadPages;
+import dev.flotilla.wire.copy.Requester;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -104,18 +106,36 @@ final class Restore {
   CompletableFuture<Void> run() {
     return completedFuture(null)
         .thenCompose(_ -> compare(checkedRecord().getVolume()))
+        .thenCompose(_ -> confirmAwaited())
         .thenCompose(_ -> Futures.poll(context.loop(), POLL, PATIENCE, this::tryToHold))
         .thenCompose(held -> {
           if (!held) {
             throw Code.UNAVAILABLE.because("the database is busy with a move, a file or a commit");
           }
-          return write(checkedRecord().getVolume());
+          context.loop().schedule(HOLD, this::releaseQueries);
+          return confirmAwaited();
         })
+        .thenCompose(_ -> write(checkedRecord().getVolume()))
         // History that stayed held could block the account's writes, just after a large undo.
         .thenRun(() -> snapshots.release(request.getContent()))
         .whenComplete((_, _) -> {
           holding = false;
           releaseQueries();
+        });
+  }
+
+  /**
+   * Asked before the database is disturbed, and again once it takes no writes. So a restore never
+   * replaces one that was sent after its client had given up.
+   */
+  private CompletableFuture<?> confirmAwaited() {
+    Requester requester = request.getRequester();
+    return context
+        .network()
+        .call(requester.getEdge(), EdgeCalls.RESTORE_AWAITED, requester, HOLD)
+        .exceptionally(thrown -> {
+          throw Forwarding.notAgain(
+              "the restore was given up, and changed nothing: " + Failure.of(thrown).getMessage());
         });
   }
 
@@ -199,7 +219,6 @@ final class Restore {
   }
 
   private CompletableFuture<Void> write(Volume volume) {
-    context.loop().schedule(HOLD, this::releaseQueries);
     Revision head = volume.getHead();
     differing.set(Math.min(head.getPageCount(), pageCount) + 1, pageCount + 1);
     differing.clear(pageCount + 1, Math.max(pageCount + 1, differing.length()));

@@ -6,24 +6,42 @@ import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.order.Receipt;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A create or delete whose client loop runs, while the node's loop stands still. */
+/** A change whose client loop runs, while the node's loop stands still. */
 class DeadlineTest {
   private final EdgeRig rig = new EdgeRig();
   private final Machine node = rig.world.machine("edge");
   private final Wire wire = rig.connectToClientLoop();
 
   @ParameterizedTest
-  @CsvSource({"POST,/databases", "DELETE,/databases/app", "POST,/groups", "DELETE,/groups/app"})
+  @CsvSource({
+    "POST,/databases",
+    "DELETE,/databases/app",
+    "POST,/groups",
+    "DELETE,/groups/app",
+    "PATCH,/databases/app/configuration",
+    "POST,/databases/app/auth/rotate",
+    "POST,/groups/app/auth/rotate"
+  })
   void oneThatTheLoopNeverTakesIsRefused(String method, String path) {
     node.pause();
     send(method, path);
     assertThat(statusInTime()).isEqualTo(503);
+  }
+
+  @Test
+  void aRestoreThatTheLoopTakesLateDoesNotBegin() {
+    rig.peers.create("app", 1000);
+    stall(Duration.ofMillis(2_400));
+    send("POST", "/databases/app/restore", "{\"source\":\"app\"}");
+    assertThat(statusInTime()).isEqualTo(503);
+    assertThat(rig.peers.snapshots).isZero();
   }
 
   @Test
@@ -44,7 +62,9 @@ class DeadlineTest {
 
   @Test
   void theWaitsForTheLoopAndForTheSequencerDoNotAddUp() {
-    rig.world.network().dropIf(message -> message.from().equals("sequencer"));
+    rig.world
+        .network()
+        .dropIf(message -> message.body() instanceof Receipt receipt && receipt.hasAnswer());
     stall(Duration.ofSeconds(2));
     send("POST", "/databases");
     assertThat(statusInTime()).isEqualTo(504);

@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.order.Receipt;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -82,7 +83,9 @@ class DatabasesTest {
 
   @Test
   void aCreateWhoseAnswerIsLostIsUnknownAndIsNotResent() {
-    world.network().dropIf(message -> message.from().equals("sequencer"));
+    world
+        .network()
+        .dropIf(message -> message.body() instanceof Receipt receipt && receipt.hasAnswer());
     assertFailsInTime(create(), Code.OUTCOME_UNKNOWN);
     assertThat(peers.creates).hasSize(1);
   }

@@ -58,7 +58,12 @@ class RestoresTest {
     return rig.edge
         .management()
         .restores()
-        .restore(EdgeRig.ORG, "target", new NewDatabase.Source("source", Optional.empty()));
+        .restore(
+            EdgeRig.ORG,
+            "target",
+            new NewDatabase.Source("source", Optional.empty()),
+            new Deadline(rig.edge.context().loop()),
+            () -> true);
   }
 
   private void moveSource() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
@@ -26,7 +27,11 @@ class BusyMachineTest {
           world.await(
               edge.management()
                   .accounts()
-                  .create("acme", OptionalLong.empty(), OptionalLong.empty()));
+                  .create(
+                      "acme",
+                      OptionalLong.empty(),
+                      OptionalLong.empty(),
+                      new Deadline(edge.context().loop())));
       Claims.Api account = new Claims.Api(made.getId(), "acme", made.getLedgerShard());
 
       site.pause();

@@ -4,6 +4,7 @@ import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 import static dev.flotilla.sim.fleet.Check.NO_HUNG_CALL;
 
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,13 @@ final class Client {
     this.fleet = fleet;
     this.world = fleet.world();
     sweep();
+  }
+
+  /** A call whose time runs from now, even if its edge is paused. */
+  <T> CompletableFuture<Reply<T>> change(
+      Machine edge, String what, BiFunction<Edge, Deadline, CompletableFuture<T>> action) {
+    Deadline deadline = edge.isUp() ? new Deadline(edge.context().loop()) : null;
+    return call(edge, what, CHANGE_DEADLINE, it -> action.apply(it, deadline));
   }
 
   /** The future never fails. An edge that is down refuses, and one that dies leaves it unknown. */

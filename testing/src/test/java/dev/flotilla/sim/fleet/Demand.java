@@ -7,6 +7,7 @@ import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.runtime.Failure;
@@ -59,7 +60,11 @@ final class Demand {
               edge ->
                   edge.management()
                       .accounts()
-                      .create(slug, OptionalLong.empty(), OptionalLong.empty()))
+                      .create(
+                          slug,
+                          OptionalLong.empty(),
+                          OptionalLong.empty(),
+                          new Deadline(edge.context().loop())))
           .thenAccept(it -> accounts.add(new Claims.Api(it.getId(), slug, it.getLedgerShard())));
     }
     world.runUntil(() -> accounts.size() == accountCount);

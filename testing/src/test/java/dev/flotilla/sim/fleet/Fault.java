@@ -20,6 +20,10 @@ enum Fault {
   BRIDGE_RESTART,
   LOSS,
   DELAY,
+  /** A node, such as an edge or a gateway, stands still for longer than a change may take. */
+  LONG_PAUSE,
+  /** Some changes lose their connection, and yet arrive seconds later. */
+  LATE_ORDERS,
   CLOCK_JUMP,
   SLOW_DISK,
   SLOW_WORKERS,

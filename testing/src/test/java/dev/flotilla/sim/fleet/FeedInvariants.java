@@ -6,9 +6,11 @@ import static dev.flotilla.sim.fleet.Check.ONE_FEED;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.order.Receipt;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Follow;
@@ -38,19 +40,20 @@ final class FeedInvariants {
         NO_FALSE_ALARM.require(reply.getMismatchedCount() == 0, "digests differ: %s", reply);
         onPublished(reply.getMissedList());
       }
-      case Database database
-          when message.method().number() == ControlCalls.CREATE_DATABASE.number() ->
-          ONE_FEED.require(
-              created.contains(database.getRoute()),
-              "no shard was given the create of %s",
-              database);
-      case Database database
-          when message.method().number() == ControlCalls.DELETE_DATABASE.number() ->
-          ONE_FEED.require(
-              deleted.contains(database.getRoute()),
-              "no shard was given the delete of %s",
-              database);
+      case Receipt receipt when receipt.hasAnswer() -> onAnswer(message.method().number(), receipt);
       default -> {}
+    }
+  }
+
+  private void onAnswer(int method, Receipt receipt) {
+    boolean isCreate = method == ControlCalls.CREATE_DATABASE.carrier().number();
+    if (isCreate || method == ControlCalls.DELETE_DATABASE.carrier().number()) {
+      Database database = Records.parse(Database.parser(), receipt.getAnswer());
+      ONE_FEED.require(
+          (isCreate ? created : deleted).contains(database.getRoute()),
+          "no shard was given the %s of %s",
+          isCreate ? "create" : "delete",
+          database);
     }
   }
 

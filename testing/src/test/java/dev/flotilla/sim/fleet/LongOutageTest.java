@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.runtime.Failure.Code;
@@ -76,7 +77,7 @@ class LongOutageTest {
     THIRD_REGION.forEach(node -> world.machine(node).restart());
     world.runFor(ofSeconds(20));
 
-    world.await(at("site-1-a").fleet().override(account.ledgerShard()));
+    world.await(at("site-1-a").fleet().override(account.ledgerShard(), now("site-1-a")));
     world.runFor(ofSeconds(6));
 
     assertThat(world.await(at("site-1-a").accounts().usage(account))).isEqualTo(before);
@@ -89,7 +90,8 @@ class LongOutageTest {
     world.await(
         at("site-1-a")
             .accounts()
-            .update(UpdateAccount.newBuilder().setAccount(account.account()).build()));
+            .update(
+                UpdateAccount.newBuilder().setAccount(account.account()).build(), now("site-1-a")));
     world.runFor(ofSeconds(3));
     world.await(NewDatabases.create(edge("site-2-a"), account, NewDatabases.empty("more")));
   }
@@ -105,7 +107,9 @@ class LongOutageTest {
       world.await(
           at("site-2-a")
               .fleet()
-              .putNode(world.topology().node(node).toRecord().setState(State.DRAINING).build()));
+              .putNode(
+                  world.topology().node(node).toRecord().setState(State.DRAINING).build(),
+                  now("site-2-a")));
     }
     world.runFor(ofSeconds(90));
     THIRD_REGION.forEach(node -> world.machine(node).uninstall());
@@ -138,8 +142,14 @@ class LongOutageTest {
     }
   }
 
+  private Deadline now(String node) {
+    return new Deadline(edge(node).context().loop());
+  }
+
   private Claims.Api newAccount(String slug, OptionalLong limit) {
-    Account made = world.await(at("site-1-a").accounts().create(slug, limit, OptionalLong.empty()));
+    Account made =
+        world.await(
+            at("site-1-a").accounts().create(slug, limit, OptionalLong.empty(), now("site-1-a")));
     return new Claims.Api(made.getId(), slug, made.getLedgerShard());
   }
 

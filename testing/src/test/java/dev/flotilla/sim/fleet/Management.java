@@ -1,7 +1,6 @@
 package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
-import static dev.flotilla.sim.fleet.Client.CHANGE_DEADLINE;
 import static dev.flotilla.sim.fleet.Client.OTHER_DEADLINE;
 
 import dev.flotilla.edge.manage.Databases;
@@ -37,32 +36,33 @@ final class Management {
   }
 
   CompletableFuture<Reply<Account>> createAccount(Machine edge, String slug) {
-    return client.call(
+    return client.change(
         edge,
         "create account " + slug,
-        CHANGE_DEADLINE,
-        it -> it.management().accounts().create(slug, OptionalLong.empty(), OptionalLong.empty()));
+        (it, deadline) ->
+            it.management()
+                .accounts()
+                .create(slug, OptionalLong.empty(), OptionalLong.empty(), deadline));
   }
 
   CompletableFuture<Reply<Account>> setLimit(Machine edge, Tenant tenant, OptionalLong bytes) {
     tenant.hadLimit = true;
     UpdateAccount.Builder change = UpdateAccount.newBuilder().setAccount(tenant.claims.account());
     bytes.ifPresent(change::setStorageLimitBytes);
-    return client.call(
+    return client.change(
         edge,
         "limit " + tenant.slug() + " to " + bytes,
-        CHANGE_DEADLINE,
-        it -> it.management().accounts().update(change.build()));
+        (it, deadline) -> it.management().accounts().update(change.build(), deadline));
   }
 
   CompletableFuture<Reply<Database>> create(Machine edge, Name name, Change change) {
     NewDatabase wanted = wanted(name, change);
     return client
-        .call(
+        .change(
             edge,
             change.key + " of " + name.tenant.slug(),
-            CHANGE_DEADLINE,
-            it -> NewDatabases.create(it, name.tenant.claims, wanted))
+            (it, deadline) ->
+                it.management().databases().create(name.tenant.claims, wanted, deadline))
         .thenApply(reply -> {
           EXPECTED_ERRORS.require(
               (name.source != null || !reply.is(Code.NOT_FOUND))
@@ -86,11 +86,13 @@ final class Management {
 
   CompletableFuture<Reply<Database>> delete(Machine edge, Name name, Change change) {
     return client
-        .call(
+        .change(
             edge,
             change.key + " of " + name.tenant.slug(),
-            CHANGE_DEADLINE,
-            it -> NewDatabases.delete(it, name.tenant.claims, name.text, change.key))
+            (it, deadline) ->
+                it.management()
+                    .databases()
+                    .delete(name.tenant.claims, name.text, change.key, deadline))
         .thenApply(reply -> {
           name.onDelete(change, reply);
           return reply;
@@ -101,11 +103,11 @@ final class Management {
     name.hadRotation = true;
     ChangeDatabase.Builder change = ChangeDatabase.newBuilder().setRotateTokens(true);
     client
-        .call(
+        .change(
             edge,
             "rotate " + name,
-            CHANGE_DEADLINE,
-            it -> it.management().databases().change(name.tenant.claims, name.text, change))
+            (it, deadline) ->
+                it.management().databases().change(name.tenant.claims, name.text, change, deadline))
         .thenAccept(reply -> {
           if (reply.ok()) {
             Life life = name.life(reply.value());

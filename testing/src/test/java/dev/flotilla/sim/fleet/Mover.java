@@ -1,7 +1,6 @@
 package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
-import static dev.flotilla.sim.fleet.Client.CHANGE_DEADLINE;
 
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Failure.Code;
@@ -35,11 +34,11 @@ final class Mover {
         shards.get(
             random.nextInt(random.nextBoolean() ? shards.size() : Math.min(2, shards.size())));
     client
-        .call(
+        .change(
             edge,
             "move " + name + " to " + shard,
-            CHANGE_DEADLINE,
-            it -> it.management().databases().move(name.tenant.claims, name.text, shard))
+            (it, deadline) ->
+                it.management().databases().move(name.tenant.claims, name.text, shard, deadline))
         .thenAccept(reply -> {
           if (reply.is(Code.NOT_FOUND)) {
             name.onDenied(reply);

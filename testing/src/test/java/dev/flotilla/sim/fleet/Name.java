@@ -8,6 +8,7 @@ import static dev.flotilla.sim.fleet.Check.NOTHING_AFTER_DELETE;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
 import static dev.flotilla.sim.fleet.Check.REFUSED_MEANS_NOTHING;
 
+import dev.flotilla.catalog.Refusals;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import java.util.ArrayList;
@@ -32,8 +33,16 @@ final class Name {
     /** For a restore, the past time that it asks for. */
     long asOf = Life.NEVER;
 
-    private boolean hadUnknownAttempt;
     private Life result;
+
+    /** The 403, 404 or 409 that is kept under the key. */
+    private Reply<Database> refusal;
+
+    /** When the first attempt whose answer was lost was sent. */
+    private long unknownSince = Life.NEVER;
+
+    /** No attempt so far can take effect after this. */
+    private long expiresAt;
 
     private Change(String key, long firstSentAt) {
       this.key = key;
@@ -41,7 +50,17 @@ final class Name {
     }
 
     boolean isUnsettled() {
-      return result == null && hadUnknownAttempt;
+      return result == null && refusal == null && unknownSince != Life.NEVER;
+    }
+
+    /** A refusal may be the kept answer to an earlier attempt. */
+    Reply<Database> asKept(Reply<Database> reply) {
+      if (reply.ok() || !Refusals.isFinal(reply.failure())) {
+        return reply;
+      }
+      return refusal != null && refusal.is(reply.failure().code())
+          ? refusal
+          : reply.asIfSentAt(Math.min(unknownSince, reply.sentAt()));
     }
   }
 
@@ -103,7 +122,8 @@ final class Name {
     return deletes.getLast();
   }
 
-  void onCreate(Change create, Reply<Database> reply) {
+  void onCreate(Change create, Reply<Database> latest) {
+    Reply<Database> reply = create.asKept(latest);
     if (settle(create, reply)) {
       Life life = create.result;
       ONE_OBJECT.require(
@@ -129,7 +149,8 @@ final class Name {
     }
   }
 
-  void onDelete(Change delete, Reply<Database> reply) {
+  void onDelete(Change delete, Reply<Database> latest) {
+    Reply<Database> reply = delete.asKept(latest);
     if (settle(delete, reply)) {
       NOTHING_AFTER_DELETE.require(
           delete.result.deletedAt > delete.firstSentAt,
@@ -209,8 +230,19 @@ final class Name {
   }
 
   private boolean settle(Change change, Reply<Database> reply) {
-    change.hadUnknownAttempt |= reply.unknown();
-    if (change.result != null) {
+    if (reply.unknown()) {
+      change.unknownSince = Math.min(change.unknownSince, reply.sentAt());
+    }
+    if (change.result == null && (reply.ok() || reply.unknown())) {
+      change.expiresAt = reply.sentAt() + Client.CHANGE_DEADLINE.toNanos();
+    }
+    if (change.refusal != null) {
+      HONEST_CONFLICT.require(
+          reply.unknown() || reply.isTransient() || reply.is(change.refusal.failure().code()),
+          "%s repeats %s",
+          reply,
+          change.refusal);
+    } else if (change.result != null) {
       HONEST_CONFLICT.require(
           reply.ok()
               ? life(reply.value()) == change.result
@@ -220,6 +252,8 @@ final class Name {
           change.result);
     } else if (reply.ok()) {
       change.result = life(reply.value());
+    } else if (Refusals.isFinal(reply.failure())) {
+      change.refusal = reply;
     }
     return reply.ok();
   }
@@ -260,7 +294,8 @@ final class Name {
 
   boolean mayBeDeleted(Life life, long by) {
     return deletes.stream()
-        .anyMatch(each -> each.firstSentAt < by && (each.result == life || each.isUnsettled()));
+        .filter(each -> each.firstSentAt < by && each.expiresAt > life.createSentAt)
+        .anyMatch(each -> each.result == life || each.isUnsettled());
   }
 
   /** Whether the database of {@code create} may have had the name at some time during a call. */

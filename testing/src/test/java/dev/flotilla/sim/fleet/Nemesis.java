@@ -10,6 +10,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.order.Order;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -146,6 +147,20 @@ final class Nemesis {
           timetable.during(
               () -> network.setDelay(random.nextDouble(0.3), timetable.upTo(2_000)),
               () -> network.setDelay(0, Duration.ZERO));
+      case LONG_PAUSE -> {
+        if (target.isUp()) {
+          target.pause();
+          timetable.undoAfter(late(), target::resume);
+        }
+      }
+      case LATE_ORDERS ->
+          timetable.during(
+              () ->
+                  network.deliverLate(message ->
+                      message.body() instanceof Order && random.nextBoolean()
+                          ? late()
+                          : Duration.ZERO),
+              () -> network.deliverLate(_ -> Duration.ZERO));
       case CLOCK_JUMP -> jumpClock(target);
       case SLOW_DISK ->
           timetable.during(
@@ -223,6 +238,10 @@ final class Nemesis {
     if (machine.isUp()) {
       timetable.during(machine::pause, machine::resume);
     }
+  }
+
+  private Duration late() {
+    return ofMillis(random.nextInt(2_000, 9_000));
   }
 
   private void isolate(Predicate<Machine> inside) {

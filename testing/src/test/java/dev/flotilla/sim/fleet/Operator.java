@@ -1,6 +1,7 @@
 package dev.flotilla.sim.fleet;
 
 import dev.flotilla.fleet.Role;
+import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.raft.OverrideSafety;
@@ -41,9 +42,11 @@ final class Operator {
     for (int shard : stuck) {
       LOG.debug("The operator overrides shard {}", shard);
       OverrideSafety request = OverrideSafety.newBuilder().setShard(shard).build();
-      var network = fleet.anyEdge().context().network();
+      var edge = fleet.anyEdge().context();
+      OrderSender orders = new OrderSender(edge.loop(), edge.network());
       for (var host : world.topology().with(Role.HOST)) {
-        network.call(host.name(), ReplicaCalls.OVERRIDE, request, DELAY);
+        orders.call(
+            host.name(), ReplicaCalls.OVERRIDE, request, edge.loop().nanoTime() + DELAY.toNanos());
       }
     }
   }

@@ -107,7 +107,11 @@ class ProximityTest {
             edge(WEST)
                 .management()
                 .accounts()
-                .create("acme", OptionalLong.empty(), OptionalLong.empty()));
+                .create(
+                    "acme",
+                    OptionalLong.empty(),
+                    OptionalLong.empty(),
+                    new Deadline(edge(WEST).context().loop())));
     return new Claims.Api(made.getId(), made.getSlug(), made.getLedgerShard());
   }
 

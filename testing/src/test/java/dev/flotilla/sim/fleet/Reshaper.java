@@ -1,6 +1,7 @@
 package dev.flotilla.sim.fleet;
 
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
@@ -19,8 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,7 +184,7 @@ final class Reshaper {
     renewUselessFiles();
     insist(
         "remove " + node.name(),
-        edge -> edge.management().fleet().removeNode(node.name()),
+        (edge, deadline) -> edge.management().fleet().removeNode(node.name(), deadline),
         _ -> unfinished.remove("drain " + node.name()));
   }
 
@@ -234,7 +235,7 @@ final class Reshaper {
     NodeRecord record = node.toRecord().setState(state).setRevision(++revision).build();
     insist(
         "make " + node.name() + " " + state,
-        edge -> edge.management().fleet().putNode(record),
+        (edge, deadline) -> edge.management().fleet().putNode(record, deadline),
         published -> {
           lastPut.put(node.name(), published.getSequence());
           next.run();
@@ -242,9 +243,9 @@ final class Reshaper {
   }
 
   private <T> void insist(
-      String what, Function<Edge, CompletableFuture<T>> action, Consumer<T> next) {
+      String what, BiFunction<Edge, Deadline, CompletableFuture<T>> action, Consumer<T> next) {
     client
-        .call(fleet.anyEdge(), what, Client.CHANGE_DEADLINE, action)
+        .change(fleet.anyEdge(), what, action)
         .thenAccept(reply -> {
           Check.EXPECTED_ERRORS.require(!reply.is(Code.CONFLICT), "%s", reply);
           if (reply.ok()) {

@@ -193,12 +193,12 @@ final class Workload {
     untilSettled(() -> management.delete(fleet.anyEdge(), name, change), false);
   }
 
-  /** Some callers give up, and some repeat a call that has succeeded. */
+  /** Some callers give up, and some repeat a call that has had its answer. */
   private void untilSettled(Supplier<CompletableFuture<Reply<Database>>> call, boolean wasUnknown) {
     call.get()
         .thenAccept(reply -> {
           boolean open = reply.unknown() || (wasUnknown && reply.isTransient());
-          if (random.nextInt(8) == 0 ? reply.ok() : open) {
+          if (random.nextInt(8) == 0 ? !reply.unknown() && !reply.isTransient() : open) {
             unsettled.add(call);
           }
           if (reply.ok()) {

@@ -1,0 +1,118 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.catalog.Refusals;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.order.Order;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What was given up on, or was refused, is not carried out later. */
+class LateOrdersTest {
+  private static final Duration LATE = Duration.ofSeconds(20);
+
+  private final CatalogRig rig = CatalogRig.started();
+  private final World world = rig.world;
+
+  @ParameterizedTest
+  @ValueSource(ints = {-72, 0, 72})
+  void aLateDeleteSparesALaterDatabaseWhateverTheWallClockSays(int jumpHours) {
+    rig.create("app");
+    holdUp(() -> rig.send(rig.deleting("app")));
+    world.machine(rig.sequencer()).jumpWallClock(Duration.ofHours(jumpHours));
+    rig.delete("app");
+    Database later = rig.create("app");
+
+    world.runFor(LATE);
+
+    assertThat(rig.list(rig.replicas.getFirst())).containsExactly(later);
+  }
+
+  @Test
+  void aLateCreateBringsNoNameBack() {
+    holdUp(() -> rig.send(rig.creating("app")));
+
+    world.runFor(LATE);
+
+    assertThat(rig.list(rig.replicas.getFirst())).isEmpty();
+  }
+
+  @Test
+  void aLateChangeSetsNoExpiry() {
+    Database app = rig.create("app");
+    ChangeDatabase.Builder change =
+        ChangeDatabase.newBuilder().setAccount(app.getAccount()).setName("app");
+    holdUp(() ->
+        rig.call(
+            rig.sequencer(), ControlCalls.CHANGE_DATABASE, change.setLifetimeSeconds(1).build()));
+
+    world.runFor(LATE.multipliedBy(2));
+
+    assertThat(rig.list(rig.replicas.getFirst())).containsExactly(app);
+  }
+
+  /** Its caller may go on to anything once it has the answer. */
+  @Test
+  void anUnknownOutcomeIsToldOnlyOnceTheOrderCannotOvertakeTheNext() {
+    rig.create("app");
+    world
+        .network()
+        .deliverLate(it -> it.body() instanceof Order ? Duration.ofSeconds(1) : Duration.ZERO);
+    assertThat(codeOf(rig.send(rig.deleting("app")))).isEqualTo(Code.OUTCOME_UNKNOWN);
+    world.network().deliverLate(_ -> Duration.ZERO);
+    Database later = rig.create("app");
+
+    world.runFor(LATE);
+
+    assertThat(rig.list(rig.replicas.getFirst())).containsExactly(later);
+  }
+
+  @Test
+  void aRefusedDeleteStaysRefusedUnderItsKeyAcrossSequencers() {
+    var delete = rig.deleting("app").setIdempotencyKey("k");
+    assertThat(codeOf(rig.send(delete))).isEqualTo(Code.NOT_FOUND);
+    Database later = rig.create("app");
+    world.machine(rig.sequencer()).crash();
+    rig.runSeconds(60);
+
+    assertThat(codeOf(rig.send(delete))).isEqualTo(Code.NOT_FOUND);
+    assertThat(rig.list(rig.replicas.getFirst())).containsExactly(later);
+  }
+
+  @Test
+  void aRefusedCreateStaysRefusedUnderItsKey() {
+    rig.create("app");
+    var taken = rig.creating("app").setIdempotencyKey("taken");
+    var blocked = rig.creating("other").setIdempotencyKey("blocked");
+    var orphan = rig.creating("other").setIdempotencyKey("orphan");
+    var noSource = Refusals.of(Code.NOT_FOUND.because("no source"));
+    assertThat(codeOf(rig.send(taken))).isEqualTo(Code.CONFLICT);
+    assertThat(codeOf(rig.send(blocked.clone().setOverLimit(true)))).isEqualTo(Code.BLOCKED);
+    assertThat(codeOf(rig.send(orphan.clone().setRefusal(noSource)))).isEqualTo(Code.NOT_FOUND);
+    rig.delete("app");
+
+    assertThat(codeOf(rig.send(taken))).isEqualTo(Code.CONFLICT);
+    assertThat(codeOf(rig.send(blocked))).isEqualTo(Code.BLOCKED);
+    assertThat(codeOf(rig.send(orphan))).isEqualTo(Code.NOT_FOUND);
+    assertThat(rig.list(rig.replicas.getFirst())).isEmpty();
+  }
+
+  private void holdUp(Supplier<CompletableFuture<?>> order) {
+    world.network().deliverLate(it -> it.body() instanceof Order ? LATE : Duration.ZERO);
+    assertThat(codeOf(order.get())).isEqualTo(Code.OUTCOME_UNKNOWN);
+    world.network().deliverLate(_ -> Duration.ZERO);
+  }
+
+  private Code codeOf(CompletableFuture<?> call) {
+    return world.awaitFailure(call).code();
+  }
+}
