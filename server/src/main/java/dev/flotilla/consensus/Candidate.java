@@ -121,8 +121,7 @@ final class Candidate implements Role {
 
   private void count(String supporter) {
     supporters.add(supporter);
-    long votes = voters().stream().filter(supporters::contains).count();
-    if (votes < Memberships.quorum(raft.log.membership()) || !raft.isEligible()) {
+    if (!Memberships.isQuorum(raft.log.membership(), supporters::contains) || !raft.isEligible()) {
       return;
     }
     if (request.getPreVote()) {

@@ -215,6 +215,10 @@ final class Entries {
     firstSpilled = Math.max(firstSpilled, base + 1);
   }
 
+  boolean isBackedUp() {
+    return store.entryLog().isBackedUp();
+  }
+
   /** See {@link EntryLog.Owner#prepareCheckpoint}. */
   long oldestPosition() {
     return firstCached < firstUnwritten ? cache.getFirst().position : NONE;

@@ -102,7 +102,7 @@ final class Handover {
     if (isUrgent()) {
       return best(_ -> true, 1);
     }
-    if (!staying.contains(self) && !Memberships.hasLearners(membership)) {
+    if (Memberships.isDueToLeave(membership, self)) {
       return best(staying::contains, 1);
     }
     String preferred = membership.getPreferredLeader();

@@ -9,7 +9,6 @@ import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.RaftMessage;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +29,7 @@ final class Leader implements Role {
   private long syncedIndex;
   private volatile long leaseEnd;
   private int ticks;
+  private int backedUpTicks;
 
   /** The backup has the entries up to here. */
   private long released;
@@ -71,6 +71,10 @@ final class Leader implements Role {
   /** While this is true the log must not grow, so that the successor can reach its end. */
   boolean isHandingOver() {
     return handover.isUnderWay();
+  }
+
+  boolean isBackedUp() {
+    return log.isBackedUp();
   }
 
   Handover handover() {
@@ -138,6 +142,10 @@ final class Leader implements Role {
       return;
     }
     sendHeartbeats();
+    backedUpTicks = isBackedUp() ? backedUpTicks + 1 : 0;
+    if (backedUpTicks > Timing.SILENCE_TICKS) {
+      raft.avoidLeading();
+    }
     if (mayChangeMembers()
         && (!Memberships.isAtRest(log.membership())
             || followers.values().stream().anyMatch(Progress::isAway))) {
@@ -146,7 +154,8 @@ final class Leader implements Role {
               leader(),
               node -> progressOf(node).fitTicks() > 0,
               node -> !node.equals(leader()) && progressOf(node).isSilent(),
-              node -> !node.equals(leader()) && progressOf(node).isAway())
+              node -> !node.equals(leader()) && progressOf(node).isAway(),
+              raft.node.sharesSite())
           .ifPresent(this::changeMembers);
     }
     handover.tick();
@@ -266,13 +275,8 @@ final class Leader implements Role {
 
   /** The highest value that a quorum of the voters has reached. */
   private long reachedByQuorum(long own, ToLongFunction<Progress> ofFollower) {
-    Membership membership = log.membership();
-    long[] values = new long[membership.getVotersCount()];
-    for (int i = 0; i < values.length; i++) {
-      String voter = membership.getVoters(i);
-      values[i] = voter.equals(leader()) ? own : ofFollower.applyAsLong(progressOf(voter));
-    }
-    Arrays.sort(values);
-    return values[values.length - Memberships.quorum(membership)];
+    return Memberships.reachedByQuorum(
+        log.membership(),
+        voter -> voter.equals(leader()) ? own : ofFollower.applyAsLong(progressOf(voter)));
   }
 }

@@ -31,7 +31,10 @@ final class LeaderWaiters {
   private final long term;
   private final Rounds rounds;
 
-  /** They wait for a round. A hand-over keeps them out of the log, so that they can be resent. */
+  /**
+   * They wait for a round. A hand-over keeps them out of the log, so that they can be resent. So
+   * does a disk that is far behind, since the followers commit without it, and the heap would fill.
+   */
   private final Deque<Proposal> held = new ArrayDeque<>();
 
   private final Deque<Proposal> proposals = new ArrayDeque<>();
@@ -53,7 +56,7 @@ final class LeaderWaiters {
   }
 
   boolean canAppend() {
-    return !held.isEmpty() && !leader.isHandingOver();
+    return !held.isEmpty() && !leader.isHandingOver() && !leader.isBackedUp();
   }
 
   void appendHeld() {

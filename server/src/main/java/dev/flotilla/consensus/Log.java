@@ -229,6 +229,10 @@ final class Log {
     return entries.isMemoryTight();
   }
 
+  boolean isBackedUp() {
+    return entries.isBackedUp();
+  }
+
   boolean isDiskTight() {
     return entries.isDiskTight();
   }

@@ -3,17 +3,37 @@ package dev.flotilla.consensus;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Membership;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Questions about a membership, and the single steps that take it to its target. */
 final class Memberships {
   private Memberships() {}
 
-  static int quorum(Membership membership) {
-    return membership.getVotersCount() / 2 + 1;
+  /** The highest value that a quorum of the voters has reached. */
+  static long reachedByQuorum(Membership membership, ToLongFunction<String> ofVoter) {
+    long[] values = new long[membership.getVotersCount()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = ofVoter.applyAsLong(membership.getVoters(i));
+    }
+    Arrays.sort(values);
+    long byMajority = values[(values.length - 1) / 2];
+    return membership.getStayersCount() == 0
+        ? byMajority
+        : Math.max(
+            byMajority,
+            membership.getStayersList().stream().mapToLong(ofVoter).min().orElseThrow());
+  }
+
+  static boolean isQuorum(Membership membership, Predicate<String> takesPart) {
+    return membership.getVotersCount() > 0
+        && reachedByQuorum(membership, voter -> takesPart.test(voter) ? 1 : 0) == 1;
   }
 
   static boolean isVoter(Membership membership, String node) {
@@ -70,7 +90,7 @@ final class Memberships {
     return !others.isEmpty() && others.get(shard % others.size()).equals(node);
   }
 
-  static boolean hasLearners(Membership membership) {
+  private static boolean hasLearners(Membership membership) {
     return learners(membership).findAny().isPresent();
   }
 
@@ -85,7 +105,8 @@ final class Memberships {
    * to their {@link #recoveryPeers}.
    *
    * <p>A voter leaves only when its replacement has caught up. A live one leaves after the
-   * promotion. A silent one leaves before it, because a group of four with one member dead would
+   * promotion, and until then the two that stay are a quorum too, since leaver and newcomer may
+   * share a site. A silent one leaves before it, because a group of four with one member dead would
    * stop if the newcomer failed too.
    *
    * <p>A voter that is long away becomes a learner, while two others remain, and is promoted again
@@ -100,16 +121,24 @@ final class Memberships {
       String leader,
       Predicate<String> isFit,
       Predicate<String> isSilent,
-      Predicate<String> isAway) {
-    return towardTarget(now, leader, isFit, isSilent)
+      Predicate<String> isAway,
+      BiPredicate<String, String> sharesSite) {
+    return towardTarget(now, leader, isFit, isSilent, sharesSite)
         .or(() -> withoutAbsentee(now, isAway))
         .map(step -> step.toBuilder().setChanging(true).build())
         .or(() ->
             Optional.of(now)
                 .filter(Membership::getChanging)
                 .map(it -> it.toBuilder().clearChanging().build()))
-        .filter(step ->
-            step.getVotersList().stream().filter(isSilent.negate()).count() >= quorum(step));
+        .filter(step -> isQuorum(step, isSilent.negate()));
+  }
+
+  /** Whether {@code voter} is to leave before any other step is taken. */
+  static boolean isDueToLeave(Membership membership, String voter) {
+    return !membership.getTargetList().contains(voter)
+        && (membership.getStayersCount() > 0
+            ? !membership.getStayersList().contains(voter)
+            : !hasLearners(membership));
   }
 
   /** Whether the voters are the target, and every disk that has this membership can tell so. */
@@ -120,11 +149,18 @@ final class Memberships {
   }
 
   private static Optional<Membership> towardTarget(
-      Membership now, String leader, Predicate<String> isFit, Predicate<String> isSilent) {
-    List<String> leavers = leavers(now).filter(node -> !node.equals(leader)).toList();
-    Optional<String> silentLeaver = leavers.stream().filter(isSilent).findFirst();
-    if (!hasLearners(now)) {
-      return silentLeaver.or(() -> leavers.stream().findFirst()).map(node -> without(now, node));
+      Membership now,
+      String leader,
+      Predicate<String> isFit,
+      Predicate<String> isSilent,
+      BiPredicate<String, String> sharesSite) {
+    List<String> due = leavers(now).filter(node -> isDueToLeave(now, node)).toList();
+    if (!due.isEmpty()) {
+      return preferring(isSilent, due.stream().filter(node -> !node.equals(leader)))
+          .map(node -> without(now, node));
+    }
+    if (now.getStayersCount() > 0) {
+      return Optional.of(now.toBuilder().clearStayers().build());
     }
     if (now.getNominee().isEmpty()) {
       return learners(now)
@@ -135,10 +171,20 @@ final class Memberships {
     if (!isFit.test(now.getNominee())) {
       return Optional.empty();
     }
+    Optional<String> silentLeaver = leavers(now).filter(isSilent).findFirst();
     if (silentLeaver.isPresent() && now.getVotersCount() > 2) {
       return Optional.of(without(now, silentLeaver.get()));
     }
-    return Optional.of(now.toBuilder().addVoters(now.getNominee()).clearNominee().build());
+    Membership.Builder next = now.toBuilder().addVoters(now.getNominee()).clearNominee();
+    if (now.getVotersCount() == 3) {
+      preferring(node -> sharesSite.test(node, now.getNominee()), leavers(now))
+          .ifPresent(leaver -> next.addAllStayers(without(now, leaver).getVotersList()));
+    }
+    return Optional.of(next.build());
+  }
+
+  private static Optional<String> preferring(Predicate<String> isBetter, Stream<String> nodes) {
+    return nodes.min(Comparator.comparing(isBetter.negate()::test));
   }
 
   private static Optional<Membership> withoutAbsentee(Membership now, Predicate<String> isAway) {
@@ -160,9 +206,15 @@ final class Memberships {
         .filter(node -> !membership.getTargetList().contains(node));
   }
 
+  /**
+   * The stayers must first stop being a quorum if one of them is to go, or it would miss the next.
+   */
   private static Membership without(Membership membership, String leaver) {
+    if (membership.getStayersList().contains(leaver)) {
+      return membership.toBuilder().clearStayers().build();
+    }
     List<String> rest =
         membership.getVotersList().stream().filter(node -> !node.equals(leaver)).toList();
-    return membership.toBuilder().clearVoters().addAllVoters(rest).build();
+    return membership.toBuilder().clearStayers().clearVoters().addAllVoters(rest).build();
   }
 }

@@ -20,6 +20,7 @@ import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -37,7 +38,8 @@ final class Raft {
       long incarnation,
       Tuning tuning,
       RandomGenerator random,
-      Supplier<List<String>> hosts) {}
+      Supplier<List<String>> hosts,
+      BiPredicate<String, String> sharesSite) {}
 
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
 

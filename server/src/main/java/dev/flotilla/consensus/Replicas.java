@@ -80,7 +80,8 @@ public final class Replicas {
             context.store().incarnation(),
             tuning,
             context.random(),
-            () -> context.topology().with(HOST).stream().map(Topology.Node::name).toList());
+            () -> context.topology().with(HOST).stream().map(Topology.Node::name).toList(),
+            (one, other) -> context.topology().sharesSite(one, other));
     this.cache = new Entries.Budget(tuning.cacheBytes());
     this.driver = new RaftDriver(context, tuning);
     this.sender = new SnapshotSender(context, tuning);

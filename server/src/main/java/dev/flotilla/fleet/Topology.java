@@ -114,6 +114,13 @@ public final class Topology {
     return node;
   }
 
+  /** False if either is not known. */
+  public boolean sharesSite(String one, String other) {
+    Node first = byName.get(one);
+    Node second = byName.get(other);
+    return first != null && second != null && first.site().equals(second.site());
+  }
+
   /**
    * The site of the node {@code name}, if that is known to be in another region than {@code from}.
    */

@@ -37,6 +37,9 @@ public interface EntryLog {
   /** Makes the batch visible at once, and durable with some later checkpoint. It is not logged. */
   void stage(Batch batch);
 
+  /** Whether so much waits for the next sync that nobody should add more than they must. */
+  boolean isBackedUp();
+
   /** Whether entries at this position keep old files from being reused, and should be staged. */
   boolean isOld(long position);
 }

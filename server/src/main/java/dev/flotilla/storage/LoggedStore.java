@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class LoggedStore implements Store, EntryLog {
   private static final Logger LOG = LoggerFactory.getLogger(LoggedStore.class);
+  private static final int MAX_UNSYNCED_BYTES = 24 << 20;
 
   /** What a store runs on. Each executor runs its tasks one at a time, in order. */
   public record Parts(
@@ -180,6 +181,11 @@ public abstract class LoggedStore implements Store, EntryLog {
       overlay.write(batch);
       checkpointer.onChange(0);
     }
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return log.frame().length() > MAX_UNSYNCED_BYTES;
   }
 
   @Override

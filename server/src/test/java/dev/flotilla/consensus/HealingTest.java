@@ -9,10 +9,12 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class HealingTest {
@@ -30,6 +32,37 @@ final class HealingTest {
     rig.machine("a").crash();
     rig.write(1);
     rig.awaitAgreement("b", "d");
+  }
+
+  /** The two may share a site. */
+  @ParameterizedTest
+  @CsvSource({"a, b, c", "c, a, b"})
+  void aLeaverAndItsReplacementMayFailTogether(String leaver, String first, String second) {
+    rig.changeMembers(SHARD, List.of(first, second, "d"));
+    rig.world.runUntil(() -> rig.tally(first).member.members().size() == 4);
+    rig.machine(leaver).crash();
+    rig.machine("d").crash();
+
+    rig.write(1);
+    rig.awaitAgreement(first, second);
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsKeepsLittleUnsyncedAndHandsOver() {
+    rig.machine("a").disk().setSyncTime(Duration.ofMinutes(10));
+    ByteString large = ByteString.copyFrom(new byte[1 << 20]);
+    Tally leader = rig.tally("a");
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    for (int i = 0; i < 60 && leader.isLeading(); i++) {
+      writes.add(leader.write(large));
+      rig.world.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(rig.awaitLeader()).isNotEqualTo("a");
+    assertThat(writes)
+        .allMatch(CompletableFuture::isDone)
+        .filteredOn(write -> !write.isCompletedExceptionally())
+        .hasSizeLessThan(40);
   }
 
   @Test

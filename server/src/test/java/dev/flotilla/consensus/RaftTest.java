@@ -159,7 +159,13 @@ final class RaftTest {
     ReplicaRecord record = stored == null ? ReplicaRecord.getDefaultInstance() : stored;
     Log log = new Log(1, store, store.open(null).get(1), new Entries.Budget(1 << 20), 1 << 20);
     Raft.Node node =
-        new Raft.Node("a", incarnation, Tuning.DEFAULT, new SplittableRandom(1), () -> VOTERS);
+        new Raft.Node(
+            "a",
+            incarnation,
+            Tuning.DEFAULT,
+            new SplittableRandom(1),
+            () -> VOTERS,
+            String::equals);
     raft = new Raft(1, node, record, log, now);
   }
 

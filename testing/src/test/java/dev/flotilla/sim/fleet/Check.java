@@ -46,6 +46,8 @@ enum Check {
   DURABLE_PROMISES,
   /** A follower supports no candidate while a lease that it granted may be in use. */
   LEASES_ARE_KEPT,
+  /** A replica's move among three sites never makes its shard depend on one of them. */
+  OUTLASTS_A_SITE,
   /** Every replica makes the same changes for the same log index. */
   APPLIED_ENTRIES_AGREE,
   /** A sequence number always means one entry, and the sequencer acknowledges no other. */

@@ -4,8 +4,10 @@ import static dev.flotilla.sim.fleet.Check.APPLIED_ENTRIES_AGREE;
 import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
 import static dev.flotilla.sim.fleet.Check.NO_FALSE_ALARM;
 import static dev.flotilla.sim.fleet.Check.ONE_LEADER_A_TERM;
+import static dev.flotilla.sim.fleet.Check.OUTLASTS_A_SITE;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.consensus.StoredReplica.Applied;
 import dev.flotilla.fleet.Role;
@@ -13,8 +15,11 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
@@ -26,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Watches every message and every write to a disk. It stops a run at the event that breaks one of
@@ -45,6 +51,7 @@ final class RaftInvariants {
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Ballot, Vote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
+  private final Map<Integer, Membership> memberships = new HashMap<>();
 
   /** Shards whose founding was given up, and those that have a place or a state. */
   private final Set<Integer> abandoned = new HashSet<>();
@@ -101,6 +108,7 @@ final class RaftInvariants {
     if (message.hasAppend() || message.hasHeartbeat()) {
       String first = leaders.computeIfAbsent(term, _ -> from);
       ONE_LEADER_A_TERM.require(first.equals(from), "%s and %s lead %s", first, from, term);
+      message.getAppend().getEntriesList().forEach(it -> onEntry(term.shard, it));
     } else if (message.hasVoteRequest() && !message.getVoteRequest().getPreVote()) {
       onVote(term, from, from);
     } else if (message.getVoteReply().getGranted() && !message.getVoteReply().getPreVote()) {
@@ -115,6 +123,43 @@ final class RaftInvariants {
           index,
           term);
     }
+  }
+
+  private void onEntry(int shard, ByteString bytes) {
+    LogEntry entry = Records.parse(LogEntry.parser(), bytes.toByteArray());
+    if (entry.hasMembership()) {
+      Membership next = entry.getMembership();
+      Membership last = memberships.put(shard, next);
+      if (last != null
+          && last.getVotersCount() == 3
+          && next.getVotersCount() == 4
+          && next.getVotersList().getLast().equals(last.getNominee())
+          && next.getVotersList().containsAll(last.getVotersList())
+          && next.getPosition().getIndex() > last.getPosition().getIndex()
+          && next.getTargetList().equals(last.getTargetList())
+          && sitesOf(last.getVotersList()).size() == 3
+          && next.getTargetCount() == 3
+          && sitesOf(next.getTargetList()).size() == 3) {
+        requireNoSiteIsNeeded(next);
+      }
+    }
+  }
+
+  private void requireNoSiteIsNeeded(Membership next) {
+    List<String> voters = next.getVotersList();
+    for (String site : sitesOf(voters)) {
+      List<String> rest = voters.stream().filter(it -> !siteOf(it).equals(site)).toList();
+      OUTLASTS_A_SITE.require(
+          rest.size() == 3 || rest.equals(next.getStayersList()), "%s needs %s", next, site);
+    }
+  }
+
+  private Set<String> sitesOf(List<String> nodes) {
+    return nodes.stream().map(this::siteOf).collect(Collectors.toSet());
+  }
+
+  private String siteOf(String node) {
+    return world.machine(node).node().site();
   }
 
   private void onVote(Term term, String voter, String candidate) {
