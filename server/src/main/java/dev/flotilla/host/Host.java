@@ -10,6 +10,7 @@ import dev.flotilla.consensus.StateMachine;
 import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
@@ -38,6 +39,7 @@ import dev.flotilla.wire.status.ReplicaStatus;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -75,6 +77,7 @@ public final class Host {
       Quotas quotas) {
     this.context = context;
     AwakeDatabases awake = new AwakeDatabases(context, sessions, sqlWorkers, objectMemoryBytes);
+    HistoryClock historyClock = new HistoryClock(context);
     this.services =
         new Services(
             context,
@@ -84,7 +87,8 @@ public final class Host {
             quotas,
             meter,
             new Retention(context.loop(), routing),
-            new HistoryClock(context),
+            historyClock,
+            new CommitClock(context.loop(), historyClock),
             new DiskWatch(context, this::diskShares),
             new Quarantine(context),
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
@@ -275,6 +279,11 @@ public final class Host {
     if (phase == 0) {
       services.disks().tick();
       services.historyClock().tick();
+      dataShards().stream()
+          .map(it -> it.replica().members())
+          .filter(members -> members.contains(context.name()))
+          .max(Comparator.comparingInt(List::size))
+          .ifPresent(services.commitClock()::tick);
       replicas.askAround(services.shards().directory().known());
     }
     for (Shard shard : shards.values()) {

@@ -121,7 +121,7 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
-    long now = services.context().loop().wallMillis();
+    long now = commitMillis();
     return services
         .context()
         .offload(() -> commit.next(pages, now))
@@ -342,6 +342,11 @@ final class Leadership implements ShardPort, ShardLeader {
     outdated = reason;
     shard.replica().avoidLeading();
     return Code.UNAVAILABLE.because(reason);
+  }
+
+  @Override
+  public long commitMillis() {
+    return services.commitClock().millis();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.flotilla.host;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
@@ -26,6 +27,7 @@ record Services(
     Meter meter,
     Retention retention,
     HistoryClock historyClock,
+    CommitClock commitClock,
     DiskWatch disks,
     Quarantine quarantine,
     IntSupplier cachedRecords,

@@ -5,7 +5,6 @@ import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Loop;
 import dev.flotilla.session.Backing;
 import dev.flotilla.session.NeedsWorker;
 import dev.flotilla.session.Restriction;
@@ -37,7 +36,6 @@ final class Connection implements Backing {
   /** What the turn has committed, in order. */
   final List<Commit> commits = new ArrayList<>(1);
 
-  private final Loop clock;
   private final Executor background;
   private final PageLoader loader = new PageLoader();
   private OpenDatabase database;
@@ -60,9 +58,8 @@ final class Connection implements Backing {
   private boolean published;
   private @Nullable DamagedPageException damage;
 
-  Connection(Session.Factory sessions, Loop clock, Executor background, OpenDatabase database) {
+  Connection(Session.Factory sessions, Executor background, OpenDatabase database) {
     this.background = background;
-    this.clock = clock;
     this.database = database;
     this.base = database.pages.stored();
     this.latest = base;
@@ -198,7 +195,7 @@ final class Connection implements Backing {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
     Commit commit =
         new CommitBuilder(database.pages, latest, this::stored, this::onProgress)
-            .build(written, pageCount, rowsWritten, schema, clock.wallMillis());
+            .build(written, pageCount, rowsWritten, schema, database.shard.commitMillis());
     commits.add(commit);
     committedBytes += commit.version().weightBytes;
     latest = commit.version();

@@ -31,7 +31,7 @@ final class Connections {
 
   /** For any thread. */
   Connection open(OpenDatabase database) {
-    return new Connection(sessions, context.loop(), context.background(), database);
+    return new Connection(sessions, context.background(), database);
   }
 
   /** Takes back one whose session has been reset. */

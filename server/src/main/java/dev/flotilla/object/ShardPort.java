@@ -24,6 +24,9 @@ public interface ShardPort {
   /** What keeps the account's databases here from taking every commit, or null. For any thread. */
   @Nullable Restriction restriction(long account);
 
+  /** The time to give a commit. For any thread. */
+  long commitMillis();
+
   /** For any thread. */
   boolean isOwnDiskAlmostFull();
 

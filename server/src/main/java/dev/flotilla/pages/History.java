@@ -17,6 +17,8 @@ import java.util.function.Predicate;
  * and the others in records of the store, each under the key of its oldest. Thread-safe.
  */
 public final class History {
+  private static final int PEAK_STEPS = 16;
+
   private final View store;
   private final PageKeys keys;
   private final long layer;
@@ -60,6 +62,19 @@ public final class History {
       }
     }
     return found;
+  }
+
+  /**
+   * The most pages that were in use at one time. Whatever a database gives up becomes history, so
+   * looking at even steps of that misses the peak by one step at most.
+   */
+  public int mostPagesInUse() {
+    int most = volume.getHead().getPagesInUse();
+    for (int step = 0; step < PEAK_STEPS; step++) {
+      long after = floorWithin(bytes(volume) / PEAK_STEPS * step).getTimeMillis();
+      most = Math.max(most, at(after - 1).orElse(volume.getFloor()).getPagesInUse());
+    }
+    return most;
   }
 
   /**

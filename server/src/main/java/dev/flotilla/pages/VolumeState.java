@@ -153,7 +153,7 @@ public final class VolumeState {
     return taken;
   }
 
-  static boolean isBehind(long clockMillis, long timeMillis) {
+  public static boolean isBehind(long clockMillis, long timeMillis) {
     return clockMillis < timeMillis - SKEW_MILLIS;
   }
 

@@ -80,7 +80,7 @@ final class AccountViews {
   }
 
   AccountList accounts(AccountIds query) {
-    AccountList.Builder found = AccountList.newBuilder();
+    AccountList.Builder found = AccountList.newBuilder().setAgeMillis(freshness.age().toMillis());
     for (long id : query.getIdsList()) {
       Entry entry = published.account(id);
       if (entry != null) {

@@ -74,6 +74,7 @@ final class HostRig {
   boolean clientsWait = true;
 
   Duration history = HISTORY;
+  Duration routingAge = Duration.ZERO;
 
   private final ShardClient client;
   private final Map<Integer, Long> cursors = new HashMap<>();
@@ -85,14 +86,18 @@ final class HostRig {
   final Scratch scratch;
 
   HostRig(Path temporary, long objectMemoryBytes) {
+    this(temporary, objectMemoryBytes, Limits.DEFAULT);
+  }
+
+  HostRig(Path temporary, long objectMemoryBytes, Limits limits) {
     scratch = Scratch.in(temporary);
     Stream<Topology.Node> nodes = HOSTS.stream().map(name -> node(name, Role.HOST));
     world =
         new World(
             1,
             new Topology(
-                Stream.concat(nodes, Stream.of(node("test", Role.ROUTING, Role.CONTROL)))
-                    .toList()));
+                Stream.concat(nodes, Stream.of(node("test", Role.ROUTING, Role.CONTROL))).toList()),
+            limits);
     for (String name : HOSTS) {
       world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
     }
@@ -100,7 +105,12 @@ final class HostRig {
     test.network()
         .serve(
             RoutingCalls.ACCOUNTS,
-            (_, _) -> completedFuture(AccountList.newBuilder().addAccounts(account()).build()));
+            (_, _) ->
+                completedFuture(
+                    AccountList.newBuilder()
+                        .setAgeMillis(routingAge.toMillis())
+                        .addAccounts(account())
+                        .build()));
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));

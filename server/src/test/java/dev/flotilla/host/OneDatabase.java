@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import java.nio.file.Path;
@@ -17,10 +18,14 @@ abstract class OneDatabase {
 
   @BeforeEach
   void start(@TempDir Path temporary) {
-    rig = new HostRig(temporary, 1 << 20);
+    rig = new HostRig(temporary, 1 << 20, limits());
     world = rig.world;
     database = rig.create();
     rig.run(database, "CREATE TABLE t(v)");
+  }
+
+  Limits limits() {
+    return Limits.DEFAULT;
   }
 
   /** One statement that inserts rows of about a page each. */

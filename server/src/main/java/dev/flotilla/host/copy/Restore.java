@@ -226,7 +226,7 @@ final class Restore {
     return Futures.whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
         .thenCompose(_ -> {
           checkedRecord();
-          writer.stamp(after(head), context.loop().wallMillis());
+          writer.stamp(after(head), leader.commitMillis());
           return propose(writer.end(0));
         })
         // A delete that came first has made the log leave the commit out.
@@ -297,7 +297,7 @@ final class Restore {
 
   private Revision after(Revision head) {
     int pagesInUse = request.getContent().getRevision().getPagesInUse();
-    return CommitWriter.next(head, pageCount, pagesInUse, context.loop().wallMillis());
+    return CommitWriter.next(head, pageCount, pagesInUse, leader.commitMillis());
   }
 
   /** Takes as many of the first pages out of the set as one read may have. */

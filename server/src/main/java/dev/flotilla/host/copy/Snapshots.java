@@ -123,7 +123,7 @@ public final class Snapshots {
 
   private Revision revisionAt(ObjectRecord record, long atMillis) {
     Volume volume = record.getVolume();
-    long now = context.loop().wallMillis();
+    long now = leader.commitMillis();
     History history = leader.state().volumes.history(sequenceOf(record), volume);
     if (history.isInDoubt(atMillis, now)) {
       throw Code.BAD_REQUEST.because(

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -24,9 +25,11 @@ import java.util.stream.LongStream;
  */
 final class HistoryBounds {
   /** Beyond the base that every account has, it may keep this many times its storage. */
-  private static final int TIMES_STORAGE = 4;
+  static final int TIMES_STORAGE = 4;
 
-  /** And this many times the free pages of one database, so that a large drop can be undone. */
+  /**
+   * And this many times what one database has given up, so that a drop or restore can be undone.
+   */
   private static final int TIMES_FREED = 2;
 
   /** A database's history, in bytes. */
@@ -46,7 +49,8 @@ final class HistoryBounds {
     this.baseBytes = baseBytes;
   }
 
-  void add(ObjectRecord record) {
+  /** {@code mostPagesInUse} is by the database's history, and is asked only if that is large. */
+  void add(ObjectRecord record, IntSupplier mostPagesInUse) {
     if (ObjectRecords.isTemplate(record) || ObjectRecords.isFrozen(record)) {
       return;
     }
@@ -54,9 +58,11 @@ final class HistoryBounds {
         accounts.computeIfAbsent(record.getDatabase().getAccount(), _ -> new Account());
     long bytes = History.bytes(record.getVolume());
     long storageBytes = ShardState.storageBytes(record.getVolume());
-    long fileBytes = (long) record.getVolume().getHead().getPageCount() * Page.BYTES;
+    int peakPages = bytes > baseBytes / 4 ? mostPagesInUse.getAsInt() : 0;
+    long mostBytes =
+        (long) Math.max(record.getVolume().getHead().getPageCount(), peakPages) * Page.BYTES;
     account.storageBytes += storageBytes;
-    account.mostFreeBytes = Math.max(account.mostFreeBytes, fileBytes - storageBytes);
+    account.mostFreeBytes = Math.max(account.mostFreeBytes, mostBytes - storageBytes);
     account.historyBytes += bytes;
     if (bytes > 0) {
       account.holders.add(new Holder(sequenceOf(record), bytes));

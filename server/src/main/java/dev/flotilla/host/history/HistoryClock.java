@@ -52,6 +52,11 @@ public final class HistoryClock {
 
   /** A time that two of the members have reached, or the only one. It is 0 if too few answer. */
   public CompletableFuture<Long> agreedMillis(List<String> members) {
+    return latestReadings(members).thenApply(List::getLast);
+  }
+
+  /** The two latest, the later first, with 0 for a member that does not answer. */
+  CompletableFuture<List<Long>> latestReadings(List<String> members) {
     List<CompletableFuture<Long>> readings =
         members.stream()
             .map(member ->
@@ -64,8 +69,7 @@ public final class HistoryClock {
         .thenApply(_ ->
             readings.stream()
                 .map(CompletableFuture::join)
-                .collect(Comparators.greatest(2, Long::compare))
-                .getLast());
+                .collect(Comparators.greatest(2, Long::compare)));
   }
 
   private long read() {

@@ -1,6 +1,7 @@
 package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
@@ -15,6 +16,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.usage.Total;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +39,10 @@ final class HistoryTrimmer {
   private final HistoryFloors floors;
 
   /** By account, as of the last pass. The others are taken to have only the base. */
-  private Map<Long, Long> bounds = Map.of();
+  private Map<Long, Long> bounds = new HashMap<>();
+
+  /** The last storage of each account with more history than the base. Its bound follows that. */
+  private final Map<Long, Long> storages = new HashMap<>();
 
   private boolean due;
 
@@ -48,9 +53,18 @@ final class HistoryTrimmer {
   }
 
   void onTotal(Total total) {
+    long account = total.getAccount();
     long bytes = total.getUsage().getHistoryBytes();
     long base = context.limits().historyBytes();
-    due |= bytes > base && bytes > bounds.getOrDefault(total.getAccount(), base);
+    if (bytes <= base) {
+      storages.remove(account);
+      bounds.remove(account);
+      return;
+    }
+    long storage = total.getUsage().getStorageBytes();
+    long fall = requireNonNullElse(storages.put(account, storage), storage) - storage;
+    bounds.computeIfPresent(account, (_, bound) -> bound - HistoryBounds.TIMES_STORAGE * fall);
+    due |= bytes > bounds.getOrDefault(account, base);
   }
 
   CompletableFuture<Void> run() {
@@ -74,7 +88,11 @@ final class HistoryTrimmer {
       StoredRecords records = new StoredRecords(snapshot, number);
       Volumes volumes = new Volumes(snapshot, number);
       HistoryBounds found = new HistoryBounds(context.limits().historyBytes());
-      records.forEach(stored -> found.add(latest.getOrDefault(sequenceOf(stored), stored)));
+      records.forEach(stored -> {
+        ObjectRecord record = latest.getOrDefault(sequenceOf(stored), stored);
+        found.add(
+            record, () -> volumes.history(sequenceOf(record), record.getVolume()).mostPagesInUse());
+      });
       List<Cut> cuts = new ArrayList<>();
       for (Holder cut : found.cuts(allowance)) {
         long sequence = cut.sequence();
@@ -87,7 +105,7 @@ final class HistoryTrimmer {
   }
 
   private CompletableFuture<Void> carryOut(Plan plan) {
-    bounds = plan.bounds().largeBounds();
+    bounds = new HashMap<>(plan.bounds().largeBounds());
     return floors
         .raise(plan.cuts().stream().collect(toMap(Cut::sequence, Cut::floor)))
         .thenAccept(held -> {

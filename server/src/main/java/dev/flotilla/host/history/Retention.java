@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.collect.Maps;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Caches;
@@ -47,6 +48,7 @@ public final class Retention {
     return known.size() == accounts.size() ? completedFuture(known) : current(records);
   }
 
+  /** Each is longer by the replica's age, since a period may have been raised in that time. */
   CompletableFuture<Map<Long, Long>> current(List<ObjectRecord> records) {
     AccountIds accounts = AccountIds.newBuilder().addAllIds(accountsOf(records)).build();
     return routing
@@ -57,7 +59,7 @@ public final class Retention {
               found.getAccountsList().stream()
                   .collect(toMap(Account::getId, it -> periodOf(it).toMillis()));
           remembered.putAll(periods);
-          return periods;
+          return Map.copyOf(Maps.transformValues(periods, it -> it + found.getAgeMillis()));
         });
   }
 

@@ -23,6 +23,9 @@ public interface ShardLeader {
 
   ShardState state();
 
+  /** The time to give a commit. */
+  long commitMillis();
+
   CompletableFuture<Void> propose(DataCommand.Builder command);
 
   /** Logs an entry that is already encoded. */

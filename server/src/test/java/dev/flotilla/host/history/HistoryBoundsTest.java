@@ -38,7 +38,7 @@ class HistoryBoundsTest {
   void storageRaisesTheBound() {
     ObjectRecord.Builder large = record(1, 1, 3 * BASE);
     large.getVolumeBuilder().getHeadBuilder().setPagesInUse(200);
-    bounds.add(large.build());
+    bounds.add(large.build(), () -> 0);
 
     assertThat(bounds.cuts(PLENTY)).isEmpty();
     assertThat(bounds.largeBounds()).containsEntry(1L, BASE + 4 * 200 * Page.BYTES);
@@ -57,11 +57,11 @@ class HistoryBoundsTest {
   private void addEmptied(long account, long sequence) {
     ObjectRecord.Builder emptied = record(account, sequence, 1_000 * Page.BYTES);
     emptied.getVolumeBuilder().getHeadBuilder().setPageCount(1_000);
-    bounds.add(emptied.build());
+    bounds.add(emptied.build(), () -> 0);
   }
 
   private void add(long account, long sequence, long historyBytes) {
-    bounds.add(record(account, sequence, historyBytes).build());
+    bounds.add(record(account, sequence, historyBytes).build(), () -> 0);
   }
 
   private static ObjectRecord.Builder record(long account, long sequence, long historyBytes) {

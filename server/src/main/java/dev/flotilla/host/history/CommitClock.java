@@ -1,0 +1,54 @@
+package dev.flotilla.host.history;
+
+import dev.flotilla.pages.VolumeState;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The time that a host gives to commits. It is its own wall clock's, unless that is well behind the
+ * time that two of a shard's members have reached: a commit that looked old would lose its history
+ * early. Any thread may read it.
+ */
+public final class CommitClock {
+  private static final Duration POLL = Duration.ofSeconds(2);
+
+  /** A time that had been reached by that reading of the monotonic clock. */
+  private record Reached(long millis, long nanos) {
+    /** The monotonic clock may run a fifth fast. */
+    long by(long nowNanos) {
+      return millis + (nowNanos - nanos) / 1_250_000;
+    }
+  }
+
+  private final Loop loop;
+  private final HistoryClock members;
+  private volatile Reached reached;
+
+  public CommitClock(Loop loop, HistoryClock members) {
+    this.loop = loop;
+    this.members = members;
+    this.reached = new Reached(0, loop.nanoTime() - POLL.toNanos());
+  }
+
+  public long millis() {
+    long own = loop.wallMillis();
+    long least = reached.by(loop.nanoTime());
+    return VolumeState.isBehind(own, least) ? least : own;
+  }
+
+  /** Call it about once a second, with the members of one of the host's shards. */
+  public void tick(List<String> replicas) {
+    if (loop.nanoTime() - reached.nanos >= POLL.toNanos()) {
+      members.latestReadings(replicas).thenAccept(this::learn);
+    }
+  }
+
+  /** While a member is silent, one slow clock must not undo what all three agreed on. */
+  private void learn(List<Long> latest) {
+    long now = loop.nanoTime();
+    if (latest.getLast() > 0) {
+      reached = new Reached(Math.clamp(reached.by(now), latest.getLast(), latest.getFirst()), now);
+    }
+  }
+}
