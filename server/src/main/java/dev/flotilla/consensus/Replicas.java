@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -228,6 +229,20 @@ public final class Replicas {
         member.settle();
       }
     }
+  }
+
+  public boolean knowsLeader(int shard) {
+    Member member = members.get(shard);
+    return member != null && !member.raft.role().leader().isEmpty();
+  }
+
+  /** Whether peers could refill every replica here. It is empty while there is none. */
+  public Optional<Boolean> areAllReplaceable() {
+    return members.values().stream()
+        .filter(member -> member.raft.condition() != Condition.ABSENT)
+        .map(member -> member.raft.log.committedMembership())
+        .map(membership -> membership.getVotersCount() > 1 && membership.getTargetCount() > 2)
+        .reduce(Boolean::logicalAnd);
   }
 
   /** The failure for a call to a shard that has no state machine open here. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import dev.flotilla.wire.raft.SnapshotReply;
@@ -35,6 +36,10 @@ final class SnapshotReceiver {
   }
 
   CompletableFuture<SnapshotReply> receive(Member member, SnapshotChunk chunk) {
+    // A header may go on to delete an old state, which makes room.
+    if (!hasRoom() && (!chunk.hasHeader() || member.raft.condition() == Condition.ABSENT)) {
+      return REFUSAL;
+    }
     if (chunk.hasHeader()
         && member.raft.role() instanceof Follower follower
         && follower.acceptSnapshot(chunk.getHeader())) {
@@ -44,6 +49,12 @@ final class SnapshotReceiver {
     member.settle();
     Transfer transfer = transfers.get(member.shard());
     return transfer != null && transfer.expects(chunk) ? transfer.receive(chunk) : REFUSAL;
+  }
+
+  /** A refill may need part of the reserve, since the peers' copies reach up to theirs. */
+  private boolean hasRoom() {
+    Store.Room room = context.store().room();
+    return room.freeBytes() >= room.reserveBytes() / 2 && !context.store().isCrowdedByCorruptCopy();
   }
 
   /** It lasts only as long as the role that accepted it, which ends with the leader's term. */

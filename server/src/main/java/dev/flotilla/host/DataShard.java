@@ -57,6 +57,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   ShardLoad load() {
     Restrictions restrictions = leadership().restrictions;
     return leadership().load.load().toBuilder()
+        .setHistoryBytes(state.summary().getHistoryBytes())
         .setShortOfDisk(restrictions.isShortOfDisk())
         .setOutOfDisk(restrictions.isOutOfDisk())
         .build();

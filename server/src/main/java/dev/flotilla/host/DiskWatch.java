@@ -89,6 +89,12 @@ final class DiskWatch {
     return own != Pressure.NONE;
   }
 
+  /** What the disk can take before it is short of room. */
+  long spareBytes() {
+    Store.Room room = context.store().room();
+    return Math.max(0, room.freeBytes() - shortBelow(room.reserveBytes()));
+  }
+
   /** The highest among some hosts. For any thread. */
   Pressure among(List<String> hosts) {
     Pressure highest = Pressure.NONE;
@@ -148,7 +154,11 @@ final class DiskWatch {
     if (freeBytes < reserveBytes) {
       return freeBytes < reserveBytes / 2 ? Pressure.CRITICAL : Pressure.IN_RESERVE;
     }
-    return freeBytes < reserveBytes + reserveBytes / 2 ? Pressure.SHORT : Pressure.NONE;
+    return freeBytes < shortBelow(reserveBytes) ? Pressure.SHORT : Pressure.NONE;
+  }
+
+  private static long shortBelow(long reserveBytes) {
+    return reserveBytes + reserveBytes / 2;
   }
 
   private void announce() {

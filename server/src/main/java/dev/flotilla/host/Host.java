@@ -30,6 +30,7 @@ import dev.flotilla.usage.Ledger;
 import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.shard.Cursor;
@@ -62,6 +63,7 @@ public final class Host {
   private final Services services;
   private final Replicas replicas;
   private final Heartbeats heartbeats;
+  private final OwnCopies copies;
   private final QueryGates gates;
   private int phase;
 
@@ -95,6 +97,7 @@ public final class Host {
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
     this.gates = new QueryGates(context.loop(), services.quarantine(), this::leader);
+    this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
 
@@ -127,6 +130,7 @@ public final class Host {
     replicas.describe(status);
     services.quarantine().describe(status);
     services.disks().describe(status);
+    copies.describe(status);
     for (ReplicaStatus.Builder replica : status.getReplicasBuilderList()) {
       Shard shard = shards.get(replica.getShard());
       if (shard != null) {
@@ -243,6 +247,7 @@ public final class Host {
   private HostSummary summary() {
     return HostSummary.newBuilder()
         .setShortOfDisk(services.disks().isShort())
+        .setSpareBytes(services.disks().spareBytes())
         .addAllShards(
             dataShards().stream()
                 .filter(it -> it.replica().isLeading())
@@ -284,7 +289,9 @@ public final class Host {
           .filter(members -> members.contains(context.name()))
           .max(Comparator.comparingInt(List::size))
           .ifPresent(services.commitClock()::tick);
-      replicas.askAround(services.shards().directory().known());
+      List<Placement> placements = services.shards().directory().known();
+      replicas.askAround(placements);
+      copies.tick(placements);
     }
     for (Shard shard : shards.values()) {
       if (shard instanceof DataShard data

@@ -1,11 +1,16 @@
 package dev.flotilla.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +25,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteOptions;
 
 /**
  * Gives back the space of deleted state and entries. RocksDB compacts only as new data pushes it
@@ -41,6 +47,7 @@ final class Compactor {
   private static final int URGENT_RATIO = 64;
 
   private static final byte[] LAST_KEY = {-1};
+  private static final byte[] ESTIMATES = "garbage".getBytes(UTF_8);
 
   /** The keys of a space that share a prefix. */
   private record Group(Space space, ByteString prefix) {
@@ -61,8 +68,39 @@ final class Compactor {
   /** Deleted bytes. */
   private final Map<Group, Long> garbage = new ConcurrentHashMap<>();
 
-  Compactor(Rocks rocks) {
+  private byte[] saved;
+
+  Compactor(Rocks rocks) throws RocksDBException {
     this.rocks = rocks;
+    this.saved = requireNonNullElse(rocks.db().get(ESTIMATES), new byte[0]);
+    for (ByteBuffer rest = ByteBuffer.wrap(saved); rest.hasRemaining(); ) {
+      Space space = rest.get() == 0 ? Space.STATE : Space.LOG;
+      garbage.put(new Group(space, ByteString.copyFrom(rest, rest.get())), rest.getLong());
+    }
+  }
+
+  /**
+   * Puts the estimates into the tables, so that a restart does not forget them. Small ones count
+   * for their shards. Each is its space, its prefix after the length of that, and its bytes.
+   */
+  synchronized void save() throws RocksDBException {
+    Map<Group, Long> kept = new HashMap<>();
+    garbage.forEach((group, bytes) ->
+        kept.merge(bytes < WORTHWHILE_BYTES ? group.wholeShard() : group, bytes, Long::sum));
+    ByteArrayDataOutput out = ByteStreams.newDataOutput();
+    kept.forEach((group, bytes) -> {
+      out.writeBoolean(group.space == Space.LOG);
+      out.writeByte(group.prefix.size());
+      out.write(group.prefix.toByteArray());
+      out.writeLong(bytes);
+    });
+    byte[] latest = out.toByteArray();
+    if (!Arrays.equals(latest, saved)) {
+      try (WriteOptions options = new WriteOptions()) {
+        rocks.db().put(options.setDisableWAL(true), ESTIMATES, latest);
+      }
+      saved = latest;
+    }
   }
 
   /** Call it before the batch is written, and run the result afterward. */

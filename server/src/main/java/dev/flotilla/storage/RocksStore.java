@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,7 +20,9 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +36,8 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
    * Where a store is, and whose.
    *
    * @param owner names the node and its fleet; a store that has another owner is refused
-   * @param onlyCopy no peer could refill this store, so a corrupt one must not be replaced
+   * @param onlyCopy no peer could refill this store, so a corrupt one must not be replaced; a note
+   *     in the folder overrules it
    * @param sharedMemory a folder for the mark, usually {@code /dev/shm}
    */
   public record Settings(Path dataDir, String owner, boolean onlyCopy, Path sharedMemory) {}
@@ -45,6 +49,8 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     final ExecutorService flushThread = thread("flush");
     final ScheduledExecutorService sweepThread =
         Executors.newSingleThreadScheduledExecutor(named("compactor"));
+    final StoreFolder folder;
+    final CorruptCopies corrupt;
     final Rocks rocks;
     final DiskReserve reserve;
     final DirectFiles files;
@@ -52,7 +58,9 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     final RocksTables tables;
 
     Resources(StoreFolder folder, Rocks rocks, DiskReserve reserve, Faults faults)
-        throws IOException {
+        throws IOException, RocksDBException {
+      this.folder = folder;
+      this.corrupt = new CorruptCopies(folder.dataDir());
       this.rocks = rocks;
       this.reserve = reserve;
       this.files = new DirectFiles(folder.logFolder(), reserve, faults);
@@ -90,6 +98,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   private final Closer locks;
   private final DiskReserve reserve;
   private final AtomicBoolean reclaiming = new AtomicBoolean();
+  private final AtomicReference<@Nullable Boolean> notedOnlyCopy = new AtomicReference<>();
 
   /**
    * Opens or makes a store, or throws a {@link StoreFailure}.
@@ -113,7 +122,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
                 mark.read(),
                 new StoreFolder.Opener<>() {
                   @Override
-                  public void check(Rocks rocks) throws IOException {
+                  public void check(Rocks rocks) throws IOException, RocksDBException {
                     try (Resources read = new Resources(folder, rocks, reserve, faults)) {
                       LogRecovery.check(read.files, sizes, Checkpoint.of(read.tables), mark.read());
                     }
@@ -201,6 +210,37 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     }
   }
 
+  @Override
+  public void noteOnlyCopy(boolean isOnlyCopy) {
+    if (!Objects.equals(notedOnlyCopy.getAndSet(isOnlyCopy), isOnlyCopy)) {
+      resources.sweepThread.execute(() -> {
+        try {
+          resources.folder.noteOnlyCopy(isOnlyCopy);
+        } catch (IOException e) {
+          notedOnlyCopy.set(null);
+          LOG.warn("Cannot note whether peers could refill the store yet: {}", e.getMessage());
+        }
+      });
+    }
+  }
+
+  @Override
+  public boolean isCrowdedByCorruptCopy() {
+    Room room = room();
+    return room.freeBytes() < 2 * room.reserveBytes() && resources.corrupt.exist();
+  }
+
+  @Override
+  public void dropCorruptCopy() {
+    resources.sweepThread.execute(() -> {
+      try {
+        resources.corrupt.delete();
+      } catch (IOException e) {
+        LOG.warn("Cannot delete a corrupt store yet: {}", e.getMessage());
+      }
+    });
+  }
+
   /**
    * Makes every write durable and ends compactions, so that the process can exit. Call it once the
    * loop has ended. Unlike {@link #close}, it is safe while other threads still read.
@@ -224,6 +264,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     try {
       reserve.adjust();
       resources.compactor.sweep(isUrgent);
+      resources.compactor.save();
     } catch (IOException | RocksDBException e) {
       LOG.warn("Cannot free the space of deleted records yet: {}", e.getMessage());
     }

@@ -54,6 +54,7 @@ final class RocksTables implements Tables {
       options.setDisableWAL(true);
       waitingForRoom(() -> rocks.db().write(options, changes));
       countGarbage.run();
+      waitingForRoom(compactor::save);
     } catch (IOException | RocksDBException e) {
       throw faults.fail("write to", e);
     }

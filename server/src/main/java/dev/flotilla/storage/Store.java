@@ -46,6 +46,20 @@ public interface Store extends View {
   void reclaim();
 
   /**
+   * Notes, for this run and later ones, whether the store holds what no peers could refill. Such a
+   * store is not set aside when it is corrupt. Call it on the loop.
+   */
+  default void noteOnlyCopy(boolean isOnlyCopy) {}
+
+  /** Whether room is getting short, and a corrupt store that was set aside takes some. */
+  default boolean isCrowdedByCorruptCopy() {
+    return false;
+  }
+
+  /** Starts to delete that store. */
+  default void dropCorruptCopy() {}
+
+  /**
    * A random number, never 0, that stays the same for only as long as the store can prove that it
    * holds every write that it ever synced. An empty disk, an old copy and a reboot of the machine
    * each give a new one; a restart of the process does not. State that was stored under another

@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
@@ -14,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -42,7 +44,7 @@ final class StoreFolder {
 
   interface Opener<T> {
     /** Throws if the store of these read-only tables is corrupt. It closes them. */
-    void check(Rocks rocks) throws IOException;
+    void check(Rocks rocks) throws IOException, RocksDBException;
 
     /** Makes a store of open tables, or closes them and throws. */
     T open(Rocks rocks) throws IOException, RocksDBException;
@@ -50,12 +52,24 @@ final class StoreFolder {
 
   private final Path path;
   private final Path format1;
-  private final boolean onlyCopy;
+  private final Path copiesNote;
+  private volatile boolean onlyCopy;
 
   StoreFolder(Path dataDir, boolean onlyCopy) {
     this.path = dataDir.resolve(PREFIX + 2);
     this.format1 = dataDir.resolve(PREFIX + 1);
+    this.copiesNote = dataDir.resolve("only-copy");
     this.onlyCopy = onlyCopy;
+  }
+
+  /** From now on this counts, and not what the fleet file suggests. */
+  void noteOnlyCopy(boolean isOnlyCopy) throws IOException {
+    onlyCopy = isOnlyCopy;
+    PrivateFiles.write(copiesNote, Boolean.toString(isOnlyCopy).getBytes(UTF_8));
+  }
+
+  Path dataDir() {
+    return path.resolveSibling("");
   }
 
   Path logFolder() {
@@ -74,14 +88,17 @@ final class StoreFolder {
       // This process has it.
     }
     file.close();
-    throw new StoreFailure(path.resolveSibling("") + " is in use by another node");
+    throw new StoreFailure(dataDir() + " is in use by another node");
   }
 
   <T> T open(SyncPoint mark, Opener<T> opener) throws IOException, RocksDBException {
+    if (Files.exists(copiesNote)) {
+      onlyCopy = !Arrays.equals(Files.readAllBytes(copiesNote), "false".getBytes(UTF_8));
+    }
     T store = openOrReplace(mark, opener);
     Files.write(path.resolveSibling(PREFIX + FORMAT), new byte[0]);
     PrivateFiles.syncFolder(path);
-    PrivateFiles.syncFolder(path.resolveSibling(""));
+    PrivateFiles.syncFolder(dataDir());
     return store;
   }
 
@@ -105,8 +122,7 @@ final class StoreFolder {
         LOG.error("The store in {} is corrupt: {}", existing(), e.getMessage());
       }
     }
-    Path aside = path.resolveSibling("corrupt-" + System.currentTimeMillis());
-    Files.move(existing(), aside);
+    Path aside = CorruptCopies.setAside(existing());
     LOG.warn("Moved the corrupt store to {}; starting empty, to catch up from peers", aside);
     return opener.open(create());
   }
@@ -137,7 +153,7 @@ final class StoreFolder {
     MoreFiles.deleteDirectoryContents(draft, RecursiveDeleteOption.ALLOW_INSECURE);
     new Rocks(draft, Access.CREATE, AbsoluteConsistency).close();
     Files.move(draft, path);
-    PrivateFiles.syncFolder(path.resolveSibling(""));
+    PrivateFiles.syncFolder(dataDir());
     return new Rocks(path, Access.WRITE, AbsoluteConsistency);
   }
 
@@ -148,7 +164,7 @@ final class StoreFolder {
       LOG.info("Migrating the store in {} to format {}", format1, FORMAT);
       Format1.moveLogIntoTables(format1, mark);
       Files.move(format1, path);
-      PrivateFiles.syncFolder(path.resolveSibling(""));
+      PrivateFiles.syncFolder(dataDir());
     }
     // Opened for writing, RocksDB deletes the tables that a damaged manifest no longer names.
     opener.check(new Rocks(path, Access.READ, AbsoluteConsistency));
@@ -164,7 +180,7 @@ final class StoreFolder {
   }
 
   private void refuseNewerFormats() throws IOException {
-    Path dataDir = PrivateFiles.createFolder(path.resolveSibling(""));
+    Path dataDir = PrivateFiles.createFolder(dataDir());
     try (DirectoryStream<Path> stores = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
       for (Path store : stores) {
         String version = store.getFileName().toString().substring(PREFIX.length());

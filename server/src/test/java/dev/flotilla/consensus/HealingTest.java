@@ -66,6 +66,17 @@ final class HealingTest {
   }
 
   @Test
+  void aSnapshotWaitsForRoomOnTheDisk() {
+    rig.machine("d").disk().setRoom(90 << 20, 1_000 << 20);
+    rig.world.await(rig.changeMembers(SHARD, List.of("a", "b", "d")));
+    rig.runSeconds(5);
+    assertThat(rig.state("d", SHARD)).isEmpty();
+
+    rig.machine("d").disk().setRoom(500 << 20, 1_000 << 20);
+    rig.awaitAgreement("a", "b", "d");
+  }
+
+  @Test
   void aLearnerDoesNotCountTowardsAQuorum() {
     rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
     rig.world.await(rig.changeMembers(SHARD, List.of("a", "b", "d")));

@@ -70,6 +70,8 @@ final class FakeShards {
   /** Entries that move the cursor and do nothing else, to plant drift. */
   Predicate<Entry> skipped = _ -> false;
 
+  final Map<String, Long> spareBytes = new HashMap<>();
+
   Stage answerToBar = Stage.BARRED;
 
   Predicate<String> refusesToFound = _ -> false;
@@ -87,7 +89,12 @@ final class FakeShards {
   void serve(NodeContext context) {
     Network network = context.network();
     HostPolls.serve(
-        context, () -> HostSummary.newBuilder().addAllShards(loads(context.name())).build());
+        context,
+        () ->
+            HostSummary.newBuilder()
+                .setSpareBytes(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE))
+                .addAllShards(loads(context.name()))
+                .build());
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,

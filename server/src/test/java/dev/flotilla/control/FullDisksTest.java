@@ -2,13 +2,17 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Topologies;
+import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.move.ShardLoad;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-/** New databases, when the shards' disks fill. */
+/** New databases and replicas, when the shards' disks fill. */
 class FullDisksTest {
   private final CatalogRig rig = CatalogRig.started();
 
@@ -34,6 +38,33 @@ class FullDisksTest {
 
     report(_ -> ShardLoad.newBuilder().setShortOfDisk(true));
     rig.create("second");
+  }
+
+  @Test
+  void aDrainWaitsForAHostThatHasTheRoom() {
+    Node spare = ElasticRig.site("new-1", "region-1");
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));
+    FakeShards shards = fleet.rig.shards;
+    shards.spareBytes.put(spare.name(), 150L << 20);
+    shards.load =
+        shard ->
+            ShardLoad.newBuilder()
+                .setShard(shard)
+                .setBytes(100 << 20)
+                .setHistoryBytes(100 << 20)
+                .build();
+    fleet.rig.runSeconds(5);
+    List<FakeShards.Shard> full = List.copyOf(shards.shards.tailMap(1_000).values());
+    fleet.add(List.of(spare));
+    fleet.put("site-3-a", State.DRAINING);
+    fleet.rig.runSeconds(60);
+
+    assertThat(full).isNotEmpty().noneMatch(shard -> shard.members.contains(spare.name()));
+    assertThat(fleet.rig.status(fleet.rig.sequencer()).getStuckList())
+        .anyMatch(line -> line.contains("room for its 200 MiB"));
+
+    shards.spareBytes.clear();
+    fleet.drain(List.of("site-3-a"));
   }
 
   private void report(IntFunction<ShardLoad.Builder> load) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskSpaceTest {
   private static final int RECORDS = 8_000;
@@ -28,8 +28,8 @@ class DiskSpaceTest {
   private Path sharedMemory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deletedRecordsGiveTheirSpaceBack(boolean asRange) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void deletedRecordsGiveTheirSpaceBack(boolean asRange, boolean afterRestart) throws Exception {
     open();
     Batch puts = new Batch().put(Space.STATE, key(2, 0), new byte[] {7});
     Batch deletes = new Batch();
@@ -48,6 +48,11 @@ class DiskSpaceTest {
 
     Batch range = new Batch().deleteRange(Space.STATE, key(1, 0), key(1, RECORDS));
     write((asRange ? range : deletes).put(Space.LOG, key(3, 0), new byte[] {8}));
+    if (afterRestart) {
+      open();
+      rig.store().quiesce();
+      open();
+    }
 
     Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
     while (bytesIn(".sst") + bytesIn(".trash") > MIB && Instant.now().isBefore(deadline)) {

@@ -208,6 +208,31 @@ class RecoveryTest {
     assertOpens("disk", /* sameIncarnation= */ true, WRITES);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatTheShardsShowedOverrulesTheFleetFile(boolean isOnlyCopy) throws IOException {
+    onlyCopy = !isOnlyCopy;
+    rig.store().noteOnlyCopy(isOnlyCopy);
+    rig.stop();
+    flip(log(), 5 * FRAME);
+
+    if (isOnlyCopy) {
+      assertRefused("is corrupt", "no other node");
+    } else {
+      assertOpens("disk", /* sameIncarnation= */ false, 0);
+    }
+  }
+
+  @Test
+  void storeThatWasSetAsideCanBeDropped() throws IOException {
+    rig.stop();
+    flip(log(), 5 * FRAME);
+    open("disk").dropCorruptCopy();
+    rig.stop();
+
+    assertThat(root.resolve("disk")).isDirectoryNotContaining("glob:**/corrupt-*");
+  }
+
   @Test
   void corruptTableIsNeverServedAndGoesAtTheNextStart() throws IOException {
     moveIntoTables();

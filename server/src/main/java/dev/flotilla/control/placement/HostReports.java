@@ -68,6 +68,17 @@ public final class HostReports {
     return summary != null && !summary.getShortOfDisk();
   }
 
+  /** Whether it can take so many bytes, and not be short of room. */
+  boolean fits(String host, long bytes) {
+    HostSummary summary = summaries.get(host);
+    return summary != null && (!summary.hasSpareBytes() || bytes <= summary.getSpareBytes());
+  }
+
+  /** What a new replica of the shard would put on a disk. */
+  long copyBytes(int shard) {
+    return bytes(shard) + load(shard).getHistoryBytes();
+  }
+
   boolean isLost(String host) {
     return hasBeen(host, /* present= */ false, policy.lostAfter());
   }

@@ -19,8 +19,10 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -93,12 +95,40 @@ final class ReplicaRebalancer {
                 .formatted(
                     placement.getShard(), String.join(" and ", astray), placement.getHomeSite()));
       }
+      if (waitsForRoom(placement)) {
+        status.addStuck(
+            "shard %s is to leave a host, and no other near it has room for its %s MiB"
+                .formatted(
+                    placement.getShard(), hostReports.copyBytes(placement.getShard()) >> 20));
+      }
       if (Relocations.isUnderWay(placement)) {
         status.addChanges(
             "shard %d is moving to %s"
                 .formatted(placement.getShard(), String.join(", ", Spread.target(placement))));
       }
     }
+  }
+
+  /** Whether hosts could take a member's place, in the sites that are left for it, but for room. */
+  private boolean waitsForRoom(Placement placement) {
+    Topology topology = epoch.context.topology();
+    List<String> members = Spread.target(placement);
+    List<Node> staying =
+        members.stream()
+            .filter(member -> topology.isActive(member) && !hostReports.isLost(member))
+            .map(topology::node)
+            .toList();
+    if (staying.size() == members.size()) {
+      return false;
+    }
+    List<Node> others =
+        topology.active(Role.HOST).stream()
+            .filter(host -> hostReports.isPresent(host.name()))
+            .filter(host -> staying.stream().noneMatch(it -> it.site().equals(host.site())))
+            .toList();
+    long bytes = hostReports.copyBytes(placement.getShard());
+    return !others.isEmpty()
+        && others.stream().noneMatch(host -> hostReports.fits(host.name(), bytes));
   }
 
   /** The shards that have two members in one site, though the candidates offer a further site. */
@@ -162,6 +192,10 @@ final class ReplicaRebalancer {
     final List<Placement> placements = epoch.log.map().placements();
     final Set<String> leaving = new HashSet<>();
     final Multiset<String> copies = HashMultiset.create();
+
+    /** By host, the whole of each copy that is under way. */
+    final Map<String, Long> comingBytes = new HashMap<>();
+
     final List<CompletableFuture<Void>> begun = new ArrayList<>();
     int underWay;
 
@@ -175,7 +209,7 @@ final class ReplicaRebalancer {
         }
         if (Relocations.isUnderWay(placement) && !shardFeeder.isStuck(placement.getShard())) {
           underWay++;
-          copies.addAll(newcomers(placement.getMembersList(), Spread.target(placement)));
+          countCopies(placement, newcomers(placement.getMembersList(), Spread.target(placement)));
         }
       }
     }
@@ -190,6 +224,7 @@ final class ReplicaRebalancer {
               .toList();
       for (Placement placement : placements) {
         String home = placement.getHomeSite();
+        spread.require(host -> fits(placement, host.name()));
         balancer
             .repair(members(placement), home, node -> leaving.contains(node.name()), expected)
             .ifPresent(next ->
@@ -209,6 +244,7 @@ final class ReplicaRebalancer {
       for (Placement placement : crowded) {
         if (isCalm(placement)) {
           String home = placement.getHomeSite();
+          spread.require(host -> fits(placement, host.name()));
           balancer
               .widen(members(placement), home, weight(placement))
               .ifPresent(next -> begin(placement, next, home, spread));
@@ -226,6 +262,7 @@ final class ReplicaRebalancer {
           List<Node> members = members(placement);
           String home = placement.getHomeSite();
           if (homes.contains(home)) {
+            spread.require(host -> fits(placement, host.name()));
             balancer
                 .improve(members, home, weight(placement))
                 .ifPresent(next -> begin(placement, next, home, spread));
@@ -248,16 +285,29 @@ final class ReplicaRebalancer {
       List<String> newcomers = newcomers(Spread.target(placement), wanted);
       if (relocations.mayBegin(shard)
           && pins.forbidden(placement, newcomers).isEmpty()
+          && newcomers.stream().allMatch(host -> fits(placement, host))
           && !shardFeeder.isStuck(shard)
           && (waitsForAbsentee(placement)
               || newcomers.stream().allMatch(host -> copies.count(host) < COPIES_INTO_A_HOST))) {
         LOG.info("Moving shard {} from {} to {}", shard, Spread.target(placement), wanted);
         spread.remove(members(placement), weight(placement));
         spread.add(next, weight(placement));
-        copies.addAll(newcomers);
+        countCopies(placement, newcomers);
         underWay++;
         begun.add(relocations.begin(placement, wanted, home));
       }
+    }
+
+    private void countCopies(Placement placement, List<String> hosts) {
+      copies.addAll(hosts);
+      long bytes = hostReports.copyBytes(placement.getShard());
+      hosts.forEach(host -> comingBytes.merge(host, bytes, Long::sum));
+    }
+
+    private boolean fits(Placement placement, String host) {
+      long bytes = hostReports.copyBytes(placement.getShard());
+      return placement.getMembersList().contains(host)
+          || hostReports.fits(host, bytes + comingBytes.getOrDefault(host, 0L));
     }
 
     /** Such moves hold their turns until they are redirected, so they must not wait for a turn. */

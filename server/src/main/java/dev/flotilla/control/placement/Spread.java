@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * How shards lie on the hosts, and which of some candidates is best for one more replica. A shard's
@@ -55,6 +56,8 @@ final class Spread {
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final ListMultimap<String, Site> regions = ArrayListMultimap.create();
 
+  private Predicate<Node> fits = _ -> true;
+
   /** The members that a shard has, or is about to have. */
   static List<String> target(Placement placement) {
     return placement.getWantedMembersCount() == 0
@@ -85,6 +88,11 @@ final class Spread {
     }
     site.byWeight.add(host(candidate));
     site.byLeaders.add(host(candidate));
+  }
+
+  /** Followers are chosen among the candidates that pass, until the next call. */
+  void require(Predicate<Node> fits) {
+    this.fits = fits;
   }
 
   void add(List<Node> members, long weight) {
@@ -147,7 +155,7 @@ final class Spread {
   }
 
   /** In each site, those that share the least weight. */
-  private static List<Host> lightest(Collection<Site> sites, List<Node> except) {
+  private List<Host> lightest(Collection<Site> sites, List<Node> except) {
     List<Host> all = new ArrayList<>();
     for (Site site : sites) {
       long least = Long.MAX_VALUE;
@@ -155,7 +163,7 @@ final class Spread {
         if (host.weight > least) {
           break;
         }
-        if (!except.contains(host.node)) {
+        if (!except.contains(host.node) && fits.test(host.node)) {
           least = host.weight;
           all.add(host);
         }
