@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.node.EmbeddedCatalog;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
 import java.io.IOException;
@@ -89,7 +90,10 @@ final class FleetCommand {
     String control = fresh.topology().with(Role.CONTROL).getFirst().name();
     Path controlFolder = dir.resolve("nodes").resolve(control);
     FleetFile fleet =
-        FleetRestore.prepare(FleetFile.read(from.resolve(FleetFile.NAME)), fresh, controlFolder);
+        FleetRestore.prepare(
+            FleetFile.read(from.resolve(FleetFile.NAME)),
+            fresh,
+            controlFolder.resolve(EmbeddedCatalog.RESTORED));
     folder.write(fleet);
     FleetRestore.finish(controlFolder);
     announce(fleet, dir);

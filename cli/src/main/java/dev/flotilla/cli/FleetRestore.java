@@ -27,9 +27,9 @@ final class FleetRestore {
 
   /**
    * Fills the central store of {@code fresh} from the backup of {@code lost}, and gives the fleet
-   * that can go on from there. An embedded store is made in {@code controlFolder}.
+   * that can go on from there. An embedded store is made as {@code embedded}.
    */
-  static FleetFile prepare(FleetFile lost, FleetFile fresh, Path controlFolder) throws IOException {
+  static FleetFile prepare(FleetFile lost, FleetFile fresh, Path embedded) throws IOException {
     CatalogRestore catalog = new CatalogRestore(lost.requireBackup().open(lost.id()));
     List<String> lacking =
         catalog.nodes().stream()
@@ -41,7 +41,8 @@ final class FleetRestore {
         "the new fleet needs the nodes of the lost one, with the same names, sites, regions and"
             + " roles, and lacks %s",
         String.join(", ", lacking));
-    Path attempt = PrivateFiles.createFolder(controlFolder).resolve(ATTEMPT);
+    Path attempt =
+        PrivateFiles.createFolder(embedded.toAbsolutePath().resolveSibling("")).resolve(ATTEMPT);
     if (!Files.exists(attempt)) {
       PrivateFiles.write(attempt, fresh.id().getBytes(UTF_8));
     }
@@ -49,9 +50,9 @@ final class FleetRestore {
         fresh
             .with("id", Files.readString(attempt))
             .succeeding(lost, catalog.sequence(), catalog.asOf().toEpochMilli());
-    String url = fleet.effectiveCatalogUrl(controlFolder);
+    String url = fleet.catalogUrlOr(embedded);
     try (JdbcCatalogStore store = new JdbcCatalogStore(url, fleet.id())) {
-      catalog.writeTo(store);
+      catalog.writeTo(store, fleet.topology().records());
     }
     System.out.println("Restored the catalog as of " + catalog.asOf() + ".");
     return fleet;

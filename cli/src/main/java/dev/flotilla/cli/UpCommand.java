@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
+import dev.flotilla.node.EmbeddedCatalog;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
@@ -107,7 +108,7 @@ final class UpCommand implements Callable<Integer> {
       FleetFile fleet = configure(folder, lost);
       LocalCluster.checkPortsAreFree(fleet);
       if (lost != null) {
-        fleet = FleetRestore.prepare(lost, fleet, folder.path());
+        fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
       }
       nodes = new LocalCluster(folder, fleet);
       fleet.write(folder.fleetFile());

@@ -1,14 +1,19 @@
 package dev.flotilla.backup;
 
+import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.Sweep;
+import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Opening;
 import dev.flotilla.wire.feed.Horizon;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +31,7 @@ public final class CatalogRestore {
    * Sequence numbers that are passed over. They are the ids of accounts, so a token of one that was
    * made in the lost seconds must not open a later account of the same number.
    */
-  private static final long SKIPPED = 1 << 24;
+  private static final long SKIPPED = Generations.SKIPPED_SEQUENCES;
 
   private final CatalogHistory history;
   private final Chain chain;
@@ -66,9 +71,10 @@ public final class CatalogRestore {
 
   /**
    * A log can have a gap only where it has been trimmed, so all of the backup is trimmed here. A
-   * store that belongs to the new fleet already holds an attempt that failed, and is cleared.
+   * store that belongs to the new fleet already holds an attempt that failed, and is cleared. Nodes
+   * of {@code newFleet} that the backup does not know are added.
    */
-  public void writeTo(CatalogStore store) {
+  public void writeTo(CatalogStore store, Collection<NodeRecord> newFleet) {
     CatalogStore.Head head = store.head().join();
     if (!head.bound() && head.last().getSequence() != 0) {
       throw Code.CONFLICT.because("the new fleet's central store is not empty");
@@ -80,14 +86,24 @@ public final class CatalogRestore {
       store.claim(writer).join();
     }
     store.clear(writer, horizon.toBuilder().setTrimmed(trimmed).build()).join();
-    Entry opening =
-        Entry.newBuilder()
-            .setSequence(trimmed + 1)
-            .setEpoch(epoch)
-            .setClockMillis(last.getClockMillis())
-            .setOpening(Opening.getDefaultInstance())
-            .build();
-    Stream.of(history.entries(chain), Stream.of(opening))
+    List<Entry.Builder> added = new ArrayList<>();
+    added.add(Entry.newBuilder().setOpening(Opening.getDefaultInstance()));
+    for (NodeRecord node : newFleet) {
+      if (!nodes.containsKey(node.getName())) {
+        added.add(
+            Entry.newBuilder().setNode(node.toBuilder().setSequence(trimmed + 1 + added.size())));
+      }
+    }
+    for (int i = 0; i < added.size(); i++) {
+      added
+          .get(i)
+          .setSequence(trimmed + 1 + i)
+          .setEpoch(epoch)
+          .setClockMillis(last.getClockMillis());
+    }
+    Stream.of(
+            history.entries(chain).map(CatalogRestore::skipSerials),
+            added.stream().map(Entry.Builder::build))
         .flatMap(entries -> entries)
         .filter(entry -> !obsolete.contains(entry.getSequence()))
         .gather(Gatherers.windowFixed(CatalogStore.MAX_ROWS))
@@ -95,6 +111,16 @@ public final class CatalogRestore {
           store.append(writer, written, entries).join();
           written = entries.getLast().getSequence();
         });
+  }
+
+  private static Entry skipSerials(Entry entry) {
+    if (!entry.hasAccount()) {
+      return entry;
+    }
+    ApiTokens tokens = TokenLists.restored(entry.getAccount().getApiTokens());
+    return entry.toBuilder()
+        .setAccount(entry.getAccount().toBuilder().setApiTokens(tokens))
+        .build();
   }
 
   private void note(Entry entry) {

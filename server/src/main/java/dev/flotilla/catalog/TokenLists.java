@@ -12,6 +12,8 @@ public final class TokenLists {
   /** The token that an account is born with, and that the operator's calls give. */
   public static final String DEFAULT_NAME = "default";
 
+  private static final long SKIPPED_SERIALS = 1 << 24;
+
   private TokenLists() {}
 
   public static Optional<ApiToken> find(ApiTokens tokens, String name) {
@@ -34,6 +36,11 @@ public final class TokenLists {
 
   public static ApiTokens without(ApiTokens tokens, ApiToken token) {
     return tokens.toBuilder().removeLive(tokens.getLiveList().indexOf(token)).build();
+  }
+
+  /** In a restored fleet: tokens that were made after its backup's end count as revoked. */
+  public static ApiTokens restored(ApiTokens tokens) {
+    return tokens.toBuilder().setMinted(tokens.getMinted() + SKIPPED_SERIALS).build();
   }
 
   /** The later of two versions of one account's list. */

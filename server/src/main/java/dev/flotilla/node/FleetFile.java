@@ -159,10 +159,13 @@ public record FleetFile(
   /**
    * This new fleet, as the one that is restored from the backup of {@code lost}. It takes the
    * secrets that clients' tokens rest on. Its id and its nodes' secret stay its own, so that a node
-   * of the lost fleet that comes back cannot join it.
+   * of the lost fleet that comes back cannot join it. It signs with its own key, so that the tokens
+   * of a drill open nothing in the fleet that is still running.
    */
   public FleetFile succeeding(FleetFile lost, long feedSequence, long asOfMillis) {
-    return with("secrets", new Secrets(lost.adminToken(), secrets.node(), lost.secrets().tokens()))
+    List<String> keys = new ArrayList<>(secrets.tokens());
+    keys.addAll(lost.secrets().tokens());
+    return with("secrets", new Secrets(lost.adminToken(), secrets.node(), keys))
         .with(
             "restored_from",
             new Ancestor(lost.id(), lost.requireBackup(), feedSequence, asOfMillis));
@@ -175,8 +178,11 @@ public record FleetFile(
 
   /** The embedded catalog lies in the same folder as a control node's fleet file. */
   public String effectiveCatalogUrl(Path folder) {
-    return requireNonNullElse(
-        catalogUrl, "jdbc:sqlite:" + folder.toAbsolutePath().resolve("catalog.db"));
+    return catalogUrlOr(folder.resolve(EmbeddedCatalog.LIVE));
+  }
+
+  public String catalogUrlOr(Path embedded) {
+    return requireNonNullElse(catalogUrl, "jdbc:sqlite:" + embedded.toAbsolutePath());
   }
 
   public static FleetFile read(Path file) throws IOException {

@@ -145,6 +145,9 @@ public final class Node {
   private void serve() throws IOException {
     network.onIntroduced(context.roster()::meet);
     loop.execute(() -> context.roster().watch(this::connect));
+    if (self.has(Role.CONTROL)) {
+      EmbeddedCatalog.adoptRestored(fleetPath.toAbsolutePath().resolveSibling(""));
+    }
     Path note = self.has(Role.CONTROL) ? dataDir.resolve("backup-folder") : null;
     Backup backup = fleet.backup() == null ? null : fleet.backup().openForNode(fleet.id(), note);
     Roles roles = onLoop(() -> startRoles(backup));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.catalog.Generations;
+import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.wire.backup.Manifest;
@@ -12,6 +14,7 @@ import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.MoveEnded;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.pages.Commit;
@@ -151,13 +154,38 @@ class RestoreTest {
     String url = "jdbc:sqlite:" + folder.resolve("catalog.db");
     try (JdbcCatalogStore own = new JdbcCatalogStore(url, "new");
         JdbcCatalogStore other = new JdbcCatalogStore(url, "other")) {
-      new CatalogRestore(backup).writeTo(own);
+      new CatalogRestore(backup).writeTo(own, List.of());
       List<Entry> first = own.read(0).join();
-      new CatalogRestore(backup).writeTo(own);
+      new CatalogRestore(backup).writeTo(own, List.of());
 
-      assertThatThrownBy(() -> new CatalogRestore(backup).writeTo(other))
+      assertThatThrownBy(() -> new CatalogRestore(backup).writeTo(other, List.of()))
           .hasMessageContaining("another fleet's");
       assertThat(own.read(0).join()).hasSameSizeAs(first).hasSizeGreaterThan(2);
+    }
+  }
+
+  @Test
+  void restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain() {
+    List<Entry> restored = restoreCatalog(List.of());
+
+    assertThat(TokenLists.isRevoked(restored.getFirst().getAccount().getApiTokens(), 0)).isTrue();
+    int lost = Generations.after(1_000, catalog.index + (1 << 24));
+    assertThat(Generations.after(0, restored.getLast().getSequence() + 1)).isGreaterThan(lost);
+  }
+
+  @Test
+  void restoredCatalogHasTheNodesThatTheNewFleetAdds() {
+    Entry last =
+        restoreCatalog(List.of(NodeRecord.newBuilder().setName("added").build())).getLast();
+
+    assertThat(last.getNode().getName()).isEqualTo("added");
+    assertThat(last.getNode().getSequence()).isEqualTo(last.getSequence());
+  }
+
+  private List<Entry> restoreCatalog(List<NodeRecord> nodes) {
+    try (var central = new JdbcCatalogStore("jdbc:sqlite:" + folder.resolve("catalog.db"), "new")) {
+      new CatalogRestore(backup).writeTo(central, nodes);
+      return central.read(0).join();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
@@ -44,6 +45,24 @@ class FleetFileTest {
     assertThat(fleet.effectiveLimits().columns()).isEqualTo(100);
     assertThat(fleet.effectiveLimits().answerBytes()).isEqualTo(Limits.DEFAULT.answerBytes());
     assertThat(fleet + " " + fleet.secrets()).doesNotContain(SECRET);
+  }
+
+  @Test
+  void restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn() throws IOException {
+    FleetFile lost = read(FLEET).with("backup", BackupSettings.inFolder(folder, null));
+    FleetFile fresh = FleetFile.generate(lost.nodes());
+
+    assertThat(fresh.succeeding(lost, 1, 1).secrets().tokens())
+        .containsExactly(fresh.secrets().tokens().getFirst(), SECRET);
+  }
+
+  @Test
+  void restoredCatalogNeverReplacesTheLiveOne() throws IOException {
+    for (String copy : new String[] {"first", "copied out again"}) {
+      Files.writeString(folder.resolve(EmbeddedCatalog.RESTORED), copy);
+      EmbeddedCatalog.adoptRestored(folder);
+      assertThat(folder.resolve(EmbeddedCatalog.LIVE)).hasContent("first");
+    }
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.placement.Pins;
 import dev.flotilla.control.placement.ShardChooser;
@@ -180,7 +181,11 @@ public final class Accounts {
     if (group == null || accounts.account(rotate.getAccount()) == null) {
       request.refuse(latest, noSuchGroup(rotate.getName()));
     } else {
-      Group rotated = group.toBuilder().setTokenGeneration(group.getTokenGeneration() + 1).build();
+      Group rotated =
+          group.toBuilder()
+              .setTokenGeneration(
+                  Generations.after(group.getTokenGeneration(), sequencer.nextSequence()))
+              .build();
       save(request, Sequencer.replacing(latest).setGroupCreated(rotated), rotated);
     }
   }

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.Refusals;
 import dev.flotilla.control.placement.ShardChooser;
 import dev.flotilla.control.sequencer.Epoch;
@@ -289,10 +290,11 @@ public final class Databases {
     if (change.hasLifetimeSeconds() && (before.hasExpiry() || change.getLifetimeSeconds() != 0)) {
       after.setExpiry(expiryAfter(change.getLifetimeSeconds()));
     }
-    return after
-        .setConfiguration(configuration)
-        .setTokenGeneration(before.getTokenGeneration() + (change.getRotateTokens() ? 1 : 0))
-        .build();
+    if (change.getRotateTokens()) {
+      after.setTokenGeneration(
+          Generations.after(before.getTokenGeneration(), sequencer.nextSequence()));
+    }
+    return after.setConfiguration(configuration).build();
   }
 
   /** The entry that brought a database to its shard. */
