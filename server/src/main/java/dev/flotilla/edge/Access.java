@@ -2,6 +2,7 @@ package dev.flotilla.edge;
 
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class Access {
   volatile @Nullable Route lastRoute;
 
   /**
-   * @param route carried by a database token; with a group token the name is looked up
+   * @param route carried by a database token; without one the name is looked up
    * @param groupGeneration of a group token
    */
   public Access(DatabaseName name, Grant grant, @Nullable Route route, int groupGeneration) {
@@ -49,6 +50,14 @@ public final class Access {
     return this;
   }
 
+  /** The same leave, for this one database even if its name passes to another. */
+  public Access pinnedTo(Route database) {
+    if (route != null && !route.getId().equals(database.getId())) {
+      throw Code.FORBIDDEN.because("the token belongs to another database");
+    }
+    return new Access(name, grant, database, groupGeneration, token);
+  }
+
   public DatabaseName name() {
     return name;
   }
@@ -59,6 +68,11 @@ public final class Access {
 
   public @Nullable Route route() {
     return route;
+  }
+
+  /** Where the database last answered, if that is known. Any thread may ask. */
+  public @Nullable Route lastRoute() {
+    return lastRoute;
   }
 
   public int groupGeneration() {

@@ -101,4 +101,9 @@ public final class ClientLoop {
     close.addRequestsBuilder().getCloseBuilder();
     run(access, baton, Buffer.of(close.build()), new Queries.Caller("", () -> true));
   }
+
+  /** See {@link Queries#recheck}. */
+  public CompletableFuture<Void> recheck(Access access) {
+    return bridge.call(() -> queries.recheck(access));
+  }
 }

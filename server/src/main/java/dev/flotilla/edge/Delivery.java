@@ -22,6 +22,7 @@ import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a pipeline to its shard so that it is applied at most once, and usually answered even if
@@ -38,6 +39,9 @@ final class Delivery extends QueryCall implements Call {
     /** Whether anyone would still get the answer. */
     boolean isAwaited();
 
+    /** Why its token is no longer good, or null. */
+    @Nullable Failure revocation();
+
     /** It may be called from within the host. See {@link QueryCall#succeed}. */
     void onDelivered(Buffer answer);
 
@@ -47,8 +51,11 @@ final class Delivery extends QueryCall implements Call {
   /** The calls that one pipeline may make, attempts and settlements together. */
   private static final int MAX_CALLS = 8;
 
-  /** Clocks are trusted to run at the same rate to within this share. */
-  private static final int DRIFT_DIVISOR = 10;
+  /** A clock may run a fifth slower than another, which then counts a quarter more. */
+  private static final int DRIFT_DIVISOR = 4;
+
+  /** A pipeline that has waited for longer than this has its token checked again as it is sent. */
+  private static final long PROMPT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Who has the attempt. */
   private enum Holder {
@@ -119,7 +126,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   boolean isAwaited() {
-    return sender.isAwaited();
+    return sender.isAwaited() && sender.revocation() == null;
   }
 
   void markHeavy() {
@@ -147,6 +154,12 @@ final class Delivery extends QueryCall implements Call {
     // It may have waited in line, for its route or for a leader.
     if (baton.isEmpty() && !sender.isAwaited()) {
       sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
+      return;
+    }
+    Failure revoked =
+        deliveries.timeoutNanos - leftNanos > PROMPT_NANOS ? sender.revocation() : null;
+    if (revoked != null) {
+      sender.onUndelivered(revoked);
       return;
     }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
@@ -214,7 +227,9 @@ final class Delivery extends QueryCall implements Call {
     } else if (failure.code() == Code.FENCED && mayCall(now)) {
       attempt(now);
     } else {
-      sender.onUndelivered(failure);
+      // A host drops what this edge no longer awaits, and does not know why.
+      Failure revoked = failure.code() == Code.UNAVAILABLE ? sender.revocation() : null;
+      sender.onUndelivered(revoked != null ? revoked : failure);
     }
   }
 

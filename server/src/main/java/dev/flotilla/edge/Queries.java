@@ -1,5 +1,6 @@
 package dev.flotilla.edge;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.auth.Claims;
@@ -7,6 +8,8 @@ import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
+import dev.flotilla.host.leader.Grants;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -14,6 +17,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -32,6 +36,9 @@ public final class Queries {
 
   /** An object's encoded answer, and the id of the database that gave it. */
   public record Result(String databaseId, Buffer answer) {}
+
+  /** It outlasts a failover. */
+  private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(30);
 
   final Deliveries deliveries;
   private final Tokens tokens;
@@ -110,7 +117,7 @@ public final class Queries {
    * with its group's. Any thread may ask.
    */
   @Nullable Route readyRoute(Access access) {
-    if (access.route() != null) {
+    if (!access.grant().hasGroup()) {
       return access.lastRoute;
     }
     Group group = accounts.freshGroup(access.grant().getAccount(), access.grant().getGroup());
@@ -120,9 +127,31 @@ public final class Queries {
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
   public <T> CompletableFuture<T> onObject(
       Access access, Function<Route, CompletableFuture<T>> attempt) {
+    return checkToken(access).thenCompose(_ -> locate(access, attempt));
+  }
+
+  /** For an answer that is handed out over time. It fails if a query would now be turned away. */
+  public CompletableFuture<Void> recheck(Access access) {
+    return onObject(
+            access,
+            route ->
+                deliveries.shards.call(
+                    route.getShard(), ShardCalls.DESCRIBE, route, RECHECK_TIMEOUT))
+        .thenAccept(object -> Grants.checkRead(access.grant(), object.getDatabase()));
+  }
+
+  /** For a query that waits. Null unless its token is known to have expired or been rotated. */
+  @Nullable Failure revocation(Access access) {
+    CompletableFuture<Void> check = checkToken(access);
+    Failure failure = check.isCompletedExceptionally() ? Failure.of(check.exceptionNow()) : null;
+    return failure != null && failure.code() == Code.UNAUTHORIZED ? failure : null;
+  }
+
+  private <T> CompletableFuture<T> locate(
+      Access access, Function<Route, CompletableFuture<T>> attempt) {
     Route route = access.route();
     if (route == null) {
-      return checkGroup(access).thenCompose(_ -> locator.call(access.name(), attempt));
+      return locator.call(access.name(), attempt);
     }
     return locator
         .call(access.name(), route, attempt)
@@ -130,9 +159,17 @@ public final class Queries {
             thrown -> failedFuture(explain(Failure.of(thrown), access.name(), route)));
   }
 
-  /** An object knows when its own tokens are rotated, but not when its group's are. */
-  private CompletableFuture<Void> checkGroup(Access access) {
+  /** An object knows when its own tokens are rotated, but neither of its group's nor of expiry. */
+  private CompletableFuture<Void> checkToken(Access access) {
+    try {
+      access.checkCurrent();
+    } catch (Failure expired) {
+      return failedFuture(expired);
+    }
     Grant grant = access.grant();
+    if (!grant.hasGroup()) {
+      return completedFuture(null);
+    }
     return accounts
         .group(grant.getAccount(), grant.getGroup())
         .thenAccept(group -> {

@@ -92,6 +92,11 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   }
 
   @Override
+  public @Nullable Failure revocation() {
+    return queries.revocation(access());
+  }
+
+  @Override
   public void onDelivered(Buffer answer) {
     if (trial == null) {
       client.onAnswer(delivery.route.getId(), answer);

@@ -9,6 +9,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.Turn;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -54,6 +55,23 @@ final class Deduplicator {
     }
   }
 
+  /**
+   * A baton that another leader can take is refused by all once it, or a later one, has written.
+   */
+  void checkBatonUnspent(QueryCall call, DatabaseObject object) {
+    Turn turn = object.doubtfulTurn(call.baton).orElse(null);
+    if (turn != null
+        && (object.isInUse(call.baton)
+            || leader
+                .state()
+                .receipts
+                .find(call.route.getSequence(), turn.key())
+                .filter(last -> last.getTurn() >= turn.number())
+                .isPresent())) {
+      throw object.streamExpired();
+    }
+  }
+
   /** A key must be remembered for a day, so the only way to bound them is to refuse new ones. */
   void checkRoomForKey(QueryCall call, long account) {
     if (!call.idempotencyKey.isEmpty()
@@ -64,21 +82,23 @@ final class Deduplicator {
     }
   }
 
-  /** If the call's idempotency key has been seen, ends it as that one ends or ended. */
-  boolean answerIfRepeat(QueryCall call, DatabaseObject object) {
+  /** The answer to a request that has the call's idempotency key, and has not ended. */
+  Optional<CompletableFuture<ByteString>> firstUnderWay(QueryCall call, DatabaseObject object) {
     String key = call.idempotencyKey;
-    if (key.isEmpty()) {
+    return key.isEmpty() ? Optional.empty() : object.replyTo(it -> it.idempotencyKey.equals(key));
+  }
+
+  /** If a request with the call's idempotency key has written, ends the call as that one ended. */
+  boolean answerIfRepeat(QueryCall call) {
+    if (call.idempotencyKey.isEmpty()) {
       return false;
     }
     Optional<CompletableFuture<ByteString>> first =
-        object
-            .replyTo(other -> other.idempotencyKey.equals(key))
-            .or(() ->
-                leader
-                    .state()
-                    .receipts
-                    .find(call.route.getSequence(), key)
-                    .map(receipt -> leader.confirmLeadership().thenApply(_ -> answerIn(receipt))));
+        leader
+            .state()
+            .receipts
+            .find(call.route.getSequence(), call.idempotencyKey)
+            .map(receipt -> leader.confirmLeadership().thenApply(_ -> answerIn(receipt)));
     first.ifPresent(reply ->
         Futures.on(clock, reply, answer -> call.succeed(new Buffer().put(answer)), call::fail));
     return first.isPresent();

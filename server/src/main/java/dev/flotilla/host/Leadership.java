@@ -9,12 +9,14 @@ import dev.flotilla.host.copy.Templates;
 import dev.flotilla.host.copy.Uploads;
 import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.move.Moves;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.RequestShares;
 import dev.flotilla.object.ShardPort;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.DamagedPageException;
@@ -59,6 +61,7 @@ final class Leadership implements ShardPort, ShardLeader {
   final Snapshots snapshots;
   final Templates templates;
   final Deduplicator deduplicator;
+  final RequestShares requests;
   final Uploads uploads;
   final Descriptions descriptions;
   final CutOverGate gate;
@@ -83,6 +86,7 @@ final class Leadership implements ShardPort, ShardLeader {
     this.services = services;
     this.shard = shard;
     this.state = state;
+    this.requests = services.awake().requests();
     this.restrictions = new Restrictions(services, shard.replica());
     this.gate = new CutOverGate(services.context().loop());
     this.snapshots = new Snapshots(services.context(), this);
@@ -213,7 +217,7 @@ final class Leadership implements ShardPort, ShardLeader {
   void onChanged(Database database) {
     DatabaseObject object = awake.get(database.getRoute().getSequence());
     if (object != null) {
-      object.reconfigure(database);
+      object.reconfigure(database, Grants::checkRead);
     }
   }
 

@@ -1,13 +1,16 @@
 package dev.flotilla.host;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Grant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -15,6 +18,7 @@ import java.util.function.IntFunction;
 final class QueryGates implements QueryCall.Handler {
   private final Loop loop;
   private final Quarantine quarantine;
+
   private final IntFunction<Leadership> leaders;
 
   /** {@code leaders} gives a shard's, and throws {@code NOT_LEADER} if that is not here. */
@@ -53,15 +57,15 @@ final class QueryGates implements QueryCall.Handler {
     try {
       leader = leaders.apply(call.route.getShard());
       if (leader.moves.holds(call)) {
-        resume(call, leader.gate.await(sequence), hasCaughtUp);
+        resume(call, leader.requests.during(call, () -> leader.gate.await(sequence)), hasCaughtUp);
         return;
       }
       if (leader.handoff.holds(call)) {
-        resume(call, leader.handoff.await(), hasCaughtUp);
+        resume(call, leader.requests.during(call, leader.handoff::await), hasCaughtUp);
         return;
       }
       if (leader.isBehind(sequence) && !hasCaughtUp) {
-        resume(call, leader.catchUp(), /* hasCaughtUp= */ true);
+        resume(call, leader.requests.during(call, leader::catchUp), /* hasCaughtUp= */ true);
         return;
       }
     } catch (Failure refusal) {
@@ -73,9 +77,16 @@ final class QueryGates implements QueryCall.Handler {
       object = leader.objectAt(call.route);
       checkAccess(call.grant, object.database());
       leader.deduplicator.checkNotFenced(call);
-      if (leader.deduplicator.answerIfRepeat(call, object)) {
+      Optional<CompletableFuture<ByteString>> first =
+          leader.deduplicator.firstUnderWay(call, object);
+      if (first.isPresent()) {
+        follow(call, leader.requests.during(call, first::get), object);
         return;
       }
+      if (leader.deduplicator.answerIfRepeat(call)) {
+        return;
+      }
+      leader.deduplicator.checkBatonUnspent(call, object);
       leader.deduplicator.checkRoomForKey(call, object.database().getAccount());
     } catch (Failure refusal) {
       Futures.on(loop, leader.refuse(refusal), _ -> {}, call::fail);
@@ -87,5 +98,31 @@ final class QueryGates implements QueryCall.Handler {
 
   private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasCaughtUp) {
     Futures.on(loop, wait, _ -> handle(call, hasCaughtUp), call::fail);
+  }
+
+  /**
+   * A repeat gets a small answer of the request that it repeats. Otherwise it starts again: if the
+   * first wrote it finds the receipt, and if not it runs by itself.
+   */
+  private void follow(
+      QueryCall repeat, CompletableFuture<ByteString> first, DatabaseObject object) {
+    Futures.on(
+        loop,
+        first,
+        answer -> {
+          if (answer.size() <= DatabaseObject.REPEATED_ANSWER_BYTES
+              && admitsRead(repeat.grant, object.database())) {
+            repeat.succeed(new Buffer().put(answer));
+          } else {
+            handle(repeat);
+          }
+        },
+        failure -> {
+          if (failure.mayHaveApplied()) {
+            repeat.fail(failure);
+          } else {
+            handle(repeat);
+          }
+        });
   }
 }

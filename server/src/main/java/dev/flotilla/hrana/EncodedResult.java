@@ -8,6 +8,7 @@ import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +31,13 @@ public record EncodedResult(byte[] answer, int from, int until) {
 
   public int sizeBytes() {
     return until - from;
+  }
+
+  /** The same, for keeping. Its array may have held other results, or rows that were taken back. */
+  public EncodedResult compact() {
+    return sizeBytes() >= answer.length / 3 * 2
+        ? this
+        : new EncodedResult(Arrays.copyOfRange(answer, from, until), 0, sizeBytes());
   }
 
   Optional<SqlError> error() {

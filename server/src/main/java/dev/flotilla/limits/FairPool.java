@@ -36,7 +36,12 @@ public final class FairPool {
   }
 
   /** Whether the account is below its share. It may then {@link #overdraw}. */
-  public synchronized boolean hasRoomFor(long account) {
+  public boolean hasRoomFor(long account) {
+    return hasRoomFor(account, share);
+  }
+
+  /** The same, for a use that has a share of its own. */
+  public synchronized boolean hasRoomFor(long account, FairShare share) {
     // While most is free every account has room, which spares a query the look-up.
     return share.allows(totalDrawn() + 1, free)
         || share.allows(drawn.getOrDefault(account, 0L) + 1, free);

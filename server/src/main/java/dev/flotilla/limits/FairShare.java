@@ -9,7 +9,9 @@ public enum FairShare {
   /** As much as is free, for places and threads: half for one account, a third each for two. */
   HALF(1),
   /** Twice what is free, for bytes, since one request may need most of them. */
-  TWO_THIRDS(2);
+  TWO_THIRDS(2),
+  /** For what an account needs to let go of the rest, such as the COMMIT that others wait for. */
+  THREE_QUARTERS(3);
 
   private final int multiple;
 

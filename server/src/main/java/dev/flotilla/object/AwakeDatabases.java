@@ -1,8 +1,6 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.limits.FairPool;
-import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.session.Session;
@@ -41,7 +39,7 @@ public final class AwakeDatabases {
 
   public AwakeDatabases(
       NodeContext context, Session.Factory sessions, Workers workers, long memoryBytes) {
-    FairPool requests = new FairPool(DatabaseObject.MAX_NODE_REQUESTS, FairShare.HALF);
+    RequestShares requests = new RequestShares(context.loop());
     StreamShares streams =
         new StreamShares(context.loop(), ObjectMemory.IDLE_STREAMS.of(memoryBytes));
     this.node =
@@ -55,7 +53,7 @@ public final class AwakeDatabases {
     MeterRegistry metrics = context.metrics();
     this.woken = metrics.counter("flotilla.objects.woken");
     metrics.gauge("flotilla.objects.awake", awake, SequencedSet::size);
-    metrics.gauge("flotilla.objects.requests", requests, FairPool::totalDrawn);
+    metrics.gauge("flotilla.objects.requests", requests, RequestShares::totalWeight);
     metrics.gauge("flotilla.objects.idle.streams", streams, StreamShares::size);
     metrics.gauge(
         "flotilla.objects.memory.bytes",
@@ -79,6 +77,10 @@ public final class AwakeDatabases {
     byId.put(object.database.id(), object.database);
     woken.increment();
     return object;
+  }
+
+  public RequestShares requests() {
+    return node.requests();
   }
 
   /** For one thread. {@code admits} runs on it, and says whether a grant may read a database. */

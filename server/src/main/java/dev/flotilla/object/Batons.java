@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Batons {
   private static final int SECRET_BYTES = 18;
 
+  private static final int STREAM_BYTES = 10;
+
   private final NodeContext context;
   private final int database;
   private final long issuer;
@@ -29,11 +31,15 @@ final class Batons {
     this.forgottenNanos = context.loop().nanoTime() - 1;
   }
 
-  void issue(Stream stream) {
+  /** {@code last} is the turn of the request that leaves the stream. */
+  void issue(Stream stream, @Nullable Turn last) {
     byte[] secret = new byte[SECRET_BYTES];
     context.random().nextBytes(secret);
     stream.issuedNanos = context.loop().nanoTime();
     Baton.Builder baton = Baton.newBuilder().setSecret(ByteString.copyFrom(secret));
+    if (last != null && stream.connection == null) {
+      baton.setStream(last.stream()).setTurn(last.number() + 1);
+    }
     if (stream.fitsInBaton()) {
       baton.setDatabase(database).setIssuer(issuer).setIssuedNanos(stream.issuedNanos);
       baton.setState(stream.state);
@@ -66,6 +72,12 @@ final class Batons {
     return baton.hasState() && baton.getDatabase() == database
         ? baton.getState().toBuilder().clearStoredSql().build()
         : null;
+  }
+
+  static Turn turnOf(String text) {
+    Baton baton = parse(text);
+    ByteString name = baton.getStream().isEmpty() ? baton.getSecret() : baton.getStream();
+    return new Turn(name.substring(0, Math.min(name.size(), STREAM_BYTES)), baton.getTurn());
   }
 
   private static Baton parse(String text) {

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
@@ -21,11 +21,13 @@ import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Grant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,17 +42,15 @@ public final class DatabaseObject {
   /** What all of a node's objects share. */
   record Node(
       Resources resources,
-      FairPool requests,
+      RequestShares requests,
       StreamShares streams,
       Watchdog watchdog,
       Consumer<DatabaseObject> onStopped) {}
 
+  /** A larger answer is not kept, and a repeat learns only that the request was applied. */
+  public static final int REPEATED_ANSWER_BYTES = 64 << 10;
+
   private static final int MAX_REQUESTS = 1_024;
-
-  /** A large request counts as several, so this bounds their bytes too. */
-  static final int MAX_NODE_REQUESTS = 8_192;
-
-  private static final int BYTES_PER_WEIGHT = 32 << 10;
 
   /** Left for replicating a commit, and for the answer's way back. */
   private static final long REPLY_MILLIS = 2_000;
@@ -89,16 +89,27 @@ public final class DatabaseObject {
     return database.record;
   }
 
-  /** Takes the database's new configuration, from the next statement on. */
-  public void reconfigure(Database changed) {
+  /**
+   * Takes the database's new configuration, from the next statement on. A request that has not
+   * finished is dropped if {@code checkAccess} now throws a failure for it.
+   */
+  public void reconfigure(Database changed, BiConsumer<Grant, Database> checkAccess) {
     database.record = changed;
+    for (Request request : List.copyOf(requests)) {
+      if (request.state != State.HELD && request.state != State.ENDED) {
+        try {
+          checkAccess.accept(request.call.grant, changed);
+        } catch (Failure refusal) {
+          engine.drop(request, refusal);
+        }
+      }
+    }
   }
 
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
   public void query(QueryCall call) {
     database.used = true;
-    // A stream that is already open may hold the lock that the others wait for, so it is let in.
-    Failure refusal = stopped != null || !call.baton.isEmpty() ? stopped : overload();
+    Failure refusal = stopped != null ? stopped : overload(call.baton);
     Stream stream = refusal != null || call.baton.isEmpty() ? null : streams().resume(call.baton);
     if (refusal != null) {
       call.fail(refusal);
@@ -111,7 +122,7 @@ public final class DatabaseObject {
     Request request = newRequest(call, stream);
     engine.run(request);
     if (request.state != State.ENDED) {
-      keep(request);
+      keep(request, stream == null ? 0 : stream.storedSqlBytes);
     }
   }
 
@@ -156,6 +167,18 @@ public final class DatabaseObject {
   public boolean hasBusyStream() {
     return (idleStreams != null && idleStreams.hasTransaction())
         || requests.stream().anyMatch(it -> !it.call.baton.isEmpty() || !it.closesStream());
+  }
+
+  /** A baton's turn, unless this object alone can tell whether it has been used. */
+  public Optional<Turn> doubtfulTurn(String baton) {
+    Stream idle = idleStreams == null ? null : idleStreams.find(baton);
+    return baton.isEmpty() || (idle != null && !idle.adopted)
+        ? Optional.empty()
+        : Optional.of(Batons.turnOf(baton));
+  }
+
+  public boolean isInUse(String baton) {
+    return requests.stream().anyMatch(it -> it.call.baton.equals(baton));
   }
 
   public boolean isInTransaction(String baton) {
@@ -224,13 +247,17 @@ public final class DatabaseObject {
     return sleeps;
   }
 
-  private @Nullable Failure overload() {
+  /** A transaction may be what the others wait for, so it has room when they have none. */
+  private @Nullable Failure overload(String baton) {
+    Stream open = idleStreams == null ? null : idleStreams.find(baton);
+    if (open != null && open.inTransaction) {
+      return node.requests.refusal(
+          database.account, open.holdsLock ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS);
+    }
     if (requestCount >= MAX_REQUESTS) {
       return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
     }
-    return node.requests.hasRoomFor(database.account)
-        ? null
-        : Code.OVERLOADED.because("the account has its share of requests on the database's host");
+    return node.requests.refusal(database.account, FairShare.HALF);
   }
 
   private Request newRequest(QueryCall call, @Nullable Stream stream) {
@@ -245,15 +272,19 @@ public final class DatabaseObject {
     }
     Request request = new Request(call, node.resources.connections.take(database), deadlineNanos);
     request.restartable = true;
-    request.carried = stream == null ? null : stream.state;
+    if (stream != null) {
+      request.carried = stream.state;
+      request.turn = Batons.turnOf(call.baton);
+    }
     return request;
   }
 
-  private void keep(Request request) {
-    request.weight = 1 + request.requests.size() / BYTES_PER_WEIGHT;
+  /** Its stream is no longer among the idle ones, which were charged for its stored SQL. */
+  private void keep(Request request, long storedSqlBytes) {
+    request.weight = node.requests.draw(database.account, request.requests.size() + storedSqlBytes);
     requests.add(request);
     requestCount++;
-    node.requests.overdraw(database.account, request.weight);
+
     if (stopped != null) {
       fail(request, orUnknown(request, stopped));
     } else if (request.state != State.HELD) {
@@ -284,9 +315,13 @@ public final class DatabaseObject {
       answer(request);
       return;
     }
+    answerAfter(request, database.shard.confirmLeadership());
+  }
+
+  private void answerAfter(Request request, CompletableFuture<Void> proofOfLeadership) {
     Futures.on(
         node.resources.loop,
-        database.shard.confirmLeadership(),
+        proofOfLeadership,
         _ -> {
           if (request.state != State.ENDED) {
             answer(request);
@@ -348,7 +383,7 @@ public final class DatabaseObject {
   }
 
   /** The answer to a baton that nothing here knows. What became of its stream is not known. */
-  private Failure streamExpired() {
+  public Failure streamExpired() {
     Limits limits = node.resources.context.limits();
     return Code.STREAM_EXPIRED.because(
         ("the stream has expired, so this request was not run. If it repeats one whose answer was"
@@ -373,7 +408,10 @@ public final class DatabaseObject {
         if (request.stream.inTransaction && node.resources.peek.asksAutocommit(request.requests)) {
           request.stream.mark = BatonMarks.TRACKED;
         }
-        streams().issueBaton(request.stream);
+        if (request.stream.holdsLock) {
+          request.stream.mark += BatonMarks.WRITING;
+        }
+        streams().issueBaton(request.stream, request.turn);
       }
       if (!request.connection.commits.isEmpty()) {
         gate.submit(request);
@@ -398,10 +436,13 @@ public final class DatabaseObject {
     @Override
     public void onReleased(Request request) {
       Failure dropped = request.dropped;
-      if (dropped == null) {
-        confirm(request);
-      } else {
+      if (dropped != null) {
         fail(request, orUnknown(request, dropped));
+      } else if (ReceiptWriter.lacksAnswer(request)) {
+        answerAfter(
+            request, database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)));
+      } else {
+        confirm(request);
       }
     }
 

@@ -35,8 +35,8 @@ final class IdleStreams {
     this.close = close;
   }
 
-  void issueBaton(Stream stream) {
-    batons.issue(stream);
+  void issueBaton(Stream stream, @Nullable Turn last) {
+    batons.issue(stream, last);
   }
 
   /** Keeps a stream that has its baton, until its next request or its time-out. */
@@ -79,6 +79,7 @@ final class IdleStreams {
   void adopt(IdleStream packed) {
     Stream stream = new Stream(account, packed.getState());
     stream.baton = packed.getBaton();
+    stream.adopted = true;
     stream.issuedNanos = context.loop().nanoTime();
     if (!streams.containsKey(stream.baton)) {
       suspend(stream);
@@ -101,6 +102,10 @@ final class IdleStreams {
       }
     }
     return packed;
+  }
+
+  @Nullable Stream find(String baton) {
+    return streams.get(baton);
   }
 
   boolean isInTransaction(String baton) {

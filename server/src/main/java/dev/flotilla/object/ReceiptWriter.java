@@ -5,15 +5,18 @@ import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Receipt;
 import java.util.Arrays;
 
 /** Encodes the {@link Receipt} that goes with a request's commit. */
 final class ReceiptWriter {
-  /** A larger answer is not kept, and a repeat learns only that the request was applied. */
-  private static final int MAX_ANSWER_BYTES = 64 << 10;
 
   /** A client would take no baton as leave to go on in a new stream, outside its transaction. */
   private static final String DEAD_BATON = "expired";
@@ -22,27 +25,56 @@ final class ReceiptWriter {
 
   /** The log entry. {@code withAnswer} is for the last commit of a request that has finished. */
   static ByteString attach(CommitEntry commit, Request request, boolean withAnswer) {
+    boolean isStored = !request.call.idempotencyKey.isEmpty() || request.turn != null;
+    return commit.commandWith(encode(request, withAnswer), isStored);
+  }
+
+  /** Whether a repeat should get a finished request's answer, which none of its commits has. */
+  static boolean lacksAnswer(Request request) {
+    return !request.call.idempotencyKey.isEmpty()
+        && request.firstCommit != Request.NO_COMMIT
+        && !request.committedInLastTurn
+        && request.connection.answer.size() <= DatabaseObject.REPEATED_ANSWER_BYTES;
+  }
+
+  /** The log entry for such an answer. */
+  static ByteString lateAnswer(Request request, Database database) {
+    LateAnswer.Builder late =
+        LateAnswer.newBuilder()
+            .setAccount(database.getAccount())
+            .setSequence(database.getRoute().getSequence())
+            .setReceipt(Records.parse(Receipt.parser(), encode(request, /* withAnswer= */ true)));
+    return Command.newBuilder()
+        .setOwn(DataCommand.newBuilder().setLateAnswer(late).build().toByteString())
+        .build()
+        .toByteString();
+  }
+
+  private static byte[] encode(Request request, boolean withAnswer) {
     QueryCall call = request.call;
     Buffer out = new Buffer();
     int attempt = WireWriter.begin(out, Receipt.ATTEMPT_FIELD_NUMBER);
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
     WireWriter.number(out, Attempt.NUMBER_FIELD_NUMBER, call.attempt);
     WireWriter.end(out, attempt);
-    boolean keyed = !call.idempotencyKey.isEmpty();
-    if (keyed) {
+    if (!call.idempotencyKey.isEmpty()) {
       WireWriter.string(out, Receipt.KEY_FIELD_NUMBER, call.idempotencyKey);
     }
     Buffer results = request.connection.answer;
-    if (withAnswer && results.size() <= MAX_ANSWER_BYTES) {
+    if (withAnswer && results.size() <= DatabaseObject.REPEATED_ANSWER_BYTES) {
       int answer = WireWriter.begin(out, Receipt.ANSWER_FIELD_NUMBER);
       Stream stream = request.stream;
       if (stream != null) {
-        String baton = stream.fitsInBaton() && !keyed ? stream.baton : stream.mark + DEAD_BATON;
+        String baton = stream.connection == null ? stream.baton : stream.mark + DEAD_BATON;
         WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);
       }
       out.put(results.array(), 0, results.size());
       WireWriter.end(out, answer);
     }
-    return commit.commandWith(Arrays.copyOf(out.array(), out.size()), keyed);
+    if (request.turn != null) {
+      WireWriter.string(out, Receipt.STREAM_FIELD_NUMBER, request.turn.key());
+      WireWriter.number(out, Receipt.TURN_FIELD_NUMBER, request.turn.number());
+    }
+    return Arrays.copyOf(out.array(), out.size());
   }
 }

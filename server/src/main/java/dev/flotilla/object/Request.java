@@ -39,6 +39,9 @@ final class Request {
   /** What its stream had, for a session that has none of it yet. */
   @Nullable StreamState carried;
 
+  /** Of its baton, if its stream came with no connection. */
+  @Nullable Turn turn;
+
   State state = State.READY;
 
   /** How many small requests it counts as, once it has outlasted its admission. */
@@ -118,6 +121,7 @@ final class Request {
     checkState(restartable, "the request has left a trace");
     connection.session.reset();
     connection.session.release();
+    connection.answer.clear();
     connection.endTurn();
     started = false;
   }

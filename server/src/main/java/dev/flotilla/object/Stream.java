@@ -19,7 +19,11 @@ final class Stream {
   final @Nullable Connection connection;
 
   final boolean inTransaction;
+  final boolean holdsLock;
   final long memoryBytes;
+
+  /** The part of that which is on the heap. */
+  final long storedSqlBytes;
 
   /** A version that it reads, and that no answer has waited for yet. The next one must. */
   long unshownVersion;
@@ -30,6 +34,10 @@ final class Stream {
   // While it is idle.
   String baton = "";
   long issuedNanos;
+
+  /** Its baton has been elsewhere, and may have been used there. */
+  boolean adopted;
+
   long leftByEdge;
   long leftByAttempt;
   Runnable expire = () -> {};
@@ -40,6 +48,8 @@ final class Stream {
     this.state = state;
     this.connection = null;
     this.inTransaction = false;
+    this.holdsLock = false;
+    this.storedSqlBytes = state.getSerializedSize();
     this.memoryBytes = OWN_BYTES + state.getSerializedSize();
   }
 
@@ -48,6 +58,8 @@ final class Stream {
     this.state = StreamState.getDefaultInstance();
     this.connection = connection;
     this.inTransaction = connection.session.inTransaction();
+    this.holdsLock = connection.isWriting();
+    this.storedSqlBytes = connection.session.storedSqlBytes();
     this.memoryBytes = OWN_BYTES + connection.session.memoryBytes();
   }
 

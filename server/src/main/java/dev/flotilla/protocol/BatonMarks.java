@@ -8,5 +8,8 @@ public final class BatonMarks {
   /** Such a transaction has been lost. Its last baton follows. */
   public static final String LOST = TRACKED + "lost.";
 
+  /** The stream has the write lock. It comes after any other mark. */
+  public static final String WRITING = "w.";
+
   private BatonMarks() {}
 }

@@ -62,6 +62,9 @@ public interface Session extends AutoCloseable {
   /** Roughly the memory that the stream holds, native and heap. It is cheap to ask. */
   long memoryBytes();
 
+  /** The part of that which is stored SQL. */
+  long storedSqlBytes();
+
   /**
    * What the stream needs to go on in another session. Null if it needs its connection: for a
    * transaction, temporary tables, or settings other than {@code foreign_keys}.

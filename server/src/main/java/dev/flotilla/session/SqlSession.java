@@ -122,6 +122,11 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public long storedSqlBytes() {
+    return storedSql.bytes();
+  }
+
+  @Override
   public @Nullable StreamState pack() {
     StreamState.Builder packed = StreamState.newBuilder();
     if (runner != null && !runner.pack(packed)) {

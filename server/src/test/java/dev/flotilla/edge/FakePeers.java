@@ -85,6 +85,7 @@ public final class FakePeers {
   public int refusedCreates;
   public int snapshots;
   public long sourceVersion = 1;
+  public String batonMark = "";
   public Duration queryTime = Duration.ZERO;
   public Optional<Failure> createRefusal = Optional.empty();
   public Optional<Failure> queryFailure = Optional.empty();
@@ -229,7 +230,7 @@ public final class FakePeers {
     if (queryFailure.isPresent()) {
       throw queryFailure.get();
     }
-    Answer.Builder answer = Answer.newBuilder().setBaton("baton-" + queries.size());
+    Answer.Builder answer = Answer.newBuilder().setBaton(batonMark + "baton-" + queries.size());
     for (StreamRequest request : query.getRequestsList()) {
       StreamResponse.Builder response = answer.addResultsBuilder().getOkBuilder();
       if (request.hasClose()) {

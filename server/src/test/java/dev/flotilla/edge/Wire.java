@@ -11,9 +11,13 @@ import dev.flotilla.sim.World;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
@@ -40,7 +44,7 @@ public final class Wire {
     }
   }
 
-  public final EmbeddedChannel channel = new EmbeddedChannel();
+  public final EmbeddedChannel channel = new Socket();
 
   private final World world;
   private final Queue<ChannelPromise> unread = new ArrayDeque<>();
@@ -155,5 +159,21 @@ public final class Wire {
       channel.runPendingTasks();
     } while (reading && !unread.isEmpty());
     return condition.getAsBoolean();
+  }
+
+  /** As a real one, it has no options to set once it is closed. */
+  private static final class Socket extends EmbeddedChannel {
+    private final ChannelConfig closed =
+        new DefaultChannelConfig(this) {
+          @Override
+          public <T> boolean setOption(ChannelOption<T> option, T value) {
+            throw new ChannelException(new ClosedChannelException());
+          }
+        };
+
+    @Override
+    public ChannelConfig config() {
+      return isOpen() ? super.config() : closed;
+    }
   }
 }

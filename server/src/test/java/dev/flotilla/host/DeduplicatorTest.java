@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DeduplicatorTest extends OneDatabase {
@@ -185,6 +189,73 @@ class DeduplicatorTest extends OneDatabase {
         .startsWith(BatonMarks.TRACKED);
     assertThat(rig.run(rig.open(database, "BEGIN")).getBaton())
         .doesNotStartWith(BatonMarks.TRACKED);
+  }
+
+  @Test
+  void aBatonThatHasWrittenIsRefusedByEveryLaterLeader() {
+    String first = rig.run(rig.open(database, COUNT)).getBaton();
+    String second = rig.run(rig.open(database, INSERT).setBaton(first)).getBaton();
+    String third = rig.run(rig.open(database, INSERT).setBaton(second)).getBaton();
+    restartAll();
+    assertSpent(database, first);
+    assertSpent(database, second);
+
+    var once = rig.send(rig.open(database, INSERT).setBaton(third));
+    assertSpent(database, third);
+    String fourth = world.await(once).getBaton();
+    Database moved = new MoveRig(rig).move(database, HostRig.OTHER_SHARD);
+
+    assertSpent(moved, third);
+    assertThat(HostRig.number(rig.run(rig.query(moved, COUNT).setBaton(fourth)))).isEqualTo(3);
+  }
+
+  @Test
+  void norDoesAHandOverThatWasGivenUpBringItBack() {
+    Query.Builder store = rig.open(database);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSql(INSERT);
+    String baton = rig.run(store).getBaton();
+    rig.run(rig.open(database, INSERT).setBaton(baton));
+    HandedStreams.Builder handed = HandedStreams.newBuilder().setShard(SHARD);
+    handed.addDatabasesBuilder().setRoute(database.getRoute()).addStreamsBuilder().setBaton(baton);
+    for (String follower : List.of("b", "c")) {
+      world.await(
+          world
+              .context("test")
+              .network()
+              .call(follower, FleetCalls.HAND_OFF_STREAMS, handed.build(), Duration.ofSeconds(1)));
+    }
+    world.machine("a").crash();
+    world.runUntil(() -> rig.leads("b") || rig.leads("c"));
+
+    assertSpent(database, baton);
+  }
+
+  @Test
+  void aStreamGoesOnFromTheAnswerToARepeat() {
+    String baton = rig.run(rig.open(database, COUNT)).getBaton();
+    rig.run(rig.open(database, INSERT).setBaton(baton).setIdempotencyKey("key"));
+    restartAll();
+
+    String next =
+        rig.run(rig.open(database, INSERT).setBaton(baton).setIdempotencyKey("key")).getBaton();
+
+    assertThat(
+            HostRig.number(
+                rig.run(rig.query(database, "SELECT last_insert_rowid()").setBaton(next))))
+        .isOne();
+  }
+
+  @Test
+  void aRequestThatWentOnAfterItsLastCommitHasItsAnswerKept() {
+    String[] statements = {fill(5_000), "DELETE FROM t WHERE rowid < 0"};
+    Answer first = rig.run(rig.query(database, statements).setIdempotencyKey("key"));
+
+    assertThat(rig.run(rig.query(database, statements).setIdempotencyKey("key"))).isEqualTo(first);
+  }
+
+  private void assertSpent(Database where, String baton) {
+    assertThat(world.awaitFailure(rig.send(rig.open(where, INSERT).setBaton(baton))).code())
+        .isEqualTo(Code.STREAM_EXPIRED);
   }
 
   private Settlement settle(Query.Builder query) {

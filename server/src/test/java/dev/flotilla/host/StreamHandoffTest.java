@@ -8,6 +8,8 @@ import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +56,24 @@ class StreamHandoffTest extends OneDatabase {
     assertThat(world.awaitFailure(rig.send(rig.query(database, INSERT).setBaton(stubborn))).code())
         .isEqualTo(Code.STREAM_EXPIRED);
     assertThat(HostRig.number(rig.run(rig.query(database, COUNT).setBaton(idle)))).isZero();
+  }
+
+  @Test
+  void whatIsHeldBackCountsAgainstItsAccount() {
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(rig.open(database, "BEGIN", INSERT));
+    moveLeader();
+    world.runFor(Duration.ofMillis(300));
+
+    List<CompletableFuture<Answer>> held = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      held.add(rig.send(rig.open(database, "x".repeat(15 << 20))));
+      world.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(held.getFirst()).isNotDone();
+    assertThat(held.getLast()).isDone();
+    assertThat(world.awaitFailure(held.getLast()).code()).isEqualTo(Code.OVERLOADED);
   }
 
   @Test

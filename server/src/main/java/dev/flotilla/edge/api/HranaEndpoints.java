@@ -171,10 +171,10 @@ final class HranaEndpoints {
     }
     QueryEndpoint endpoint = authorize(request, target);
     Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
-    return Service.Handler.whole(
+    return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,
         clientLoop.intake(endpoint.account()),
-        body -> bodies.run(endpoint, caller, body));
+        (body, release) -> bodies.run(endpoint, caller, body, release));
   }
 }

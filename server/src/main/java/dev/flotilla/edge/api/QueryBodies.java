@@ -39,7 +39,8 @@ final class QueryBodies {
     return answer.size() > Budget.SMALL_BYTES;
   }
 
-  CompletableFuture<Response> run(QueryEndpoint endpoint, Queries.Caller caller, ByteString body) {
+  CompletableFuture<Response> run(
+      QueryEndpoint endpoint, Queries.Caller caller, ByteString body, Runnable onDecoded) {
     Buffer requests = new Buffer();
     return budget
         .decode(
@@ -48,6 +49,7 @@ final class QueryBodies {
                 endpoint
                     .format()
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
+        .whenComplete((_, _) -> onDecoded.run())
         .thenCompose(baton ->
             baton.startsWith(BatonMarks.LOST) && QueryShortcut.takes(endpoint.format())
                 ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
@@ -58,7 +60,8 @@ final class QueryBodies {
       QueryEndpoint endpoint, Queries.Caller caller, String baton, Buffer requests) {
     return budget
         .holding(
-            requests.size(),
+            endpoint.account(),
+            requests.array().length,
             () -> clientLoop.run(endpoint.access().checkCurrent(), baton, requests, caller))
         .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()))
         .exceptionallyCompose(thrown -> {

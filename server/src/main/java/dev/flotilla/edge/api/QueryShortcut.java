@@ -57,7 +57,11 @@ final class QueryShortcut implements Shortcut {
     if (TrackedTransactions.isContinuedBy(body)) {
       ByteString whole = body.toByteString();
       bodies
-          .run(endpoint, new Queries.Caller(head.idempotencyKey(), responder::isAwaited), whole)
+          .run(
+              endpoint,
+              new Queries.Caller(head.idempotencyKey(), responder::isAwaited),
+              whole,
+              () -> {})
           .exceptionally(
               thrown -> QueryBodies.refusal(endpoint.format(), whole, Failure.of(thrown)))
           .thenAccept(responder::send);
@@ -78,8 +82,8 @@ final class QueryShortcut implements Shortcut {
       String baton = to.format().read(body, requests.clear());
       heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
       if (heldBytes > 0) {
-        clientLoop.budget().checkRoom(body.size(), heldBytes);
-        clientLoop.budget().hold(heldBytes);
+        clientLoop.budget().checkRoom(to.account(), body.size(), heldBytes);
+        clientLoop.budget().holdRequest(to.account(), heldBytes);
       }
       endpoint = to;
       responder = from;
@@ -127,7 +131,7 @@ final class QueryShortcut implements Shortcut {
 
     private void end() {
       if (heldBytes > 0) {
-        clientLoop.budget().release(heldBytes);
+        clientLoop.budget().releaseRequest(requireNonNull(endpoint).account(), heldBytes);
       }
       responder = null;
       if (query.isReusable() && requests.array().length <= Pool.KEPT_BYTES) {

@@ -16,6 +16,7 @@ import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.runtime.Bridge;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transfer.Upload;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class TransferApi implements Service {
 
   private final Service rest;
   private final Queries queries;
+  private final Loop clock;
   private final Bridge bridge;
   private final Urls urls;
   private final Transfers transfers;
@@ -57,6 +60,7 @@ public final class TransferApi implements Service {
   public TransferApi(Service rest, Edge edge, ClientLoop clientLoop, Transfers transfers) {
     this.bridge = clientLoop.bridge();
     this.rest = rest;
+    this.clock = edge.context().loop();
     this.queries = edge.queries();
     this.urls = new Urls(edge.settings());
     this.transfers = transfers;
@@ -116,8 +120,7 @@ public final class TransferApi implements Service {
 
   /** Keeps to the database of the snapshot, even if its name passes to another. */
   private Whereabouts whereabouts(Access access, Snapshot snapshot) {
-    Access pinned =
-        new Access(access.name(), access.grant(), snapshot.getRoute(), access.groupGeneration());
+    Access pinned = access.pinnedTo(snapshot.getRoute());
     return new Whereabouts() {
       @Override
       public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
@@ -139,7 +142,8 @@ public final class TransferApi implements Service {
           Response response =
               stream(
                   "application/vnd.sqlite3",
-                  transfers.file(snapshot, whereabouts(access, snapshot)));
+                  checker(access, snapshot)
+                      .apply(transfers.file(snapshot, whereabouts(access, snapshot))));
           return completedFuture(
               response
                   .with(HttpHeaderNames.CONTENT_LENGTH, Long.toString(bytes))
@@ -154,6 +158,7 @@ public final class TransferApi implements Service {
         snapshot ->
             transfers
                 .dump(snapshot, access.name().name(), access.grant(), whereabouts(access, snapshot))
+                .thenApply(checker(access, snapshot))
                 .thenApply(dump -> stream("text/plain; charset=utf-8", dump)));
   }
 
@@ -168,6 +173,13 @@ public final class TransferApi implements Service {
                         .apply(snapshot)
                         .thenApply(response ->
                             response.with(QueryBodies.DATABASE_ID, snapshot.getRoute().getId()))));
+  }
+
+  /** Call it when the snapshot has just been granted. */
+  private UnaryOperator<Pieces> checker(Access access, Snapshot snapshot) {
+    long nowNanos = clock.nanoTime();
+    Access pinned = access.pinnedTo(snapshot.getRoute());
+    return download -> new CheckedPieces(clock, download, nowNanos, () -> queries.recheck(pinned));
   }
 
   private static Response stream(String contentType, Pieces download) {

@@ -20,11 +20,18 @@ import java.util.function.Supplier;
 /**
  * What a server spends on requests and answers: the bytes that it holds, and the loop's time. Large
  * requests may fill only a part of the bytes, so that they cannot crowd out small ones, and so may
- * one account's large answers. Large messages are coded off the loop. Use it on the loop only.
+ * one account's requests, and its answers. Large messages are coded off the loop. Use it on the
+ * loop only.
  */
 public final class Budget {
   /** Most requests and answers are no larger. */
   public static final int SMALL_BYTES = 64 << 10;
+
+  /** The account of what comes before a token, or with one that is not for queries. */
+  public static final long NOBODY = 0;
+
+  /** An account's small requests have room for this much, whatever others' requests hold. */
+  private static final int MODEST_BYTES = 1 << 20;
 
   /** Larger messages are coded one at a time, because they grow by an unknown amount. */
   private static final int HUGE_BYTES = 1 << 20;
@@ -41,10 +48,8 @@ public final class Budget {
     private final long capacityBytes;
     private final AtomicLong heldBytes = new AtomicLong();
 
-    /** The part of that which is large answers, in all and by account. */
-    private final AtomicLong answerBytes = new AtomicLong();
-
-    private final Map<Long, Long> accountAnswerBytes = new ConcurrentHashMap<>();
+    private final ByAccount requests = new ByAccount();
+    private final ByAccount answers = new ByAccount();
     private volatile long contendedUntilNanos;
 
     /** Completes once the last huge message in line has been coded. */
@@ -62,6 +67,26 @@ public final class Budget {
     }
   }
 
+  private static final class ByAccount {
+    private final AtomicLong total = new AtomicLong();
+    private final Map<Long, Long> each = new ConcurrentHashMap<>();
+
+    void add(long account, long bytes) {
+      if (bytes != 0) {
+        total.addAndGet(bytes);
+        each.merge(account, bytes, (a, b) -> a + b == 0 ? null : a + b);
+      }
+    }
+
+    long of(long account) {
+      return each.getOrDefault(account, 0L);
+    }
+
+    long total() {
+      return total.get();
+    }
+  }
+
   private final NodeContext context;
   private final Pool pool;
 
@@ -70,46 +95,59 @@ public final class Budget {
     this.pool = pool;
   }
 
-  /** Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. */
-  public void checkRoom(long sizeBytes, long more) {
+  /**
+   * Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. An
+   * account's only request may take all that is left.
+   */
+  public void checkRoom(long account, long sizeBytes, long more) {
     // Answers can pass the capacity, since they grow as they are encoded.
     long total = heldBytes() + more;
+    long own = pool.requests.of(account) + more;
+    long free = pool.capacityBytes / 2 - pool.requests.total() - more;
     boolean fits =
         sizeBytes <= SMALL_BYTES
             ? total <= 2 * pool.capacityBytes
+                && (own <= MODEST_BYTES
+                    || account == NOBODY
+                    || FairShare.THREE_QUARTERS.allows(own, free))
             : total <= pool.capacityBytes
-                && total - pool.answerBytes.get() <= pool.capacityBytes / 2;
+                && (own <= sizeBytes ? free >= 0 : FairShare.TWO_THIRDS.allows(own, free));
     if (!fits) {
       noteRefusal();
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
   }
 
-  public void hold(long bytes) {
+  /** For a piece of a response. A connection has one at a time. */
+  void hold(long bytes) {
     pool.heldBytes.addAndGet(bytes);
   }
 
-  public void release(long bytes) {
-    pool.heldBytes.addAndGet(-bytes);
+  void release(long bytes) {
+    hold(-bytes);
+  }
+
+  public void holdRequest(long account, long bytes) {
+    hold(bytes);
+    pool.requests.add(account, bytes);
+  }
+
+  public void releaseRequest(long account, long bytes) {
+    holdRequest(account, -bytes);
   }
 
   public void holdAnswer(long account, long bytes) {
     hold(bytes);
-    if (bytes > SMALL_BYTES) {
-      countAnswer(account, bytes);
-    }
+    pool.answers.add(account, bytes);
   }
 
   public void releaseAnswer(long account, long bytes) {
-    release(bytes);
-    if (bytes > SMALL_BYTES) {
-      countAnswer(account, -bytes);
-    }
+    holdAnswer(account, -bytes);
   }
 
-  private void countAnswer(long account, long bytes) {
-    pool.answerBytes.addAndGet(bytes);
-    pool.accountAnswerBytes.merge(account, bytes, (a, b) -> a + b == 0 ? null : a + b);
+  /** Whether the account holds enough to be a cause of contention. */
+  public boolean holdsMuch(long account) {
+    return pool.requests.of(account) + pool.answers.of(account) > MODEST_BYTES;
   }
 
   public long heldBytes() {
@@ -123,13 +161,14 @@ public final class Budget {
   }
 
   /** Holds {@code bytes} for as long as {@code work} runs, or fails if they have no room. */
-  public <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> work) {
+  public <T> CompletableFuture<T> holding(
+      long account, long bytes, Supplier<CompletableFuture<T>> work) {
     return completedFuture(bytes)
         .thenCompose(_ -> {
-          checkRoom(bytes, bytes);
+          checkRoom(account, bytes, bytes);
           CompletableFuture<T> result = work.get();
-          hold(bytes);
-          return result.whenComplete((_, _) -> release(bytes));
+          holdRequest(account, bytes);
+          return result.whenComplete((_, _) -> releaseRequest(account, bytes));
         });
   }
 
@@ -149,7 +188,13 @@ public final class Budget {
    * An answer's size was not known when its request was let in, so a large one may find no room.
    */
   public void checkRoomForAnswer(long account, int sizeBytes) {
-    if (sizeBytes > SMALL_BYTES && !fitsShare(account, sizeBytes, /* heldBytes= */ 0)) {
+    checkRoomForAnswer(account, sizeBytes, /* besideBytes= */ 0);
+  }
+
+  /** Nor may a small one, if its connection keeps {@code besideBytes} of others. */
+  public void checkRoomForAnswer(long account, int sizeBytes, long besideBytes) {
+    if (sizeBytes + besideBytes > SMALL_BYTES
+        && !fitsShare(account, sizeBytes, /* heldBytes= */ 0)) {
       throw noRoomForAnswer();
     }
   }
@@ -159,9 +204,10 @@ public final class Budget {
    * heldBytes} of this answer are already held.
    */
   private boolean fitsShare(long account, int sizeBytes, int heldBytes) {
-    long earlier = pool.accountAnswerBytes.getOrDefault(account, 0L) - heldBytes;
+    long earlier = pool.answers.of(account) - heldBytes;
     long free = pool.capacityBytes - heldBytes() + heldBytes - sizeBytes;
-    return free >= 0 && (earlier == 0 || FairShare.TWO_THIRDS.allows(earlier + sizeBytes, free));
+    return free >= 0
+        && (earlier <= SMALL_BYTES || FairShare.TWO_THIRDS.allows(earlier + sizeBytes, free));
   }
 
   /** Encodes an answer, or throws if it has no room. */

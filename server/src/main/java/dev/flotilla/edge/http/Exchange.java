@@ -217,8 +217,12 @@ final class Exchange {
     connection.patience().awaitService();
     completedFuture(sink)
         .thenCompose(Service.Sink::end)
-        .whenComplete(
-            (response, thrown) -> send(thrown == null ? response : spell(Failure.of(thrown))));
+        .exceptionally(thrown -> spell(Failure.of(thrown)))
+        .thenAccept(this::send)
+        .exceptionally(bug -> {
+          connection.channel().pipeline().fireExceptionCaught(bug);
+          return null;
+        });
   }
 
   void onMalformed(Failure reason) {

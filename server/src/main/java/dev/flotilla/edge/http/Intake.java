@@ -21,6 +21,10 @@ public final class Intake {
     this.account = account;
   }
 
+  long account() {
+    return account;
+  }
+
   /**
    * How long to read no more, now that {@code arrivedBytes} have come. Only once is it not zero.
    * Throws {@code OVERLOADED} if that would be too long.

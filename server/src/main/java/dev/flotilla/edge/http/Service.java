@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,16 @@ public interface Service {
         int maxBodyBytes,
         @Nullable Intake intake,
         Function<ByteString, CompletableFuture<Response>> respond) {
+      return new Handler(
+          maxBodyBytes, new WholeBody(budget, intake, (body, _) -> respond.apply(body)));
+    }
+
+    /** The same, for answers that run their second argument once they are done with the body. */
+    public static Handler decoded(
+        Budget budget,
+        int maxBodyBytes,
+        Intake intake,
+        BiFunction<ByteString, Runnable, CompletableFuture<Response>> respond) {
       return new Handler(maxBodyBytes, new WholeBody(budget, intake, respond));
     }
   }

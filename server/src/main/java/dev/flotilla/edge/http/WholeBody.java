@@ -5,13 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a body in memory. Bytes are charged as they arrive, so a mere claim reserves nothing. */
 final class WholeBody implements Service.Sink {
   private final Budget budget;
-  private final Function<ByteString, CompletableFuture<Response>> respond;
+  private final long account;
+  private final BiFunction<ByteString, Runnable, CompletableFuture<Response>> respond;
   private final @Nullable Intake intake;
   private long declaredBytes;
   private long heldBytes;
@@ -23,7 +24,8 @@ final class WholeBody implements Service.Sink {
   WholeBody(
       Budget budget,
       @Nullable Intake intake,
-      Function<ByteString, CompletableFuture<Response>> respond) {
+      BiFunction<ByteString, Runnable, CompletableFuture<Response>> respond) {
+    this.account = intake == null ? Budget.NOBODY : intake.account();
     this.budget = budget;
     this.intake = intake;
     this.respond = respond;
@@ -31,14 +33,14 @@ final class WholeBody implements Service.Sink {
 
   @Override
   public void expect(long lengthBytes) {
-    budget.checkRoom(lengthBytes, lengthBytes);
+    budget.checkRoom(account, lengthBytes, lengthBytes);
     declaredBytes = lengthBytes;
   }
 
   @Override
   public CompletableFuture<?> write(ByteString piece) {
-    budget.checkRoom(heldBytes + piece.size(), piece.size());
-    budget.hold(piece.size());
+    budget.checkRoom(account, heldBytes + piece.size(), piece.size());
+    budget.holdRequest(account, piece.size());
     heldBytes += piece.size();
     keep(piece);
     Duration pause = intake == null ? Duration.ZERO : intake.pauseAt(heldBytes, declaredBytes);
@@ -59,7 +61,9 @@ final class WholeBody implements Service.Sink {
   @Override
   public CompletableFuture<Response> end() {
     ByteString body = rest == null ? start : start.concat(rest.view());
-    return completedFuture(body).thenCompose(respond).whenComplete((_, _) -> release());
+    return completedFuture(body)
+        .thenCompose(_ -> respond.apply(body, this::release))
+        .whenComplete((_, _) -> release());
   }
 
   @Override
@@ -68,11 +72,12 @@ final class WholeBody implements Service.Sink {
   }
 
   private void release() {
-    budget.release(heldBytes);
+    budget.releaseRequest(account, heldBytes);
     heldBytes = 0;
     start = ByteString.EMPTY;
     if (rest != null) {
       rest.release();
+      rest = null;
     }
   }
 }

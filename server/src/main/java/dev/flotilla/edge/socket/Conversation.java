@@ -18,6 +18,7 @@ import dev.flotilla.hrana.Operation;
 import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StepList;
@@ -31,11 +32,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one WebSocket has open: its token, streams, cursors and stored SQL. It knows no frames. */
 final class Conversation {
   private static final int MAX_STREAMS = 1_024;
+
+  /**
+   * While a socket is read for the sake of its lock's holder, its other streams may wait with this
+   * many times the largest request.
+   */
+  private static final int REQUESTS_BEHIND_LOCK = 3;
+
+  /** For its messages and its stored SQL. */
+  final Charge charge;
 
   private final ClientLoop clientLoop;
   private final Queries.Caller caller;
@@ -56,6 +67,9 @@ final class Conversation {
 
   private @Nullable Access access;
 
+  /** Whether the client has so much to read that no more is asked of hosts. */
+  private boolean backedUp;
+
   Conversation(
       Limits limits, ClientLoop clientLoop, Budget budget, Address address, Queries.Caller caller) {
     this.caller = caller;
@@ -63,7 +77,8 @@ final class Conversation {
     this.budget = budget;
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
-    this.storedSql = new StoredSql(budget, limits.requestBytes());
+    this.charge = new Charge(budget);
+    this.storedSql = new StoredSql(charge, limits.requestBytes());
   }
 
   boolean isGreeted() {
@@ -98,14 +113,34 @@ final class Conversation {
     return clientLoop.intake(account());
   }
 
-  /** 0 before the hello. */
   long account() {
-    return access == null ? 0 : access.grant().getAccount();
+    return access == null ? Budget.NOBODY : access.grant().getAccount();
   }
 
   /** What stays held until the client closes it. */
   long keptBytes() {
     return storedSql.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
+  }
+
+  /** Whether a stream has the write lock, and nothing to do until the client says more. */
+  boolean awaitsLockHolder() {
+    return streams.values().stream().anyMatch(stream -> stream.holdsLock() && stream.isIdle());
+  }
+
+  void setBackedUp(boolean now) {
+    boolean resumes = backedUp && !now;
+    backedUp = now;
+    if (resumes) {
+      dispatch();
+    }
+  }
+
+  /** A stream that may not send yet comes again in a later {@link #dispatch}. */
+  private boolean maySend(SocketStream stream) {
+    if (backedUp) {
+      touched.add(stream);
+    }
+    return !backedUp;
   }
 
   void dispatch() {
@@ -116,6 +151,7 @@ final class Conversation {
 
   /** Drops what has not been sent, and rolls back what is open. It can be repeated. */
   void end() {
+    backedUp = false;
     List.copyOf(streams.values()).forEach(SocketStream::abandon);
     streams.clear();
     dispatch();
@@ -127,6 +163,7 @@ final class Conversation {
   private ServerMessage greet(String offered) {
     try {
       access = clientLoop.authorize(offered, address);
+      charge.moveTo(account());
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
@@ -183,7 +220,7 @@ final class Conversation {
         streams.put(
             stream,
             new SocketStream(
-                clientLoop, () -> requireNonNull(access).checkCurrent(), caller, maxPipelineBytes));
+                clientLoop, () -> requireNonNull(access), this::maySend, caller, maxPipelineBytes));
       }
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {
@@ -192,7 +229,9 @@ final class Conversation {
             submit(
                 stream,
                 StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)).build());
-        cursors.put(cursor, new Cursor(budget, account(), stream, result));
+        cursors.put(
+            cursor,
+            new Cursor(budget, account(), stream, result, this::keptBytes, checkerFor(result)));
         done = result;
       }
       case Operation.CloseCursor(int cursor) -> {
@@ -206,14 +245,46 @@ final class Conversation {
     return done;
   }
 
+  /** Checks the socket's token of the moment against the database that gave a result. */
+  private Supplier<CompletableFuture<?>> checkerFor(CompletableFuture<?> result) {
+    CompletableFuture<Optional<Route>> source =
+        result.thenApply(_ -> Optional.ofNullable(requireNonNull(access).lastRoute()));
+    return () ->
+        source.thenCompose(route -> {
+          Access current = requireNonNull(access);
+          return clientLoop.recheck(route.map(current::pinnedTo).orElse(current));
+        });
+  }
+
   private CompletableFuture<EncodedResult> submit(int id, StreamRequest request) {
     SocketStream stream = find(streams, "stream", id);
     touched.add(stream);
     long footprint = Footprint.of(request);
-    // It ends the socket: a request that was skipped for want of room would let later ones overtake
-    // it.
-    budget.checkRoom(footprint, footprint);
-    return budget.holding(footprint, () -> stream.submit(storedSql.expand(request)));
+    StreamRequest expanded;
+    try {
+      expanded = storedSql.expand(request);
+    } catch (Failure tooLarge) {
+      return failedFuture(tooLarge);
+    }
+    long bytes = footprint + storedSql.addedBytes();
+    long account = account();
+    try {
+      budget.checkRoom(account, bytes, bytes);
+      checkRoomBehindLock(stream);
+    } catch (Failure overloaded) {
+      return stream.refuse(overloaded);
+    }
+    budget.holdRequest(account, bytes);
+    return stream.submit(expanded).whenComplete((_, _) -> budget.releaseRequest(account, bytes));
+  }
+
+  private void checkRoomBehindLock(SocketStream stream) {
+    if (charge.bytes() > (long) REQUESTS_BEHIND_LOCK * maxPipelineBytes
+        && !stream.holdsLock()
+        && awaitsLockHolder()) {
+      throw Code.OVERLOADED.because(
+          "too many of this connection's requests wait for its own transaction");
+    }
   }
 
   private CompletableFuture<?> closeStream(int id) {

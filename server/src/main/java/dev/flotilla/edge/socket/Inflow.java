@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inflow extends ChannelDuplexHandler {
   private static final int MAX_UNANSWERED = 1_024;
+
+  /** About the heap of the futures that follow a message, however small that is. */
+  private static final int MESSAGE_BYTES = 1 << 10;
+
   private static final int CONTROL_HEADER_BYTES = 6;
 
   private final NodeContext context;
@@ -74,7 +78,7 @@ final class Inflow extends ChannelDuplexHandler {
   void countUnanswered(int messages, long bytes) {
     unanswered += messages;
     unansweredBytes += bytes;
-    budget.hold(bytes);
+    conversation.charge.add(bytes + (long) messages * MESSAGE_BYTES);
     readIfWanted();
   }
 
@@ -93,7 +97,8 @@ final class Inflow extends ChannelDuplexHandler {
       if (partialBytes > Budget.SMALL_BYTES && !conversation.isGreeted()) {
         throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
       }
-      budget.checkRoom(partialBytes + bytes.readableBytes(), bytes.readableBytes());
+      budget.checkRoom(
+          conversation.account(), partialBytes + bytes.readableBytes(), bytes.readableBytes());
       if (partialBytes > LargeMessageLimiter.FREE_BYTES) {
         limiter();
       }
@@ -103,14 +108,14 @@ final class Inflow extends ChannelDuplexHandler {
       return;
     }
     partialBytes += bytes.readableBytes();
-    budget.hold(bytes.readableBytes());
+    conversation.charge.add(bytes.readableBytes());
     next.fireChannelRead(bytes);
   }
 
   private void releasePartial(long bytes) {
     long released = Math.min(bytes, partialBytes);
     partialBytes -= released;
-    budget.release(released);
+    conversation.charge.add(-released);
   }
 
   private void limiter() {
@@ -129,12 +134,10 @@ final class Inflow extends ChannelDuplexHandler {
     readIfWanted();
   }
 
+  /** The unanswered may be waiting for a lock, whose holder's COMMIT is behind them. */
   private void readIfWanted() {
-    channel
-        .config()
-        .setAutoRead(
-            !paused
-                && unanswered < MAX_UNANSWERED
-                && unansweredBytes < context.limits().requestBytes());
+    boolean hasRoom =
+        unanswered < MAX_UNANSWERED && unansweredBytes < context.limits().requestBytes();
+    channel.config().setAutoRead(!paused && (hasRoom || conversation.awaitsLockHolder()));
   }
 }

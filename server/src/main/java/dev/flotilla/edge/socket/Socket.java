@@ -34,6 +34,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** How long a closing socket waits for the client to take the last frames. */
   private static final Duration LINGER = Duration.ofSeconds(5);
+
+  /** With this much for the client to take, its streams send no further pipeline. */
+  private static final int BACKED_UP_BYTES = 1 << 20;
 
   private final NodeContext context;
   private final Budget budget;
@@ -170,7 +174,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private boolean keepsMuch() {
-    return conversation.keptBytes() > Budget.SMALL_BYTES;
+    return conversation.keptBytes() > Budget.SMALL_BYTES
+        && budget.holdsMuch(conversation.account());
   }
 
   @Override
@@ -218,13 +223,18 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       return completedFuture(null);
     }
     CompletableFuture<Void> taken = new CompletableFuture<>();
-    CompletableFuture<Buffer> encoded =
-        budget.encode(
-            conversation.account(), message.sizeBytes(), () -> encoding.writeMessage(message));
+    if (unwrittenBytes > Budget.SMALL_BYTES) {
+      budget.checkRoomForAnswer(conversation.account(), message.sizeBytes(), unwrittenBytes);
+    }
+    CompletableFuture<Supplier<ChannelFuture>> encoded =
+        budget
+            .encode(
+                conversation.account(), message.sizeBytes(), () -> encoding.writeMessage(message))
+            .thenApply(bytes -> hold(frame(bytes)));
     outbound =
         outbound
             .thenCompose(_ -> encoded)
-            .thenAccept(bytes -> write(frame(bytes)).addListener(_ -> taken.complete(null)))
+            .thenAccept(write -> write.get().addListener(_ -> taken.complete(null)))
             .exceptionally(thrown -> {
               taken.completeExceptionally(thrown);
               return null;
@@ -244,7 +254,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return encoding.isText() ? new TextWebSocketFrame(content) : new BinaryWebSocketFrame(content);
   }
 
-  private ChannelFuture write(WebSocketFrame frame) {
+  private void write(WebSocketFrame frame) {
+    var _ = hold(frame).get();
+  }
+
+  /** Charges a frame until the client has taken it. The result, which must be called, writes it. */
+  private Supplier<ChannelFuture> hold(WebSocketFrame frame) {
     int size = frame.content().readableBytes();
     if (isData(frame) && unwrittenBytes == 0) {
       activeNanos = context.loop().nanoTime();
@@ -252,13 +267,16 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     unwrittenBytes += size;
     long account = conversation.account();
     budget.holdAnswer(account, size);
-    return channel
-        .writeAndFlush(frame)
-        .addListener(_ -> {
-          unwrittenBytes -= size;
-          budget.releaseAnswer(account, size);
-          progressed = true;
-        });
+    conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
+    return () ->
+        channel
+            .writeAndFlush(frame)
+            .addListener(_ -> {
+              unwrittenBytes -= size;
+              budget.releaseAnswer(account, size);
+              progressed = true;
+              conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
+            });
   }
 
   private @Nullable Void onFailure(Throwable thrown) {

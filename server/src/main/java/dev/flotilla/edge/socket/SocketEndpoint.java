@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SocketEndpoint {
   private static final String PROTOBUF = "hrana3-protobuf";
   private static final String VERSION = "13";
+  private static final Splitter LIST = Splitter.on(',').trimResults();
 
   /** Best first. Each version is a superset of those before it, so one server speaks them all. */
   private static final List<String> SUBPROTOCOLS = List.of(PROTOBUF, "hrana3", "hrana2", "hrana1");
@@ -44,7 +45,8 @@ public final class SocketEndpoint {
 
   public Response accept(Request request, Address address) {
     if (request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY).isEmpty()
-        || !Ascii.toLowerCase(request.header(HttpHeaderNames.CONNECTION)).contains("upgrade")
+        || !LIST.splitToList(Ascii.toLowerCase(request.header(HttpHeaderNames.CONNECTION)))
+            .contains("upgrade")
         || !request.header(HttpHeaderNames.SEC_WEBSOCKET_VERSION).equals(VERSION)) {
       throw Code.BAD_REQUEST.because(
           "a WebSocket handshake needs Connection: Upgrade, a key, and version " + VERSION);
@@ -74,7 +76,7 @@ public final class SocketEndpoint {
     if (header.isEmpty()) {
       return null;
     }
-    List<String> offered = Splitter.on(',').trimResults().splitToList(header);
+    List<String> offered = LIST.splitToList(header);
     return SUBPROTOCOLS.stream()
         .filter(offered::contains)
         .findFirst()

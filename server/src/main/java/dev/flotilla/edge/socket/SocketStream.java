@@ -1,11 +1,14 @@
 package dev.flotilla.edge.socket;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.edge.Access;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.hrana.EncodedResult;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +41,8 @@ final class SocketStream {
   private record Pending(StreamRequest request, CompletableFuture<EncodedResult> result) {}
 
   private final ClientLoop clientLoop;
-  private final Supplier<Access> authorize;
+  private final Supplier<Access> access;
+  private final Predicate<SocketStream> maySend;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
   private final Queue<Pending> waiting = new ArrayDeque<>();
@@ -46,22 +51,45 @@ final class SocketStream {
   private boolean busy;
   private @Nullable Failure lost;
 
+  /** Set once it takes no more requests, though those that wait still run. */
+  private @Nullable Failure cutOff;
+
   SocketStream(
       ClientLoop clientLoop,
-      Supplier<Access> authorize,
+      Supplier<Access> access,
+      Predicate<SocketStream> maySend,
       Queries.Caller caller,
       int maxPipelineBytes) {
+    this.maySend = maySend;
     this.caller = caller;
     this.clientLoop = clientLoop;
-    this.authorize = authorize;
+    this.access = access;
     this.maxPipelineBytes = maxPipelineBytes;
   }
 
   /** Queues a request for the next {@link #dispatch}. */
   CompletableFuture<EncodedResult> submit(StreamRequest request) {
+    if (cutOff != null) {
+      return failedFuture(cutOff);
+    }
     CompletableFuture<EncodedResult> result = new CompletableFuture<>();
     waiting.add(new Pending(request, result));
     return result;
+  }
+
+  /** Fails a request that has no room, and ends the stream, or later ones would overtake it. */
+  CompletableFuture<EncodedResult> refuse(Failure reason) {
+    close();
+    cutOff = ended(reason.getMessage());
+    return failedFuture(reason);
+  }
+
+  boolean holdsLock() {
+    return baton.contains(BatonMarks.WRITING);
+  }
+
+  boolean isIdle() {
+    return !busy && waiting.isEmpty();
   }
 
   /** It cannot fail: a host ends a stream that it hears no more of. */
@@ -72,6 +100,7 @@ final class SocketStream {
   /** The client has gone. */
   void abandon() {
     failWaiting(Code.UNAVAILABLE.because("the socket is closed"));
+    cutOff = null;
     close();
     dispatch();
   }
@@ -85,7 +114,7 @@ final class SocketStream {
     } else if (baton.isEmpty() && waiting.element().request().hasClose()) {
       // No host has heard of this stream.
       waiting.remove().result().complete(new EncodedResult(new byte[0], 0, 0));
-    } else {
+    } else if (maySend.test(this)) {
       send(nextPipeline());
     }
   }
@@ -110,30 +139,46 @@ final class SocketStream {
       WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
     }
     completedFuture(requests)
-        .thenCompose(_ -> clientLoop.run(authorize.get(), baton, requests, caller))
-        .thenAccept(result -> {
-          baton = EncodedResult.batonIn(result.answer());
+        .thenCompose(_ -> clientLoop.run(access.get().checkCurrent(), baton, requests, caller))
+        .thenApply(result -> {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
-          if (baton.isEmpty()) {
-            lose("its host has closed it");
-          }
-          for (int i = 0; i < pipeline.size(); i++) {
-            pipeline.get(i).result().complete(results.get(i));
-          }
+          checkState(results.size() == pipeline.size(), "a host has left results out");
+          baton = EncodedResult.batonIn(result.answer());
+          return results;
         })
-        .whenComplete((_, thrown) -> {
-          if (thrown != null) {
+        .whenComplete((results, thrown) -> {
+          // Whoever hears of a result may ask whether the stream is idle.
+          busy = false;
+          if (thrown == null) {
+            onAnswered(pipeline, results);
+          } else {
             Failure failure = Failure.of(thrown);
             lose(failure.getMessage());
             pipeline.forEach(pending -> pending.result().completeExceptionally(failure));
           }
-          busy = false;
           dispatch();
         });
   }
 
+  private void onAnswered(List<Pending> pipeline, List<EncodedResult> results) {
+    if (baton.isEmpty()) {
+      lose("its host has closed it");
+    }
+    for (int i = 0; i < pipeline.size(); i++) {
+      pipeline.get(i).result().complete(results.get(i));
+    }
+  }
+
   private void lose(String reason) {
-    lost = Code.STREAM_EXPIRED.because("the stream has ended, so this was not run: " + reason);
+    lost = ended(reason);
+    if (holdsLock()) {
+      clientLoop.close(access.get(), baton);
+    }
+    baton = "";
+  }
+
+  private static Failure ended(String reason) {
+    return Code.STREAM_EXPIRED.because("the stream has ended, so this was not run: " + reason);
   }
 
   private void failWaiting(Failure failure) {

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.socket;
 
-import dev.flotilla.edge.http.Budget;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.SqlText;
 import dev.flotilla.wire.hrana.Stmt;
@@ -16,7 +15,7 @@ import java.util.Optional;
 final class StoredSql {
   private static final int MAX_TEXTS = 4_096;
 
-  private final Budget budget;
+  private final Charge charge;
   private final int maxBytes;
   private final Map<Integer, String> texts = new HashMap<>();
   private long storedBytes;
@@ -25,8 +24,8 @@ final class StoredSql {
   private long roomBytes;
 
   /** {@code maxBytes} bounds all texts together, and what they add to one request. */
-  StoredSql(Budget budget, int maxBytes) {
-    this.budget = budget;
+  StoredSql(Charge charge, int maxBytes) {
+    this.charge = charge;
     this.maxBytes = maxBytes;
   }
 
@@ -60,10 +59,10 @@ final class StoredSql {
 
   /** An id that is unknown, or that comes with a text, is left for the object to report. */
   StreamRequest expand(StreamRequest request) {
+    roomBytes = maxBytes;
     if (texts.isEmpty()) {
       return request;
     }
-    roomBytes = maxBytes;
     StreamRequest.Builder expanded = request.toBuilder();
     switch (request.getRequestCase()) {
       case EXECUTE -> expand(expanded.getExecuteBuilder().getStmtBuilder());
@@ -78,6 +77,11 @@ final class StoredSql {
       default -> {}
     }
     return expanded.build();
+  }
+
+  /** What the last request that was expanded has grown by. */
+  long addedBytes() {
+    return maxBytes - roomBytes;
   }
 
   private void expand(Stmt.Builder statement) {
@@ -104,6 +108,6 @@ final class StoredSql {
 
   private void account(long bytes) {
     storedBytes += bytes;
-    budget.hold(bytes);
+    charge.add(bytes);
   }
 }

@@ -10,6 +10,7 @@ import dev.flotilla.wire.shard.Receipt;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What a departing database has committed lately, so that a round of its copy costs what has
@@ -46,7 +47,9 @@ final class Backlog {
     stagedBytes += LayerCopy.costOf(commit);
     if (commit.isKeyed()) {
       Receipt receipt = Receipts.of(commit);
-      keys.put(receipt.getKey(), version);
+      Stream.of(receipt.getKey(), receipt.getStream())
+          .filter(key -> !key.isEmpty())
+          .forEach(key -> keys.put(key, version));
       stagedBytes += LayerCopy.costOf(receipt);
     }
     if (!commit.hasMore()) {

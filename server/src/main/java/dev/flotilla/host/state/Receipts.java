@@ -10,6 +10,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Receipt;
 import java.nio.ByteBuffer;
@@ -29,7 +30,8 @@ import java.util.stream.Stream;
  * r day a account        the bytes of the account's large receipts
  * r day b account        the bytes of all the account's receipts
  * r day f edge           the edge's attempts up to this number may no longer start
- * r day k sequence key   Receipt of the write that had this idempotency key
+ * r day k sequence key   Receipt of the write that had this idempotency key, or a stream's last turn
+ * r day s account        how many of the account's streams have their turns kept
  * </pre>
  *
  * <p>Days come from the shard's age, which its leaders count on their monotonic clocks, so a wall
@@ -43,6 +45,9 @@ public final class Receipts {
   private static final int SMALL_BYTES = 4 << 10;
 
   private static final long LARGE_BYTES_A_DAY = 128 << 20;
+
+  /** Of one account. They take about a gigabyte. */
+  private static final long STREAMS_A_DAY = 1 << 24;
 
   private final View store;
   private final int shard;
@@ -104,10 +109,42 @@ public final class Receipts {
     batch.put(STATE, key(today(), sequence, receipt.getKey()), receipt.toByteArray());
   }
 
-  /** Past its account's bound it is kept without the answer, and still stops a repeat. */
   void keep(long account, CommitEntry commit, Batch batch) {
     Receipt receipt = of(commit);
-    if (receipt.getAnswer().size() > SMALL_BYTES && !commit.isOfFormat1()) {
+    if (commit.isOfFormat1()) {
+      keep(commit.layer(), receipt, batch);
+      return;
+    }
+    if (!receipt.getKey().isEmpty()) {
+      keepCounted(account, commit.layer(), receipt, batch);
+    }
+    if (!receipt.getStream().isEmpty()) {
+      keepTurn(account, commit.layer(), receipt, batch);
+    }
+  }
+
+  void keep(LateAnswer late, Batch batch) {
+    keepCounted(late.getAccount(), late.getSequence(), late.getReceipt(), batch);
+  }
+
+  private void keepTurn(long account, long sequence, Receipt receipt, Batch batch) {
+    if (find(today(), sequence, receipt.getStream()).isEmpty()) {
+      byte[] key = day(today()).tag('s').int64(account).bytes();
+      long streams = count(key) + 1;
+      if (streams > STREAMS_A_DAY) {
+        return;
+      }
+      batch.put(STATE, key, Longs.toByteArray(streams));
+    }
+    keep(
+        sequence,
+        Receipt.newBuilder().setKey(receipt.getStream()).setTurn(receipt.getTurn()).build(),
+        batch);
+  }
+
+  /** Past its account's bound it is kept without the answer, and still stops a repeat. */
+  private void keepCounted(long account, long sequence, Receipt receipt, Batch batch) {
+    if (receipt.getAnswer().size() > SMALL_BYTES) {
       byte[] key = day(today()).tag('a').int64(account).bytes();
       long bytes = count(key) + receipt.getAnswer().size();
       if (bytes <= LARGE_BYTES_A_DAY) {
@@ -116,12 +153,10 @@ public final class Receipts {
         receipt = receipt.toBuilder().clearAnswer().build();
       }
     }
-    if (!commit.isOfFormat1()) {
-      // The idempotency key is stored twice: in the record's key, and in its value.
-      long bytes = bytesToday(account) + receipt.getKey().length() + receipt.getSerializedSize();
-      batch.put(STATE, allBytes(account), Longs.toByteArray(bytes));
-    }
-    keep(commit.layer(), receipt, batch);
+    // The idempotency key is stored twice: in the record's key, and in its value.
+    long bytes = bytesToday(account) + receipt.getKey().length() + receipt.getSerializedSize();
+    batch.put(STATE, allBytes(account), Longs.toByteArray(bytes));
+    keep(sequence, receipt, batch);
   }
 
   /** The bytes of the receipts that the account's commits here have left today. */

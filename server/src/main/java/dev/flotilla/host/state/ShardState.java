@@ -225,6 +225,7 @@ public final class ShardState {
     switch (command.getKindCase()) {
       case COMMIT -> commit(index, convert(command), batch);
       case FENCE -> receipts.fence(command.getFence(), batch);
+      case LATE_ANSWER -> receipts.keep(command.getLateAnswer(), batch);
       case OLDER -> receipts.growOlder(batch);
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);

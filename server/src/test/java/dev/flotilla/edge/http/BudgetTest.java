@@ -32,7 +32,7 @@ class BudgetTest {
     assertThat(world.awaitFailure(answers.get(1)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     world.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
     assertThat(budget.heldBytes()).isEqualTo(2 * 180L * MIB);
-    assertThat(world.await(budget.holding(1_000, () -> completedFuture("small"))))
+    assertThat(world.await(budget.holding(1, 1_000, () -> completedFuture("small"))))
         .isEqualTo("small");
   }
 
@@ -45,9 +45,33 @@ class BudgetTest {
     assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 10 * MIB))
         .hasMessageContaining("too many large answers");
 
-    budget.checkRoom(16 * MIB, 16 * MIB);
+    budget.checkRoom(2, 16 * MIB, 16 * MIB);
     assertThat(world.await(budget.encode(2, 32 * MIB, () -> "large"))).isEqualTo("large");
     budget.releaseAnswer(1, 10 * MIB);
     budget.checkRoomForAnswer(1, 10 * MIB);
+  }
+
+  @Test
+  void accountWhoseRequestsWaitLeavesRoomForItsOwnSmallOnesAndAnothersLarge() {
+    for (int i = 0; i < 85; i++) {
+      budget.checkRoom(1, MIB, MIB);
+      budget.holdRequest(1, MIB);
+    }
+    assertThatThrownBy(() -> budget.checkRoom(1, MIB, MIB)).hasMessageContaining("too many bytes");
+
+    budget.checkRoom(1, 100, 100);
+    budget.checkRoom(2, 16 * MIB, 16 * MIB);
+  }
+
+  @Test
+  void smallAnswersThatPileUpOnOneConnectionCountAgainstTheirAccount() {
+    for (int i = 0; i < 3_000; i++) {
+      budget.holdAnswer(1, 60_000);
+    }
+
+    assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 60_000, /* besideBytes= */ MIB))
+        .hasMessageContaining("too many large answers");
+    budget.checkRoomForAnswer(1, 60_000);
+    budget.checkRoomForAnswer(2, 32 * MIB);
   }
 }

@@ -9,6 +9,7 @@ import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.Value;
@@ -133,6 +134,44 @@ class HttpServerTest {
     assertThat(finished).isDone();
   }
 
+  @Test
+  void aDownloadWhoseClientLeftBeforeItBeganIsClosed() {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    Wire download = rig.connect(new Late(rig.api.budget(), answer));
+    download.send("GET /dump HTTP/1.0\r\n\r\n");
+    download.channel.close();
+
+    answer.complete(Response.streamed("text/plain", new byte[0], new Unread(closed)));
+    download.runFor(Duration.ofSeconds(1));
+
+    assertThat(closed).isDone();
+  }
+
+  private record Late(Budget budget, CompletableFuture<Response> answer) implements Service {
+    @Override
+    public Handler accept(Request request) {
+      return new Handler(LIMIT, () -> answer);
+    }
+  }
+
+  private record Unread(CompletableFuture<Void> closed) implements Pieces {
+    @Override
+    public boolean hasNext() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {
+      closed.complete(null);
+    }
+  }
+
   /** Takes no piece of a body until {@code taken} completes. */
   private record Slow(Budget budget, CompletableFuture<Void> taken)
       implements Service, Service.Sink {
@@ -159,7 +198,7 @@ class HttpServerTest {
       other.send(head("Content-Length: " + LIMIT));
       other.send(new byte[LIMIT - 1]);
     }
-    wire.send(query("x".repeat(1 << 20)));
+    wire.send(query("x".repeat(6 << 20)));
     Wire.Received refusal = wire.receive();
     assertThat(refusal.status()).isEqualTo(429);
     assertThat(refusal.head()).contains("retry-after: 1");

@@ -10,8 +10,10 @@ import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.edge.http.Json;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Heap;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Attempts;
@@ -186,6 +188,128 @@ class SocketTest {
   }
 
   @Test
+  void butNotWhileTheLocksHolderHasYetToCommit() {
+    greet();
+    rig.peers.batonMark = BatonMarks.WRITING;
+    send(OPEN, execute("BEGIN IMMEDIATE"), on(2, OPEN));
+    receive(3);
+    rig.peers.queryTime = Duration.ofSeconds(20);
+
+    send(Collections.nCopies(1_100, on(2, execute("a"))).toArray(String[]::new));
+    assertThat(wire.channel.config().isAutoRead()).isTrue();
+    send(execute("INSERT"), execute("COMMIT"));
+    assertThat(wire.channel.config().isAutoRead()).isFalse();
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(21));
+  }
+
+  @Test
+  void storedTextsAreChargedForEachUse() {
+    greet();
+    rig.peers.queryTime = Duration.ofSeconds(20);
+    send(store("x".repeat(50_000)));
+    String steps = String.join(",", Collections.nCopies(200, "{'stmt':{'sql_id':5}}"));
+    for (int stream = 1; stream <= 12; stream++) {
+      send(
+          on(stream, OPEN),
+          on(stream, "{'type':'batch','stream_id':1,'batch':{'steps':[" + steps + "]}}"));
+    }
+    send(on(12, execute("later")));
+
+    assertThat(
+            receive(18).stream()
+                .map(it -> it.at("/error/code").asText())
+                .filter(it -> !it.isEmpty()))
+        .containsExactly("OVERLOADED", "OVERLOADED", "OVERLOADED", "OVERLOADED", "STREAM_EXPIRED");
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(21));
+  }
+
+  @Test
+  void aClientThatTakesNoAnswersHasNoMoreOfItsRequestsRun() {
+    greet();
+    wire.setReading(false);
+    send(OPEN);
+    send(Collections.nCopies(300, execute("x".repeat(20_000))).toArray(String[]::new));
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(statements()).hasSize(128);
+
+    wire.setReading(true);
+    receive(301);
+  }
+
+  @Test
+  void aCursorKeepsOnlyItsOwnPartOfAnAnswer() {
+    greet();
+    send(OPEN);
+    receive();
+    String large = execute("x".repeat(60_000));
+
+    long keptMib =
+        Heap.keptMib(() -> {
+          for (int cursor = 0; cursor < 20; cursor++) {
+            List<String> together = new ArrayList<>(Collections.nCopies(60, large));
+            together.add(
+                "{'type':'open_cursor','stream_id':1,'cursor_id':%d,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}"
+                    .formatted(cursor));
+            send(together.toArray(String[]::new));
+            receive(61);
+            queries.clear();
+          }
+        });
+
+    assertThat(keptMib).isLessThan(40);
+  }
+
+  @Test
+  void aStreamThatFailsWithTheLockGivesItUp() {
+    greet();
+    rig.peers.batonMark = BatonMarks.WRITING;
+    send(OPEN, execute("BEGIN IMMEDIATE"));
+    receive(2);
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+    send(execute("INSERT"));
+    receive();
+    wire.runFor(Duration.ofMillis(100));
+
+    assertThat(queries.getLast().getBaton()).isEqualTo("w.baton-1");
+    assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
+  }
+
+  @Test
+  void aCursorGivesNoMoreOnceItsDatabaseIsDeleted() {
+    greet();
+    String fetch = "{'type':'fetch_cursor','cursor_id':2,'max_count':1}";
+    send(
+        OPEN,
+        "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}",
+        fetch);
+    assertThat(receive(3)).noneMatch(reply -> reply.has("error"));
+
+    rig.peers.delete(app);
+    send(fetch);
+
+    assertThat(receive().at("/error/code").asText()).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void aHostLearnsThatAQueuedWritesGroupHasBeenRotated() {
+    greet(rig.groupToken());
+    rig.peers.queryTime = Duration.ofSeconds(10);
+    send(OPEN, execute("INSERT"));
+    wire.runFor(Duration.ofMillis(500));
+    assertThat(isAwaited(queries.getFirst())).isTrue();
+
+    rig.peers.defaultGroup = rig.peers.defaultGroup.toBuilder().setTokenGeneration(1).build();
+    wire.runFor(Duration.ofSeconds(2));
+    isAwaited(queries.getFirst()); // A host asks again and again, and this starts the look-up.
+    wire.runFor(Duration.ofMillis(100));
+
+    assertThat(isAwaited(queries.getFirst())).isFalse();
+    wire.runFor(Duration.ofSeconds(10));
+  }
+
+  @Test
   void aTokenThatExpiresStopsWorking() {
     greet(
         rig.edge
@@ -223,6 +347,17 @@ class SocketTest {
     assertThat(wire.channel.isOpen()).isFalse();
   }
 
+  private boolean isAwaited(Query query) {
+    Attempts asked = Attempts.newBuilder().addAttempts(query.getAttempt()).build();
+    return rig.world
+        .await(
+            rig.world
+                .context("host")
+                .network()
+                .call("edge", EdgeCalls.AWAITED, asked, Duration.ofSeconds(1)))
+        .equals(asked);
+  }
+
   private void greet() {
     greet(rig.token(app));
   }
@@ -248,6 +383,10 @@ class SocketTest {
 
   private static String execute(String sql) {
     return "{'type':'execute','stream_id':1,'stmt':{'sql':'" + sql + "'}}";
+  }
+
+  private static String on(int stream, String request) {
+    return request.replace("'stream_id':1", "'stream_id':" + stream);
   }
 
   private static String store(String sql) {

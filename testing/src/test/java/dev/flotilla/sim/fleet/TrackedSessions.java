@@ -89,6 +89,11 @@ final class TrackedSessions implements AutoCloseable {
       public long memoryBytes() {
         return SESSION_BYTES;
       }
+
+      @Override
+      public long storedSqlBytes() {
+        return 0;
+      }
     };
   }
 

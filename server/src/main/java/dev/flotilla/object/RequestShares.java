@@ -1,0 +1,71 @@
+package dev.flotilla.object;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that a host keeps, by account, wherever they wait. A large one counts as several, so
+ * this bounds their bytes too. It belongs to the loop.
+ */
+public final class RequestShares {
+  private static final int MAX_WEIGHT = 8_192;
+  private static final int BYTES_PER_WEIGHT = 32 << 10;
+
+  private final Loop clock;
+  private final FairPool pool = new FairPool(MAX_WEIGHT, FairShare.HALF);
+
+  RequestShares(Loop clock) {
+    this.clock = clock;
+  }
+
+  /**
+   * Charges a call for a wait that comes before its object, and takes that wait off its time.
+   * Throws {@code OVERLOADED} instead if its account has no room.
+   */
+  public <T> CompletableFuture<T> during(QueryCall call, Supplier<CompletableFuture<T>> wait) {
+    long account = call.grant.getAccount();
+    Failure refusal = refusal(account, FairShare.HALF);
+    if (refusal != null) {
+      throw refusal;
+    }
+    long sinceNanos = clock.nanoTime();
+    CompletableFuture<T> waited = wait.get();
+    int weight = draw(account, call.requests.size());
+    return waited.whenComplete((_, _) -> {
+      giveBack(account, weight);
+      long leftMillis = call.patienceMillis - NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos);
+      call.patienceMillis = (int) Math.max(0, leftMillis);
+    });
+  }
+
+  /** Null if the account is within that share. */
+  @Nullable Failure refusal(long account, FairShare share) {
+    return pool.hasRoomFor(account, share)
+        ? null
+        : Code.OVERLOADED.because("the account has its share of requests on the database's host");
+  }
+
+  /** Gives the weight of a request that keeps this many bytes. */
+  int draw(long account, long bytes) {
+    int weight = (int) (1 + bytes / BYTES_PER_WEIGHT);
+    pool.overdraw(account, weight);
+    return weight;
+  }
+
+  void giveBack(long account, int weight) {
+    pool.giveBack(account, weight);
+  }
+
+  long totalWeight() {
+    return pool.totalDrawn();
+  }
+}
