@@ -11,6 +11,7 @@ import com.google.common.collect.Comparators;
 import dev.flotilla.pages.Header;
 import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.WriterMark;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -206,7 +207,8 @@ final class DatabaseFile implements VfsFile {
     if (!staged.contains(number)) {
       gate.beforeStaging(staged.bytes() + PAGE_BYTES);
     }
-    staged.put(number, from);
+    int mark = WriterMark.of(shared.library()).value();
+    staged.put(number, number == 1 ? Header.withWriterVersion(from, mark) : from);
     pagesCached += Math.max(0, number - pageCount);
     pageCount = Math.max(pageCount, number);
   }

@@ -1,45 +1,95 @@
 package dev.flotilla.session;
 
 import dev.flotilla.sqlite.ComputedIndexes;
+import dev.flotilla.sqlite.FullTextIndexes;
+import dev.flotilla.sqlite.WriterMark;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Brings the {@link ComputedIndexes} of a database that an older SQLite has written up to date, in
- * one transaction before any of the tenant's statements. Its commit leaves this SQLite's version in
- * page 1, so it is done once.
+ * Brings the {@link ComputedIndexes} and {@link FullTextIndexes} of a database up to date, in one
+ * transaction before any of the tenant's statements. Its commit leaves this SQLite's {@link
+ * WriterMark} in page 1, so it is done once.
  */
 final class IndexUpgrade {
+  /** Why one is due. */
+  enum Need {
+    NONE,
+    /**
+     * Release 0.2.0 wrote the database with this very SQLite, and may have missed indexes from an
+     * older one. The database has been in use like this, so it must open even if this fails.
+     */
+    SECOND_LOOK,
+    OLDER_SQLITE
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(IndexUpgrade.class);
+
   private final Runner runner;
   private final Terms terms;
+  private final OwnStatements sql;
+  private final ComputedIndexes computed;
+  private final FullTextIndexes fullText;
 
   IndexUpgrade(Runner runner, Terms terms) {
     this.runner = runner;
     this.terms = terms;
+    this.sql = new OwnStatements(runner, terms);
+    this.computed = new ComputedIndexes(sql::column, runner::runUnchecked);
+    this.fullText = new FullTextIndexes(sql::column, runner::runUnchecked);
   }
 
   /** False if the write lock is busy, and it has to be run again. */
   boolean run() {
-    OwnStatements sql = new OwnStatements(runner, terms);
     terms.setUpkeep(true);
     try {
-      ComputedIndexes indexes = new ComputedIndexes(sql::column);
-      if (!indexes.exist()) {
+      if (!computed.exist() && fullText.tables().isEmpty()) {
         runner.schema().onNoIndexToUpgrade();
         return true;
       }
       terms.beforeLongWork();
-      if (!sql.tryRun("BEGIN IMMEDIATE")) {
-        return false;
-      }
-      indexes.rebuildStale();
-      // So that there is something to commit.
-      sql.tryRaiseSchemaVersion();
-      sql.run("COMMIT");
-      return true;
+      return runner.schema().upgradeNeed() == Need.SECOND_LOOK
+          ? lookAgain()
+          : commit(this::rebuild);
     } catch (SqlFailure failure) {
       runner.rollBack();
       throw failure.during("rebuilding the indexes on expressions for a newer SQLite");
     } finally {
       terms.setUpkeep(false);
     }
+  }
+
+  private boolean lookAgain() {
+    long startNanos = terms.nowNanos();
+    try {
+      return terms.inHalfTheTimeLeft(() -> commit(this::rebuild));
+    } catch (SqlFailure failure) {
+      boolean hadItsChance = terms.nowNanos() - startNanos >= terms.requestNanos() / 10;
+      if (failure.mayPass() && !hadItsChance) {
+        throw failure;
+      }
+      runner.rollBack();
+      LOG.warn(
+          "The indexes of a database of account {} were left as they are: {}",
+          terms.account(),
+          failure.toError().getCode());
+      return commit(() -> {});
+    }
+  }
+
+  private boolean commit(Runnable work) {
+    if (!sql.tryRun("BEGIN IMMEDIATE")) {
+      return false;
+    }
+    // So that there is something to commit.
+    sql.tryRaiseSchemaVersion();
+    work.run();
+    sql.run("COMMIT");
+    return true;
+  }
+
+  private void rebuild() {
+    computed.rebuildStale();
+    fullText.rebuildStale();
   }
 }

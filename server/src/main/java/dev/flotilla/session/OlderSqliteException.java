@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.pages.Header;
+import dev.flotilla.sqlite.WriterMark;
 
 /**
  * A newer SQLite has written the database. This one might misread its schema, or write what breaks
@@ -16,15 +17,17 @@ public final class OlderSqliteException extends RuntimeException {
   /**
    * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
    * replicas, branches and other shards. {@code backing} must hold a snapshot.
-   *
-   * @return whether it is an older SQLite that has written the database
    */
-  static boolean check(Backing backing, int ownVersion) {
-    int writer = backing.pageCount() == 0 ? 0 : Header.writerVersion(backing.header());
-    if (writer > ownVersion) {
-      throw new OlderSqliteException(writer, ownVersion);
+  static IndexUpgrade.Need check(Backing backing, WriterMark own) {
+    WriterMark writer =
+        backing.pageCount() == 0 ? own : new WriterMark(Header.writerVersion(backing.header()));
+    if (writer.version() > own.version()) {
+      throw new OlderSqliteException(writer.version(), own.version());
     }
-    return backing.pageCount() > 0 && writer < ownVersion;
+    if (writer.version() < own.version()) {
+      return IndexUpgrade.Need.OLDER_SQLITE;
+    }
+    return writer.equals(own) ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
   }
 
   private static String spell(int version) {

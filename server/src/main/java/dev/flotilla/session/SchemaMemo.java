@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import dev.flotilla.sqlite.WriterMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
-  private volatile boolean indexesMayBeStale;
+  private volatile IndexUpgrade.Need upgradeNeed = IndexUpgrade.Need.NONE;
 
   /** Whether any stream has used the schema yet. */
   public boolean isKnown() {
@@ -20,7 +21,7 @@ public final class SchemaMemo {
   ConnectionPool.Bucket bucket(Backing backing, Sessions.Shared shared) {
     ConnectionPool.Bucket known = bucket;
     if (known == null) {
-      indexesMayBeStale = OlderSqliteException.check(backing, shared.library().versionNumber());
+      upgradeNeed = OlderSqliteException.check(backing, WriterMark.of(shared.library()));
       known = shared.connections().bucket(backing.account(), SchemaReader.read(backing));
       bucket = known;
     }
@@ -29,10 +30,14 @@ public final class SchemaMemo {
 
   /** Whether an {@link IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
   boolean indexesMayBeStale() {
-    return indexesMayBeStale;
+    return upgradeNeed != IndexUpgrade.Need.NONE;
+  }
+
+  IndexUpgrade.Need upgradeNeed() {
+    return upgradeNeed;
   }
 
   void onNoIndexToUpgrade() {
-    indexesMayBeStale = false;
+    upgradeNeed = IndexUpgrade.Need.NONE;
   }
 }

@@ -6,6 +6,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.wire.hrana.SqlError;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,6 +98,12 @@ final class SqlFailure extends RuntimeException {
 
   boolean isSyntaxError() {
     return reason.startsWith("near ") && reason.endsWith(": syntax error");
+  }
+
+  /** Whether the same work may well succeed in another request. */
+  boolean mayPass() {
+    return Stream.of(Code.SQLITE_INTERRUPT, Code.SQLITE_BUSY, Code.SQLITE_IOERR)
+        .anyMatch(passing -> passing.name().equals(code));
   }
 
   SqlFailure replacing(String words, String others) {

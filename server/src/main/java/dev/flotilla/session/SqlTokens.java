@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * Steps through the tokens of SQL text: for the little of libSQL's syntax that SQLite lacks, and to
  * show a statement without its data.
  */
-final class SqlTokens {
+public final class SqlTokens {
   private static final Pattern TOKEN =
       Pattern.compile(
           """
@@ -38,7 +38,7 @@ final class SqlTokens {
   private int end;
   private int previousEnd;
 
-  SqlTokens(String sql) {
+  public SqlTokens(String sql) {
     this.matcher = TOKEN.matcher(sql);
     next();
   }
@@ -65,7 +65,7 @@ final class SqlTokens {
   }
 
   /** Moves on, and gives the token that it leaves. Past the last, tokens are empty. */
-  String next() {
+  public String next() {
     String left = token;
     previousEnd = end;
     token = "";
@@ -78,12 +78,12 @@ final class SqlTokens {
     return left;
   }
 
-  boolean isAt(String word) {
+  public boolean isAt(String word) {
     return Ascii.equalsIgnoreCase(token, word);
   }
 
   /** Moves past these keywords or signs, as far as they are there, and says if all were. */
-  boolean skip(String... words) {
+  public boolean skip(String... words) {
     for (String word : words) {
       if (!isAt(word)) {
         return false;
@@ -106,16 +106,16 @@ final class SqlTokens {
     }
   }
 
-  int start() {
+  public int start() {
     return start;
   }
 
-  int previousEnd() {
+  public int previousEnd() {
     return previousEnd;
   }
 
   /** A name as it is meant, whichever way it was quoted. */
-  static String unquote(String name) {
+  public static String unquote(String name) {
     if (name.length() < 2 || "'\"`[".indexOf(name.charAt(0)) < 0) {
       return name;
     }

@@ -2,10 +2,14 @@ package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Quote;
+import java.util.stream.Stream;
 
 /** A CREATE TABLE as the schema holds it, around the definition of one column. */
-record TableText(String head, String column, String tail) {
-  static TableText of(String createTable, int position) {
+public record TableText(String head, String column, String tail) {
+  private static final String[] CONSTRAINTS =
+      "CONSTRAINT PRIMARY NOT NULL UNIQUE CHECK DEFAULT COLLATE REFERENCES GENERATED AS".split(" ");
+
+  public static TableText of(String createTable, int position) {
     SqlTokens tokens = atFirstColumn(createTable);
     for (int skipped = 0; skipped < position; skipped++) {
       tokens.skipItem();
@@ -32,8 +36,37 @@ record TableText(String head, String column, String tail) {
     return new TableText(head, definition, tail);
   }
 
-  String sql() {
+  public String sql() {
     return head + column + tail;
+  }
+
+  /** Without the column's NOT NULL. */
+  public TableText nullable() {
+    SqlTokens tokens = new SqlTokens(column);
+    while (!tokens.isAt("")) {
+      int start = tokens.start();
+      if (!tokens.isAt("NOT")) {
+        if (tokens.next().equals("(")) {
+          skipRestOfBracket(tokens);
+        }
+      } else if (tokens.skip("NOT", "NULL")) {
+        // What is left, NULL with any ON CONFLICT, is a constraint that says nothing.
+        return withColumn(
+                column.substring(0, start) + "NULL" + column.substring(tokens.previousEnd()))
+            .nullable();
+      }
+    }
+    return this;
+  }
+
+  public TableText withType(String type) {
+    SqlTokens tokens = new SqlTokens(column);
+    String name = tokens.next();
+    while (!tokens.isAt("") && Stream.of(CONSTRAINTS).noneMatch(tokens::isAt)) {
+      tokens.next();
+    }
+    String constraints = tokens.isAt("") ? "" : " " + column.substring(tokens.start());
+    return withColumn(name + " " + type + constraints);
   }
 
   /** The column's, in upper case. */

@@ -4,6 +4,8 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
 
 import dev.flotilla.runtime.Buffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** What one pipeline may do and for how long, and what it has used. */
@@ -107,6 +109,21 @@ final class Terms {
   /** For any thread. */
   void interrupt() {
     interrupted = true;
+  }
+
+  long requestNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(requestMillis);
+  }
+
+  /** For work after which the request goes on, even if it runs out of time. */
+  boolean inHalfTheTimeLeft(BooleanSupplier work) {
+    long deadline = deadlineNanos;
+    deadlineNanos -= (deadline - nowNanos()) / 2;
+    try {
+      return work.getAsBoolean();
+    } finally {
+      deadlineNanos = deadline;
+    }
   }
 
   boolean isOutOfTime() {

@@ -5,9 +5,9 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.sqlite.ComputedIndexes;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.WriterMark;
 import java.io.IOException;
 import java.util.List;
 
@@ -25,15 +25,20 @@ final class DatabaseCheck {
     FileHeader.refuseIfCutShort(file);
     FileHeader.leaveWalMode(file);
     String subject = isFile ? "the SQLite file" : "the database that the dump makes";
-    try (LocalDatabase database = scratch.openWatched(file, file.size())) {
-      database.connection().execute("PRAGMA cell_size_check = ON");
-      checkIntegrity(database, subject);
-      checkVirtualTables(database);
-      checkRowSizes(database, scratch.limits());
-      if (database.number("PRAGMA page_size") == PAGE_BYTES && isDense(database)) {
-        file.truncate(database.number("PRAGMA page_count") * PAGE_BYTES);
-      } else {
-        file = database.copyWithPageSize(PAGE_BYTES);
+    // A dump's tables may have been filled behind SQLite's back, so its writer vouches for nothing.
+    WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
+    Integrity integrity = new Integrity(scratch, file, subject, writer);
+    try {
+      integrity.checkOrdinaryTables();
+      try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
+        Integrity.prepare(database);
+        integrity.checkVirtualTables(database);
+        checkRowSizes(database, scratch.limits());
+        if (database.number("PRAGMA page_size") == PAGE_BYTES && isDense(database)) {
+          file.truncate(database.number("PRAGMA page_count") * PAGE_BYTES);
+        } else {
+          file = database.copyWithPageSize(PAGE_BYTES);
+        }
       }
     } catch (SqliteException e) {
       throw LocalDatabase.explain(subject + " cannot be read", e);
@@ -41,7 +46,7 @@ final class DatabaseCheck {
     if (file.size() > scratch.limits().databaseBytes()) {
       throw tooLarge(scratch.limits());
     }
-    FileHeader.setWriter(file, scratch.library().versionNumber());
+    FileHeader.setWriter(file, WriterMark.of(scratch.library()));
     return file;
   }
 
@@ -53,32 +58,6 @@ final class DatabaseCheck {
   static Failure tooLarge(Limits limits) {
     return Code.TOO_LARGE.because(
         "the database is over the size limit of " + limits.databaseBytes() + " bytes");
-  }
-
-  private static void checkIntegrity(LocalDatabase database, String subject) {
-    // Asked for more, SQLite goes on to read the damaged page, and fails without naming it.
-    String finding = database.column("PRAGMA integrity_check(1)").getFirst();
-    if (!finding.equals("ok") && database.column("PRAGMA quick_check(1)").contains("ok")) {
-      // It may be sound under the SQLite that wrote it.
-      new ComputedIndexes(database::column).rebuildStale();
-      finding = database.column("PRAGMA integrity_check(1)").getFirst();
-    }
-    if (!finding.equals("ok")) {
-      throw Code.BAD_REQUEST.because(
-          subject + " is corrupt: " + finding.replace("*** in database main ***\n", ""));
-    }
-  }
-
-  /** A table whose module is missing could be neither read nor dropped. */
-  private static void checkVirtualTables(LocalDatabase database) {
-    for (String table :
-        database.column("SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")) {
-      try {
-        database.prepare("SELECT * FROM " + SqlText.name(table)).close();
-      } catch (SqliteException e) {
-        throw LocalDatabase.explain("the virtual table " + table + " cannot be used", e);
-      }
-    }
   }
 
   private static void checkRowSizes(LocalDatabase database, Limits limits) {

@@ -1,8 +1,10 @@
 package dev.flotilla.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.SqlTokens;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;
@@ -22,6 +24,11 @@ import java.util.regex.Pattern;
 final class DumpLoader {
   private static final Pattern NEEDS_A_TABLE =
       Pattern.compile("(?i)CREATE\\s+(TRIGGER|(UNIQUE\\s+)?INDEX)\\b");
+
+  /** As D1 and some versions of the shell write an infinite real. */
+  private static final Pattern INFINITY = Pattern.compile("Inf(inity)?");
+
+  private static final Pattern BARE_INFINITY = Pattern.compile("no such column: " + INFINITY);
   private static final int MAX_POSTPONED = 10_000;
 
   private record Span(long offset, int bytes) {}
@@ -39,7 +46,6 @@ final class DumpLoader {
   private long lastCompiledOffset;
   private long statements;
   private Effects effects = new Effects();
-  private String lastFilled = "";
 
   /** A run of INSERTs outside a transaction, as D1 writes them, shares one of ours. */
   private boolean inOwnTransaction;
@@ -74,8 +80,7 @@ final class DumpLoader {
     try (LocalDatabase database = scratch.openWatched(file, dump.size())) {
       Connection connection = database.connection();
       connection.admitDumps();
-      // A journal in memory would grow with the database.
-      connection.execute("PRAGMA main.journal_mode = TRUNCATE");
+      database.keepJournalOnDisk();
       connection.execute("PRAGMA cache_size = -16000");
       // Dumps list children before their parents, and not all of them say so.
       connection.execute("PRAGMA foreign_keys = OFF");
@@ -163,6 +168,11 @@ final class DumpLoader {
       return statementOffset;
     }
     String statement = text.statementAt(statementOffset);
+    if (BARE_INFINITY.matcher(error.getMessage()).matches()
+        && !InternalTables.targetOf(statement).isEmpty()) {
+      runWithInfinities(statement);
+      return statementOffset + statement.length();
+    }
     boolean isEarly =
         error.getMessage().startsWith("no such table")
             && NEEDS_A_TABLE
@@ -175,6 +185,30 @@ final class DumpLoader {
     }
     statements++;
     return statementOffset + statement.length();
+  }
+
+  /** The statement has a character for each byte. */
+  private void runWithInfinities(String statement) {
+    StringBuilder spelled = new StringBuilder();
+    SqlTokens tokens = new SqlTokens(statement);
+    while (!tokens.skip("VALUES") && !tokens.isAt("")) {
+      tokens.next();
+    }
+    int copied = 0;
+    while (!tokens.isAt("")) {
+      int start = tokens.start();
+      if (INFINITY.matcher(tokens.next()).matches()) {
+        spelled.append(statement, copied, start).append("1e999");
+        copied = tokens.previousEnd();
+      }
+    }
+    byte[] bytes =
+        spelled.append(statement, copied, statement.length()).toString().getBytes(ISO_8859_1);
+    effects = new Effects();
+    try (Script script = Script.of(bytes, 0, bytes.length);
+        Statement insert = requireNonNull(connection.prepareNext(script))) {
+      execute(insert, effects.fills, "");
+    }
   }
 
   private void runPostponed(Span span) throws IOException {
@@ -190,16 +224,18 @@ final class DumpLoader {
       connection.execute("BEGIN");
       inOwnTransaction = true;
     }
-    if (!fills.equals(lastFilled)) {
-      lastFilled = fills;
-      internals.beforeInsert(fills);
-    }
+    internals.beforeInsert(fills, statement);
     statements++;
+    if (creates.isEmpty()) {
+      finish(statement);
+    } else {
+      internals.create(creates, () -> finish(statement));
+    }
+  }
+
+  private static void finish(Statement statement) {
     while (statement.step() == Statement.Step.ROW) {
       // Nobody reads a dump's results.
-    }
-    if (!creates.isEmpty()) {
-      internals.onCreate(creates);
     }
   }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
-import dev.flotilla.sqlite.Connection.Limit;
+import dev.flotilla.session.SqlTokens;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
 import java.io.Closeable;
@@ -35,8 +35,7 @@ final class DumpWriter implements Closeable {
     try {
       DumpWriter writer =
           scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));
-      // One more, for the rowid beside the widest table's columns, if this build allows it.
-      writer.database.connection().setLimit(Limit.COLUMNS, scratch.limits().columns() + 1);
+      writer.database.connection().dropVirtualTableModules();
       writer.database.refuseForeignSchema("export the database as a file");
       writer.plan();
       return writer;
@@ -47,21 +46,37 @@ final class DumpWriter implements Closeable {
 
   private void plan() {
     add("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
-    boolean hasVirtualTables = false;
-    for (List<String> table :
+    MisfitValues misfits = new MisfitValues(database);
+    List<List<String>> tables =
         database.rows(
             """
             SELECT name, sql, rootpage FROM sqlite_schema WHERE type = 'table'
             ORDER BY name = 'sqlite_sequence', rowid
-            """)) {
+            """);
+    // A row may have outlived its CHECK, such as one against the current time.
+    boolean hasChecks = tables.stream().anyMatch(table -> hasCheck(table.get(1)));
+    add(hasChecks ? "PRAGMA ignore_check_constraints=ON;\n" : "");
+    boolean hasVirtualTables = false;
+    StringBuilder trueDefinitions = new StringBuilder();
+    for (List<String> table : tables) {
       if (table.get(2).equals("0")) {
         add(hasVirtualTables ? "" : "PRAGMA writable_schema=ON;\n");
         hasVirtualTables = true;
         planVirtualTable(table.get(0), table.get(1));
       } else {
-        planTable(table.get(0), table.get(1));
+        String loose = misfits.definitionFor(table.get(0), table.get(1));
+        planTable(table.get(0), loose);
+        if (!loose.equals(table.get(1))) {
+          trueDefinitions.append(
+              "UPDATE sqlite_schema SET sql=%s WHERE type='table' AND name=%s;\n"
+                  .formatted(literal(table.get(1)), literal(table.get(0))));
+        }
       }
     }
+    if (!trueDefinitions.isEmpty()) {
+      add("PRAGMA writable_schema=ON;\n" + trueDefinitions + "PRAGMA writable_schema=RESET;\n");
+    }
+    add(hasChecks ? "PRAGMA ignore_check_constraints=OFF;\n" : "");
     // After the rows, so that no trigger fires for them.
     database
         .column(
@@ -74,11 +89,23 @@ final class DumpWriter implements Closeable {
     add(hasVirtualTables ? "PRAGMA writable_schema=OFF;\nCOMMIT;\n" : "COMMIT;\n");
   }
 
+  private static boolean hasCheck(String definition) {
+    SqlTokens tokens = new SqlTokens(definition);
+    while (!tokens.isAt("CHECK") && !tokens.isAt("")) {
+      tokens.next();
+    }
+    return tokens.isAt("CHECK");
+  }
+
+  private static String literal(String text) {
+    return SqlText.text(text.getBytes(UTF_8));
+  }
+
   /** Its data is in ordinary tables, which CREATE VIRTUAL TABLE would make anew. */
   private void planVirtualTable(String name, String sql) {
     add(
         "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table',%s,%<s,0,%s);\n"
-            .formatted(SqlText.text(name.getBytes(UTF_8)), SqlText.text(sql.getBytes(UTF_8))));
+            .formatted(literal(name), literal(sql)));
   }
 
   private void planTable(String name, String sql) {

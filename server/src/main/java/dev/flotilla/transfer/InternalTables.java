@@ -1,8 +1,15 @@
 package dev.flotilla.transfer;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.SqlTokens;
+import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.Statement;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,8 +32,11 @@ final class InternalTables {
   private final LocalDatabase database;
   private final Set<String> made = new HashSet<>();
 
-  /** The tables that the dump has made, and whose inner tables it has not written to. */
-  private final Set<String> created = new HashSet<>();
+  /** For each virtual table, the tables that its CREATE made, until the dump writes to one. */
+  private final Map<String, List<String>> untouched = new HashMap<>();
+
+  /** Those that held a virtual table's rows, were emptied, and have been given none since. */
+  private final Set<String> emptied = new HashSet<>();
 
   InternalTables(LocalDatabase database) {
     this.database = database;
@@ -60,40 +70,80 @@ final class InternalTables {
     return true;
   }
 
-  void onCreate(String table) {
-    created.add(table);
+  /** Runs a CREATE TABLE, and notes what else it makes. */
+  void create(String table, Runnable statement) {
+    String last = database.column("SELECT ifnull(max(rowid), 0) FROM sqlite_schema").getFirst();
+    statement.run();
+    List<String> tables =
+        database.column("SELECT name FROM sqlite_schema WHERE type = 'table' AND rowid > " + last);
+    if (tables.contains(table)) {
+      untouched.put(table, tables.stream().filter(name -> name.startsWith(table + "_")).toList());
+    }
   }
 
   /**
    * DB Browser fills a virtual table, and then the tables behind it too. Theirs is the exact copy,
    * so what the first step put there goes.
+   *
+   * @param inserted the first table that SQLite named for an insert. An R-tree that connects
+   *     compiles some of its own, so only the statement's text can tell.
    */
-  void beforeInsert(String table) {
-    int split = table.lastIndexOf('_');
-    String owner = table.substring(0, Math.max(0, split));
-    if (!created.contains(owner) || !isShadow(table)) {
+  void beforeInsert(String inserted, Statement statement) {
+    if (!untouched.getOrDefault(ownerOf(inserted), List.of()).contains(inserted)
+        && !emptied.contains(inserted)) {
       return;
     }
-    created.remove(owner);
-    // A full-text table writes what it has held back.
-    execute("SAVEPOINT flush");
-    execute("RELEASE flush");
-    for (String shadow :
-        database.column("SELECT name FROM pragma_table_list WHERE type = 'shadow'")) {
-      if (shadow.lastIndexOf('_') == split && shadow.startsWith(owner)) {
-        execute("DELETE FROM " + SqlText.name(shadow));
-      }
+    String target = targetOf(statement.sql());
+    List<String> shadows = untouched.getOrDefault(ownerOf(inserted), List.of());
+    if (shadows.stream().anyMatch(name -> Ascii.equalsIgnoreCase(name, target))
+        && isShadow(inserted)) {
+      untouched.remove(ownerOf(inserted));
+      // A full-text table writes what it has held back.
+      execute("SAVEPOINT flush");
+      execute("RELEASE flush");
+      shadows.stream().filter(this::isShadow).forEach(this::empty);
     }
+    emptied.removeIf(name -> Ascii.equalsIgnoreCase(name, target));
+  }
+
+  private void empty(String shadow) {
+    execute("DELETE FROM main." + Quote.name(shadow));
+    if (database.number("SELECT changes()") > 0
+        && (shadow.endsWith("_content") || shadow.endsWith("_rowid"))) {
+      emptied.add(shadow);
+    }
+  }
+
+  private static String ownerOf(String table) {
+    return table.substring(0, Math.max(0, table.lastIndexOf('_')));
+  }
+
+  /** The table of an INSERT, or empty for any other statement. */
+  static String targetOf(String sql) {
+    SqlTokens tokens = new SqlTokens(sql.substring(DumpText.gapBefore(sql)));
+    if (!tokens.skip("INSERT") && !tokens.skip("REPLACE")) {
+      return "";
+    }
+    while (!tokens.skip("INTO") && !tokens.isAt("")) {
+      tokens.next();
+    }
+    String name = tokens.next();
+    return SqlTokens.unquote(tokens.skip(".") ? tokens.next() : name);
   }
 
   private boolean isShadow(String table) {
     return database
-        .column("SELECT type FROM pragma_table_list WHERE name = ?", table)
+        .column("SELECT type FROM temp.pragma_table_list WHERE name = ?", table)
         .contains("shadow");
   }
 
-  /** A dump that adds its counters to those that its rows made leaves two, and SQLite reads one. */
   void finish() {
+    if (!emptied.isEmpty()) {
+      throw Code.BAD_REQUEST.because(
+          "the dump fills the virtual table %s, and then only some of the tables behind it; leave those out"
+              .formatted(ownerOf(emptied.iterator().next())));
+    }
+    // A dump that adds its counters to those that its rows made leaves two, and SQLite reads one.
     if (database.number("SELECT count(*) FROM sqlite_schema WHERE name = 'sqlite_sequence'") > 0) {
       execute(
           """

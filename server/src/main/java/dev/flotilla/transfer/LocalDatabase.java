@@ -100,6 +100,10 @@ final class LocalDatabase implements Supervisor, Closeable {
     deadlineNanos = scratch.nowNanos() + patience.toNanos();
   }
 
+  void takeClockOf(LocalDatabase other) {
+    deadlineNanos = other.deadlineNanos;
+  }
+
   /** Ends a statement that is out of time and looks at no clock. For any thread. */
   void stopIfOverdue() {
     if (isOverdue()) {
@@ -113,6 +117,11 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   Connection connection() {
     return connection;
+  }
+
+  /** A journal in memory would grow with the database. */
+  void keepJournalOnDisk() {
+    connection.execute("PRAGMA main.journal_mode = TRUNCATE");
   }
 
   /** From now on the SQL is not ours. */

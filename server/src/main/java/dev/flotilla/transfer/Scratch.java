@@ -1,5 +1,7 @@
 package dev.flotilla.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure.Code;
@@ -87,6 +89,14 @@ final class Scratch implements Closeable {
   LocalDatabase openWatched(DiskFile file, long inputBytes) {
     LocalDatabase database = new LocalDatabase(this, file, inputBytes);
     watched = database;
+    return database;
+  }
+
+  /** Opens a file again, within the time that the last connection had left. */
+  LocalDatabase reopenWatched(DiskFile file, long inputBytes) {
+    LocalDatabase last = requireNonNull(watched);
+    LocalDatabase database = openWatched(file, inputBytes);
+    database.takeClockOf(last);
     return database;
   }
 

@@ -21,10 +21,6 @@ final class SqlText {
 
   private SqlText() {}
 
-  static String name(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
-  }
-
   static String value(Statement row, int column) {
     return switch (row.type(column)) {
       case NULL -> "NULL";

@@ -1,10 +1,12 @@
 package dev.flotilla.transfer;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
+import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Statement;
-import java.util.List;
-import java.util.stream.Stream;
+import dev.flotilla.sqlite.StoredTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's rows as INSERTs. A rowid that is no column is spelled out wherever SQLite would not
@@ -12,47 +14,29 @@ import java.util.stream.Stream;
  */
 final class TableDump implements AutoCloseable {
   private final Statement rows;
-  private final int columns;
-  private final boolean hasHiddenRowid;
+
+  /** A query of their own, since the widest table leaves no room for one more column. */
+  private final @Nullable Statement rowids;
+
   private final String insert;
   private final String insertWithRowid;
   private long previousRowid;
 
-  TableDump(LocalDatabase database, String table) {
-    String stored =
-        database.column("SELECT name FROM pragma_table_info(?)", table).stream()
-            .map(SqlText::name)
-            .collect(joining(","));
-    String rowid = hiddenRowid(database, table);
-    String quoted = SqlText.name(table);
-    this.hasHiddenRowid = !rowid.isEmpty();
-    this.insert = "INSERT INTO " + quoted + " VALUES(";
-    this.insertWithRowid = "INSERT INTO %s(%s,%s) VALUES(".formatted(quoted, stored, rowid);
-    this.rows =
-        database.prepare(
-            hasHiddenRowid
-                ? "SELECT %s,%s FROM %s ORDER BY %2$s".formatted(stored, rowid, quoted)
-                : "SELECT %s FROM %s NOT INDEXED".formatted(stored, quoted));
-    this.columns = rows.columnCount() - (hasHiddenRowid ? 1 : 0);
-  }
-
-  /** A name for the table's rowid, or empty if it has none or a column stands for it. */
-  private static String hiddenRowid(LocalDatabase database, String table) {
-    // A primary key with no index is the rowid. A WITHOUT ROWID table is its own index.
-    String isHidden =
-        """
-        SELECT NOT EXISTS (SELECT 1 FROM pragma_index_info(?1))
-          AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk)
-            OR EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk'))
-        """;
-    if (database.number(isHidden, table) == 0) {
-      return "";
+  TableDump(LocalDatabase database, String name) {
+    StoredTable table = StoredTable.of(database::column, name);
+    String stored = table.columns().stream().map(Quote::name).collect(joining(","));
+    String rowid = table.hiddenRowid();
+    this.insert = "INSERT INTO " + Quote.name(name) + " VALUES(";
+    this.insertWithRowid =
+        "INSERT INTO %s(%s,%s) VALUES(".formatted(Quote.name(name), stored, rowid);
+    String from = " FROM " + table.source() + (rowid.isEmpty() ? "" : " ORDER BY " + rowid);
+    this.rows = database.prepare("SELECT " + stored + from);
+    try {
+      this.rowids = rowid.isEmpty() ? null : database.prepare("SELECT " + rowid + from);
+    } catch (RuntimeException e) {
+      rows.close();
+      throw e;
     }
-    List<String> taken = database.column("SELECT lower(name) FROM pragma_table_xinfo(?)", table);
-    return Stream.of("rowid", "_rowid_", "oid")
-        .filter(name -> !taken.contains(name))
-        .findFirst()
-        .orElse("");
   }
 
   /** Appends the next row. False if there is none. */
@@ -61,21 +45,25 @@ final class TableDump implements AutoCloseable {
       return false;
     }
     boolean withRowid = false;
-    if (hasHiddenRowid) {
-      long rowid = rows.getLong(columns);
+    if (rowids != null) {
+      checkState(rowids.step() == Statement.Step.ROW);
+      long rowid = rowids.getLong(0);
       withRowid = rowid != previousRowid + 1;
       previousRowid = rowid;
     }
     out.append(withRowid ? insertWithRowid : insert);
-    for (int column = 0; column < columns + (withRowid ? 1 : 0); column++) {
+    for (int column = 0, columns = rows.columnCount(); column < columns; column++) {
       out.append(column == 0 ? "" : ",").append(SqlText.value(rows, column));
     }
-    out.append(");\n");
+    out.append(withRowid ? "," + previousRowid : "").append(");\n");
     return true;
   }
 
   @Override
   public void close() {
     rows.close();
+    if (rowids != null) {
+      rowids.close();
+    }
   }
 }

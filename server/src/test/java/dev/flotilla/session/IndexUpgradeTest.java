@@ -4,12 +4,16 @@ import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database that SQLite 3.40 has written; {@code stored/sqlite-3.40.sql} says what is in it. */
 class IndexUpgradeTest extends SessionFixture {
@@ -18,7 +22,13 @@ class IndexUpgradeTest extends SessionFixture {
 
   @BeforeEach
   void load() throws IOException {
-    byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40.db"));
+    load("sqlite-3.40.db", 3_040_001);
+  }
+
+  private void load(String name, int writer) throws IOException {
+    byte[] file = Resources.toByteArray(Resources.getResource("stored/" + name));
+    ByteBuffer.wrap(file).putInt(96, writer);
+    database = new MemoryDatabase();
     List<byte[]> pages = new ArrayList<>();
     for (int at = 0; at < file.length; at += PAGE_BYTES) {
       pages.add(Arrays.copyOfRange(file, at, at + PAGE_BYTES));
@@ -38,6 +48,44 @@ class IndexUpgradeTest extends SessionFixture {
         .isEqualTo("1");
     assertThat(reader.query("PRAGMA integrity_check")).isEqualTo("ok");
     assertThat(reader.error("DELETE FROM prices")).startsWith("SQLITE_READONLY");
+  }
+
+  /** Release 0.2.0 has stamped such a database with its own SQLite's version. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatTheIntegrityCheckMissesIsRebuiltToo(boolean stamped) throws IOException {
+    load("sqlite-3.40-more.db", stamped ? Sqlite.load().versionNumber() : 3_040_001);
+    Client client = connect();
+
+    assertThat(client.query("SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67"))
+        .isEqualTo("pad");
+    for (String table : List.of("own", "old", "external")) {
+      assertThat(
+              client.query(
+                  "SELECT rowid FROM %s WHERE %<s MATCH '30000000000000003 OR 3000000000000003'"
+                      .formatted(table)))
+          .as(table)
+          .isEqualTo("1");
+    }
+    assertThat(client.query("SELECT count(*) FROM some('other')")).isEqualTo("0");
+    assertThat(client.query("SELECT docid FROM bare WHERE bare MATCH 'kept'")).isEqualTo("1");
+    client.run("UPDATE stock SET count = 4");
+    assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
+    client.run("CREATE TABLE later (x)");
+    connect().run("SELECT 1");
+    assertThat(database.commits).containsExactly(Backing.UPKEEP, 5L, 0L);
+  }
+
+  @Test
+  void databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt() throws IOException {
+    load("sqlite-3.40-more.db", Sqlite.load().versionNumber());
+    nanosPerClockReading = REQUEST_NANOS / 150;
+
+    assertThat(connect().query("SELECT count(*) FROM item")).isEqualTo("3");
+
+    assertThat(database.commits).containsExactly(Backing.UPKEEP);
+    nanosPerClockReading = 0;
+    assertThat(connect().query("SELECT label FROM stock WHERE net = 3")).isEqualTo("3.3 EUR");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.flotilla.transfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -372,6 +374,137 @@ class ConversionTest {
     byte[] imported = load(Resources.toByteArray(Resources.getResource("stored/sqlite-3.40.db")));
 
     assertThat(read(imported, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
+  }
+
+  @Test
+  void whatTheIntegrityCheckMissesIsRebuiltToo() throws Exception {
+    byte[] imported =
+        load(Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-more.db")));
+
+    List<String> queries =
+        List.of(
+            "SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67",
+            "SELECT label FROM stock INDEXED BY by_label WHERE label > '3'",
+            "SELECT rowid FROM own('3000000000000003')");
+    assertThat(read(imported, queries))
+        .containsExactly("String pad", "String 3.3000000000000003 EUR", "Integer 1");
+    assertThat(read(load(convert.dump(imported)), queries)).isEqualTo(read(imported, queries));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITHOUT ROWID", "STRICT"})
+  void rowsThatNoLongerFitTheirTableComeBackAsTheyAre(String options) throws Exception {
+    byte[] file =
+        create(
+            """
+            CREATE TABLE t (k TEXT PRIMARY KEY, v TEXT UNIQUE, n INT, w TEXT, c INT) %1$s;
+            CREATE INDEX i ON t (n);
+            INSERT INTO t VALUES ('01', '00501', 7, NULL, 0), ('1', '501', NULL, 'x', 1);
+            PRAGMA writable_schema = ON;
+            UPDATE sqlite_schema SET sql = 'CREATE TABLE t (k INT PRIMARY KEY, v INT UNIQUE,
+              n TEXT NOT NULL ON CONFLICT IGNORE, w TEXT CHECK (w NOT NULL) NOT NULL,
+              c INT CHECK (c > 0)) %1$s' WHERE name = 't';
+            """
+                .formatted(options));
+    List<String> queries =
+        List.of(
+            "SELECT * FROM t ORDER BY c",
+            "SELECT sql FROM sqlite_schema",
+            "PRAGMA integrity_check");
+    List<String> expected = read(file, queries);
+
+    assertThat(read(load(file), queries)).isEqualTo(expected);
+    assertThat(read(load(convert.dump(file)), queries)).isEqualTo(expected);
+    assertThat(read(create(new String(convert.dump(file), UTF_8)), queries)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIRTUAL TABLE f USING fts4 (a, content=c)",
+        "CREATE VIRTUAL TABLE f USING fts4 (content=c); DROP TABLE c",
+        "CREATE VIRTUAL TABLE f USING fts5 (a, content = c); DROP TABLE c"
+      })
+  void fullTextIndexMayDifferFromTheTableOfItsText(String script) throws Exception {
+    byte[] file = create("CREATE TABLE c (a); INSERT INTO c VALUES ('word');" + script);
+    List<String> query = List.of("SELECT sql FROM sqlite_schema ORDER BY name");
+
+    assertThat(read(load(file), query)).isEqualTo(read(file, query));
+    assertThat(read(load(convert.dump(file)), query)).hasSameSizeAs(read(file, query));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexThatLacksRowsIsRefusedUnlessAFleetHeldIt(boolean hasDuplicates) throws Exception {
+    byte[] file =
+        create(
+            """
+            CREATE TABLE t (a PRIMARY KEY, b) WITHOUT ROWID;
+            CREATE UNIQUE INDEX i ON t (b) WHERE a = 1;
+            INSERT INTO t VALUES (1, 1), (2, %d);
+            PRAGMA writable_schema = ON;
+            UPDATE sqlite_schema SET sql = 'CREATE UNIQUE INDEX i ON t (b)' WHERE name = 'i';
+            """
+                .formatted(hasDuplicates ? 1 : 2));
+    refuses(ByteBuffer.wrap(file).putInt(96, 3_045_001).array(), "corrupt", "index i");
+
+    byte[] restored = load(ByteBuffer.wrap(file).putInt(96, 3_054_001).array());
+
+    assertThat(read(restored, List.of("SELECT a FROM t INDEXED BY sqlite_autoindex_t_1")))
+        .hasSize(2);
+    assertThat(read(restored, List.of("PRAGMA integrity_check")).contains("String ok"))
+        .isEqualTo(!hasDuplicates);
+    assertThat(new String(convert.dump(file), UTF_8)).contains("VALUES(2,");
+  }
+
+  @Test
+  void scriptKeepsTheRowsOfTablesThatOnlyLookLikeAVirtualTables() throws Exception {
+    String script =
+        """
+        CREATE TABLE page_content (body); INSERT INTO page_content VALUES ('one');
+        CREATE VIRTUAL TABLE page USING fts5 (body, content = page_content);
+        INSERT INTO page_content VALUES ('two');
+        CREATE VIRTUAL TABLE post USING fts3 (body); CREATE TABLE post_stat (id, views);
+        INSERT INTO post VALUES ('three'); INSERT INTO post_stat VALUES (1, 5);
+        CREATE VIRTUAL TABLE box USING rtree (id, x0, x1); INSERT INTO box VALUES (1, 0, 1), (2, 1, 2);
+        CREATE TABLE notes (a); ALTER TABLE notes RENAME TO memos; DELETE FROM box WHERE id = 2;
+        VACUUM; INSERT INTO box VALUES (3, 0, 1);
+        """;
+    List<String> queries =
+        List.of("SELECT * FROM page_content", "SELECT * FROM post", "SELECT id FROM box");
+    assertThat(read(load(script), queries))
+        .containsExactly("String one", "String two", "String three", "Integer 1", "Integer 3");
+    refuses(
+        """
+        CREATE VIRTUAL TABLE f USING fts4 (body); INSERT INTO f VALUES ('one');
+        INSERT INTO f_stat VALUES (1, x'00');
+        """,
+        "virtual table f");
+  }
+
+  @Test
+  void bareInfinityIsAReal() throws Exception {
+    String dump =
+        """
+        CREATE TABLE t (a, "Infinity");
+        INSERT INTO "t" VALUES(Infinity,'é Infinity;');
+        INSERT INTO "t" ("a",Infinity) VALUES(-Infinity,Inf);
+        """;
+    assertThat(read(load(dump), List.of("SELECT * FROM t")))
+        .containsExactly("Double Infinity|String é Infinity;", "Double -Infinity|Double Infinity");
+    refuses(dump + "INSERT INTO t VALUES (Infinity, NaN);", "line 4", "NaN");
+    refuses(dump + "INSERT INTO t SELECT Infinity, 1;", "line 4", "Infinity");
+  }
+
+  @Test
+  void widestTableIsDumpedWithItsRowids() throws Exception {
+    String columns =
+        IntStream.range(0, limits.columns()).mapToObj(at -> "c" + at).collect(joining(","));
+    byte[] file =
+        load("CREATE TABLE t (" + columns + "); INSERT INTO t (rowid, c1) VALUES (7, 8);");
+
+    assertThat(read(load(convert.dump(file)), List.of("SELECT rowid, c1 FROM t")))
+        .containsExactly("Integer 7|Integer 8");
   }
 
   @Test

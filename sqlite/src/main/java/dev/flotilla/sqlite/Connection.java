@@ -169,6 +169,12 @@ public final class Connection implements AutoCloseable {
     defineFunction(Unistr.NAME, 1, Unistr.BODY);
   }
 
+  /** No virtual table of the schema can be used afterward, and an integrity check skips them. */
+  public void dropVirtualTableModules() {
+    enter();
+    check(api.dropModules.call(handle, NULL));
+  }
+
   /**
    * Whether SQLite plans a statement once for all arguments, and not again for each set. No
    * statement may be running, since a change has all of them compiled again.

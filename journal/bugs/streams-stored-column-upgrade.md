@@ -1,0 +1,18 @@
+# An UPDATE corrupted an index on a stored column from an older SQLite
+
+- **Promise:** D4, D1
+- **State:** fixed
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`
+- **Cost:** not measured
+
+**Found by** an independent test of streams, with a file from libSQL.
+
+**How it showed.** An `UPDATE` of another column changed `3.3 EUR` to `3.3000000000000003 EUR`. The row was then missing from its index, and could not be deleted.
+
+**Cause.** SQLite computes stored columns again at every `UPDATE`, but keeps up their indexes only if an input was set. `integrity_check` does not compute them, and our upgrade ignored them.
+
+**Fix.** The upgrade and the upload update each row of such a table once, with no triggers, and rebuild what then fails the check. A table that fails
+`quick_check` is not updated, since that would convert values that [ALTER COLUMN left](clients-retyped-index-corrupt.md).
+[Databases that were already upgraded](fleet-stale-partial-index.md) get it too.
+
+The script failed on 923f892 and holds now.

@@ -1,0 +1,172 @@
+package dev.flotilla.transfer;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.ComputedIndexes;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.FullTextIndexes;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.ResultCode;
+import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.WriterMark;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Judges the findings of SQLite's integrity check. Damaged b-trees are always refused. Rows that
+ * break their constraints or types are not, since plain SQL can leave them so. An index that
+ * disagrees with its table points to a torn copy and is refused, unless the file is a fleet's: what
+ * a fleet has held must come back, whatever release 0.2.0 did to it.
+ */
+final class Integrity {
+  private static final String IN_B_TREES = "*** in database main ***\n";
+  private static final Pattern ABOUT_A_ROW =
+      Pattern.compile("CHECK constraint failed in |(NULL|TEXT|NUMERIC|non-\\w+) value in ");
+  private static final Pattern ABOUT_AN_INDEX =
+      Pattern.compile(
+          "row \\d+ (missing|values differ) from index |wrong # of entries in index "
+              + "|non-unique entry in index |row not in PRIMARY KEY order |index .* imprecise ");
+
+  private final Scratch scratch;
+  private final DiskFile file;
+  private final String subject;
+  private final boolean isAFleets;
+  private final boolean isUpToDate;
+
+  Integrity(Scratch scratch, DiskFile file, String subject, WriterMark writer) {
+    this.scratch = scratch;
+    this.file = file;
+    this.subject = subject;
+    this.isAFleets = writer.mayBeAFleets();
+    this.isUpToDate = writer.equals(WriterMark.of(scratch.library()));
+  }
+
+  /** It leaves the virtual tables out, one of which could stop the whole check. */
+  void checkOrdinaryTables() throws IOException {
+    try (LocalDatabase database = scratch.openWatched(file, file.size())) {
+      database.connection().dropVirtualTableModules();
+      prepare(database);
+      String finding = firstFinding(database);
+      if (finding.startsWith(IN_B_TREES)) {
+        throw corrupt(finding);
+      }
+      if (!isUpToDate) {
+        mend(
+            database,
+            new ComputedIndexes(database::column, database.connection()::executeUnchecked)
+                ::rebuildStale);
+      }
+      if (!finding.equals("ok") && judgeEveryFinding(database)) {
+        reindex(database);
+      }
+    }
+  }
+
+  static void prepare(LocalDatabase database) {
+    database.connection().execute("PRAGMA cell_size_check = ON");
+    database.keepJournalOnDisk();
+  }
+
+  private String firstFinding(LocalDatabase database) {
+    // Asked for more, SQLite goes on to read the damaged page, and fails without naming it.
+    try (Statement check = database.prepare("PRAGMA integrity_check(1)")) {
+      try {
+        check.step();
+        return findingOf(check);
+      } catch (SqliteException e) {
+        // The b-trees come first, and have passed. Then an expression failed for some row.
+        tolerate(e);
+        return e.getMessage();
+      }
+    }
+  }
+
+  private static String findingOf(Statement check) {
+    return new String(check.getText(0), StandardCharsets.UTF_8);
+  }
+
+  /** Says whether indexes need rebuilding. */
+  private boolean judgeEveryFinding(LocalDatabase database) {
+    boolean needsReindex = false;
+    try (Statement check = database.prepare("PRAGMA integrity_check(" + Integer.MAX_VALUE + ")")) {
+      while (check.step() == Statement.Step.ROW) {
+        String finding = findingOf(check);
+        if (isAFleets && ABOUT_AN_INDEX.matcher(finding).lookingAt()) {
+          needsReindex = true;
+        } else if (!finding.equals("ok") && !ABOUT_A_ROW.matcher(finding).lookingAt()) {
+          throw corrupt(finding);
+        }
+      }
+    } catch (SqliteException e) {
+      tolerate(e);
+    }
+    return needsReindex;
+  }
+
+  private void reindex(LocalDatabase database) {
+    for (String table :
+        database.column("SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0")) {
+      mend(database, () -> database.connection().execute("REINDEX main." + Quote.name(table)));
+    }
+  }
+
+  /** All of it or none. A fleet's file stays as it is if, say, a unique index has duplicates. */
+  private void mend(LocalDatabase database, Runnable work) {
+    database.connection().execute("BEGIN");
+    try {
+      work.run();
+      database.connection().execute("COMMIT");
+    } catch (SqliteException e) {
+      tolerate(e);
+      if (!database.connection().isAutocommit()) {
+        database.connection().execute("ROLLBACK");
+      }
+    }
+  }
+
+  private void tolerate(SqliteException error) {
+    boolean isAboutRows = error.code() == ResultCode.ERROR || error.code() == ResultCode.CONSTRAINT;
+    if (!isAFleets || !isAboutRows || error.getCause() != null) {
+      throw error;
+    }
+  }
+
+  void checkVirtualTables(LocalDatabase database) {
+    var fullText = new FullTextIndexes(database::column, database.connection()::executeUnchecked);
+    if (!isUpToDate) {
+      mend(database, fullText::rebuildStale);
+    }
+    // It is up to the app to keep such an index and its text alike, or the text at all.
+    List<String> unchecked =
+        fullText.tables().stream()
+            .filter(table -> isAFleets || !table.keepsContent())
+            .map(FullTextIndexes.Table::name)
+            .toList();
+    for (String table :
+        database.column("SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")) {
+      boolean isChecked = !unchecked.contains(table);
+      try {
+        database.prepare("SELECT * FROM main." + Quote.name(table)).close();
+      } catch (SqliteException e) {
+        // A table whose module is missing could be neither read nor dropped.
+        if (isChecked || !e.getMessage().startsWith("no such table")) {
+          throw LocalDatabase.explain("the virtual table " + table + " cannot be used", e);
+        }
+      }
+      if (isChecked) {
+        String finding =
+            database.column("PRAGMA main.integrity_check(" + Quote.text(table) + ")").getFirst();
+        if (!finding.equals("ok")) {
+          throw corrupt(finding);
+        }
+      }
+    }
+  }
+
+  private Failure corrupt(String finding) {
+    return Code.BAD_REQUEST.because(subject + " is corrupt: " + finding.replace(IN_B_TREES, ""));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.flotilla.sqlite;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** A full-text index holds a real number as SQLite spelled it, which once was with 15 digits. */
+public final class FullTextIndexes {
+  private static final Pattern MODULE = Pattern.compile("(?i)\\busing\\W+fts([345])\\b");
+  private static final Pattern CONTENT_OPTION = Pattern.compile("(?i)\\bcontent\\s*=");
+  private static final Pattern NO_TEXT = Pattern.compile("no such |SQL logic error");
+
+  /**
+   * One full-text table.
+   *
+   * @param keepsContent false if its text is in a table of the user's, or nowhere
+   */
+  public record Table(String name, boolean isFts5, boolean keepsContent) {}
+
+  private final Function<String, List<String>> sql;
+  private final Consumer<String> unchecked;
+
+  /** See {@link ComputedIndexes} for the arguments. */
+  public FullTextIndexes(Function<String, List<String>> sql, Consumer<String> unchecked) {
+    this.sql = sql;
+    this.unchecked = unchecked;
+  }
+
+  public List<Table> tables() {
+    String virtual =
+        " FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 ORDER BY rowid";
+    var definitions = sql.apply("SELECT sql" + virtual).iterator();
+    return sql.apply("SELECT name" + virtual).stream()
+        .<Table>mapMulti((name, found) -> {
+          String definition = definitions.next();
+          var module = MODULE.matcher(definition);
+          if (module.find()) {
+            boolean keepsContent = !CONTENT_OPTION.matcher(definition).find();
+            found.accept(new Table(name, module.group(1).equals("5"), keepsContent));
+          }
+        })
+        .toList();
+  }
+
+  public void rebuildStale() {
+    for (Table table : tables()) {
+      if (isStale(table)) {
+        unchecked.accept(command(table, "", "'rebuild'"));
+      }
+    }
+  }
+
+  private boolean isStale(Table table) {
+    try {
+      if (!hasLongReals(table) || !indexesEveryRow(table)) {
+        return false;
+      }
+    } catch (RuntimeException e) {
+      // It has no text to read, and so none to be rebuilt from.
+      if (NO_TEXT.matcher(String.valueOf(e.getMessage())).lookingAt()) {
+        return false;
+      }
+      throw e;
+    }
+    try {
+      unchecked.accept(
+          table.isFts5()
+              ? command(table, ", rank", "'integrity-check', 1")
+              : command(table, "", "'integrity-check'"));
+      return false;
+    } catch (RuntimeException e) {
+      return true;
+    }
+  }
+
+  private boolean hasLongReals(Table table) {
+    String anyIs =
+        sql
+            .apply(
+                "SELECT name FROM temp.pragma_table_info(%s, 'main')"
+                    .formatted(Quote.text(table.name())))
+            .stream()
+            .map(Quote::name)
+            .map(
+                "typeof(%1$s) = 'real' AND printf('%%!.15g', %1$s) != CAST(%1$s AS TEXT)"
+                    ::formatted)
+            .collect(joining(", "));
+    return !sql.apply(
+            "SELECT '' FROM main.%s WHERE 1 IN (%s) LIMIT 1"
+                .formatted(Quote.name(table.name()), anyIs))
+        .isEmpty();
+  }
+
+  /** An app may index only some rows of its own table, and a rebuild would add the rest. */
+  private boolean indexesEveryRow(Table table) {
+    String sizes = table.name() + "_docsize";
+    return table.keepsContent()
+        || sql.apply("SELECT name FROM main.sqlite_schema WHERE name = " + Quote.text(sizes))
+            .isEmpty()
+        || !sql.apply(
+                "SELECT '' WHERE (SELECT count(*) FROM main.%s) = (SELECT count(*) FROM main.%s)"
+                    .formatted(Quote.name(table.name()), Quote.name(sizes)))
+            .isEmpty();
+  }
+
+  private static String command(Table table, String moreColumns, String values) {
+    return "INSERT INTO main.%1$s (%1$s%2$s) VALUES (%3$s)"
+        .formatted(Quote.name(table.name()), moreColumns, values);
+  }
+}
