@@ -62,6 +62,8 @@ final class Follower implements Role {
     } else if (message.hasHeartbeat()) {
       follow(from);
       onHeartbeat(message.getHeartbeat());
+    } else if (message.hasConfirm()) {
+      raft.send(from, raft.message().setConfirmed(message.getConfirm()));
     } else if (message.hasTakeOver() && raft.isEligible()) {
       Candidate.stand(raft, /* handedOver= */ true);
     }
@@ -91,7 +93,7 @@ final class Follower implements Role {
   }
 
   /**
-   * There is no need to sit out the silence, but votes are still held until the lease has ended.
+   * There is no need to sit out the silence, but votes are still held.
    */
   void onLeaderGone() {
     silentTicks = electionTicks;
@@ -200,7 +202,7 @@ final class Follower implements Role {
     }
     HeartbeatReply.Builder reply =
         HeartbeatReply.newBuilder()
-            .setSentNanos(heartbeat.getSentNanos())
+            .setRound(heartbeat.getRound())
             .setLastIndex(log.lastIndex())
             .setWantsSnapshot(!isSound)
             .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);

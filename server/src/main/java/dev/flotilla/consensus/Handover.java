@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * one is stopping, damaged, outdated or being removed.
  *
  * <p>The leader first lets its log drain, so that no proposal is left with an unknown outcome. It
- * then steps down before it tells the successor, whose votes are exempt from the lease. So the
- * lease has ended however late that message arrives.
+ * then steps down before it tells the successor, for which no member holds its vote back.
  */
 final class Handover {
   private static final double GOLDEN_RATIO = 1.618034;

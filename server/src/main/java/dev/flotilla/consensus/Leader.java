@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.wire.raft.ChangeMembers;
@@ -16,18 +17,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 
-/** Leads one term: it replicates and commits entries, holds the lease, and changes the members. */
+/** Leads one term: it replicates and commits entries, has itself confirmed, and changes the members. */
 final class Leader implements Role {
+  private record Probed(long nonce, long round) {}
+
   private final Raft raft;
   private final Log log;
   private final Map<String, Progress> followers = new LinkedHashMap<>();
+  private final Map<String, Probed> probes = new HashMap<>();
   private final Handover handover;
 
   /** The entry that opens the term. Earlier ones are committed only along with it. */
   private final long firstIndex;
 
   private long syncedIndex;
-  private volatile long leaseEnd;
+  private long lastRound;
+  private boolean isRoundWanted;
+  private volatile long confirmedRound;
   private int ticks;
   private int backedUpTicks;
 
@@ -61,11 +67,26 @@ final class Leader implements Role {
   }
 
   /**
-   * No other member can be elected before this time. So it vouches for any read that ran before it,
-   * also for one that had to wait for the heartbeat that moved it there.
+   * Gives a round that is still to be sent. Once a quorum has answered it, no other member had been
+   * elected by the time of this call. No clock comes into that, since one can stand still.
    */
-  long leaseEnd() {
-    return leaseEnd;
+  long askRound() {
+    isRoundWanted = true;
+    return lastRound + 1;
+  }
+
+  /** A lone voter has every round confirmed beforehand. For any thread. */
+  boolean isConfirmed(long round) {
+    return round <= confirmedRound;
+  }
+
+  /** Since the first probe with that nonce. A member repeats its probe until it has recovered. */
+  boolean isConfirmedSince(String prober, long nonce) {
+    Probed first =
+        probes.compute(
+            prober,
+            (_, last) -> last != null && last.nonce == nonce ? last : new Probed(nonce, askRound()));
+    return isEstablished() && isConfirmed(first.round);
   }
 
   /** While this is true the log must not grow, so that the successor can reach its end. */
@@ -118,6 +139,12 @@ final class Leader implements Role {
 
   /** Sends what the turn's proposals and replies have made possible. */
   void flush() {
+    if (isRoundWanted) {
+      long round = startRound();
+      log.membership().getVotersList().stream()
+          .filter(followers::containsKey)
+          .forEach(voter -> raft.send(voter, raft.message().setConfirm(round)));
+    }
     followers.values().forEach(Progress::replicate);
     handover.completeIfReady(isEstablished());
   }
@@ -170,9 +197,12 @@ final class Leader implements Role {
     if (message.hasAppendReply()) {
       progress.onAppendReply(message.getAppendReply());
       advanceCommit();
-    } else if (message.hasHeartbeatReply() && message.getHeartbeatReply().hasSentNanos()) {
+    } else if (message.hasHeartbeatReply() && message.getHeartbeatReply().getRound() != 0) {
       progress.onHeartbeatReply(message.getHeartbeatReply());
-      renewLease();
+      countRounds();
+    } else if (message.hasConfirmed()) {
+      progress.onConfirmed(message.getConfirmed());
+      countRounds();
     }
   }
 
@@ -218,7 +248,7 @@ final class Leader implements Role {
     log.truncate(keepAfter);
     Heartbeat heartbeat =
         Heartbeat.newBuilder()
-            .setSentNanos(raft.now())
+            .setRound(startRound())
             .setCommit(log.positionAt(log.commit()))
             .setKeepAfter(keepAfter)
             .build();
@@ -242,8 +272,13 @@ final class Leader implements Role {
     }
   }
 
-  private void renewLease() {
-    leaseEnd = reachedByQuorum(Long.MAX_VALUE, Progress::leaseEnd);
+  private long startRound() {
+    isRoundWanted = false;
+    return ++lastRound;
+  }
+
+  private void countRounds() {
+    confirmedRound = reachedByQuorum(Long.MAX_VALUE, Progress::round);
   }
 
   /** One change at a time, and none before the term has a commit: either could split the group. */
@@ -266,7 +301,7 @@ final class Leader implements Role {
         followers.computeIfAbsent(member, _ -> new Progress(raft, member));
       }
     }
-    renewLease();
+    countRounds();
   }
 
   private Progress progressOf(String follower) {

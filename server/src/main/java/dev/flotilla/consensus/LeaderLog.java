@@ -58,12 +58,11 @@ public final class LeaderLog {
   }
 
   /**
-   * Comes true once a majority has answered a heartbeat that left after this call, which proves
-   * with no help from a clock's rate that nobody else led before it.
+   * Comes true once a majority has answered a round that left after this call, which proves that nobody else led before it.
    */
   public BooleanSupplier confirmation() {
-    long askedNanos = member.raft.now();
-    return () -> leader.leaseEnd() > askedNanos + Timing.LEASE_NANOS;
+    long round = leader.askRound();
+    return () -> leader.isConfirmed(round);
   }
 
   public Position applied() {

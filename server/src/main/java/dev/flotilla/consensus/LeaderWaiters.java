@@ -23,8 +23,7 @@ final class LeaderWaiters {
     }
   }
 
-  /** Waits until the lease has passed {@code mark}. */
-  private record Waiter(long mark, CompletableFuture<Void> result) {}
+  private record Waiter(long round, CompletableFuture<Void> result) {}
 
   private final Leader leader;
 
@@ -67,21 +66,21 @@ final class LeaderWaiters {
     }
   }
 
-  boolean hasLease(long now) {
-    return now < leader.leaseEnd();
+  boolean isOwnQuorum() {
+    return leader.isConfirmed(Long.MAX_VALUE);
   }
 
-  CompletableFuture<Void> confirm(long now) {
-    if (hasLease(now) && reads.isEmpty()) {
+  CompletableFuture<Void> confirm() {
+    if (isOwnQuorum() && reads.isEmpty()) {
       return completedFuture(null);
     }
-    reads.add(new Waiter(now, new CompletableFuture<>()));
+    reads.add(new Waiter(leader.askRound(), new CompletableFuture<>()));
     return reads.getLast().result;
   }
 
-  /** Acts on a lease that has been renewed. */
+  /** Acts on the rounds that a quorum has answered. */
   void confirmReads() {
-    while (!reads.isEmpty() && reads.getFirst().mark < leader.leaseEnd()) {
+    while (!reads.isEmpty() && leader.isConfirmed(reads.getFirst().round)) {
       reads.removeFirst().result.complete(null);
     }
   }

@@ -112,13 +112,17 @@ final class Member implements Replica {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     LeaderWaiters current = currentWaiters();
-    return current == null ? failedFuture(notLeader()) : current.confirm(driver.now());
+    if (current == null) {
+      return failedFuture(notLeader());
+    }
+    driver.wake(this);
+    return current.confirm();
   }
 
   @Override
-  public boolean hasLease() {
+  public boolean leadsAlone() {
     LeaderWaiters current = currentWaiters();
-    return current != null && current.hasLease(driver.now());
+    return current != null && current.isOwnQuorum();
   }
 
   /** The core's role, while the state machine leads under it. */

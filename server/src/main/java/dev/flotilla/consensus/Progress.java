@@ -32,7 +32,7 @@ final class Progress {
   private long match;
 
   private long next;
-  private long leaseEnd;
+  private long round;
   private boolean wantsSnapshot;
   private int silentTicks;
   private int quietTicks;
@@ -63,9 +63,13 @@ final class Progress {
     return match;
   }
 
-  /** The follower supports no candidate before this time. */
-  long leaseEnd() {
-    return leaseEnd;
+  /** The latest that the follower has answered. */
+  long round() {
+    return round;
+  }
+
+  void onConfirmed(long answered) {
+    round = Math.max(round, answered);
   }
 
   int silentTicks() {
@@ -151,7 +155,7 @@ final class Progress {
 
   void onHeartbeatReply(HeartbeatReply reply) {
     silentTicks = 0;
-    leaseEnd = Math.max(leaseEnd, reply.getSentNanos() + Timing.LEASE_NANOS);
+    onConfirmed(reply.getRound());
     wantsSnapshot = reply.getWantsSnapshot();
     boolean keepsUp = match > 0 && match >= earlierCommit;
     fitTicks = reply.getFit() && keepsUp ? fitTicks + 1 : 0;

@@ -57,7 +57,7 @@ final class Raft {
 
   private final List<Outgoing> outgoing = new ArrayList<>();
 
-  /** Other threads read it, to check the lease. */
+  /** Other threads read it. */
   private volatile Role role;
 
   private Condition condition;
@@ -82,7 +82,7 @@ final class Raft {
     this.hardState = new HardState(record);
     this.condition = record.getCondition();
     this.now = now;
-    // Before it started, this node may have helped a leader to a lease.
+    // A leader that is well gets the time to reach this node.
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
     if (hardState.isBlank()) {
       role = new NonMember(this);
@@ -310,7 +310,7 @@ final class Raft {
     return votesHeldUntil;
   }
 
-  /** Call it before a reply that renews a lease. */
+  /** Call it for each heartbeat. */
   void holdVotes() {
     votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
   }
@@ -364,7 +364,7 @@ final class Raft {
             .setLatest(log.membership())
             .setCondition(condition);
     if (role instanceof Leader leader) {
-      status.setLeased(leader.isEstablished() && now < leader.leaseEnd());
+      status.setConfirmed(leader.isConfirmedSince(from, nonce));
       leader.forget(from);
     }
     sendAfterSync(from, message().setStatus(status));

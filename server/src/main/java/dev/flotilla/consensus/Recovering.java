@@ -143,7 +143,7 @@ final class Recovering implements Role {
     }
     answers.put(from, status);
     highestTerm = Math.max(highestTerm, term);
-    if (status.getLeased() && !mayVote(raft.node.name())) {
+    if (status.getConfirmed() && !mayVote(raft.node.name())) {
       // The true leader says that no quorum counts on this node, so a learner can join a group
       // that has lost a member.
       finish(highestTerm, bestReach());

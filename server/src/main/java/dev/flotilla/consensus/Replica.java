@@ -60,16 +60,16 @@ public interface Replica {
 
   /**
    * Completes once it is certain that no other member had led a later term at the time of this
-   * call: at once under a lease, and otherwise after a quorum round. Call it after the read that it
+   * call: after a round that a quorum has answered. Call it after the read that it
    * is to vouch for. It fails with {@code NOT_LEADER}.
    */
   CompletableFuture<Void> confirmLeadership();
 
   /**
-   * Whether a lease vouches now for the reads that have already run, so that they need not wait for
+   * Whether this member leads as the only voter, so that reads that have run need not wait for
    * {@link #confirmLeadership}. Any thread may ask, and it allocates nothing.
    */
-  boolean hasLease();
+  boolean leadsAlone();
 
   /**
    * For the next minutes, leaves leading to any other member that is fit for it and has not asked

@@ -3,7 +3,7 @@ package dev.flotilla.consensus;
 import java.time.Duration;
 
 /**
- * The protocol's clocks. What safety rests on is in nanoseconds. Time-outs are in ticks, which a
+ * The protocol's clocks, on which no answer's safety rests. Time-outs are in ticks, which a
  * stalled node does not count, so it never blames its own pause on its peers.
  */
 final class Timing {
@@ -11,15 +11,8 @@ final class Timing {
   static final Duration TICK = Duration.ofMillis(100);
 
   /**
-   * A lease lasts this long from the sending of a heartbeat that a quorum answered. Nothing proves
-   * that a leader is dead, so every failover waits it out. If it lapses, reads wait for the next
-   * answer, and nothing else happens.
-   */
-  static final long LEASE_NANOS = Duration.ofMillis(200).toNanos();
-
-  /**
-   * A member supports no candidate for this long after a heartbeat, or its own start. The margin
-   * over the lease lets one clock run a fifth faster than another.
+   * A member supports no candidate for this long after a heartbeat, or its own start. So one that
+   * alone has lost touch with the leader does not depose it.
    */
   static final long VOTE_HOLD_NANOS = Duration.ofMillis(240).toNanos();
 

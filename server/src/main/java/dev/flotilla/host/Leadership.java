@@ -308,8 +308,8 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public boolean hasLease() {
-    return shard.replica().hasLease();
+  public boolean leadsAlone() {
+    return shard.replica().leadsAlone();
   }
 
   @Override

@@ -308,10 +308,10 @@ public final class DatabaseObject {
 
   /**
    * A turn that committed has shown that this node led until then. Any other turn may have read
-   * after a new leader wrote, so the lease is checked now, after the read.
+   * after a new leader wrote, so a quorum is asked now, after the read.
    */
   private void confirm(Request request) {
-    if (request.committedInLastTurn || database.shard.hasLease()) {
+    if (request.committedInLastTurn || database.shard.leadsAlone()) {
       answer(request);
       return;
     }

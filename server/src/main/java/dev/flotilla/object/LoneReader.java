@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers lone reads on a thread other than the node's loop, so that they use all of a node's
  * cores. It takes the last stored version, reads only what is in memory, and afterward checks that
- * the object still serves under a lease. Whatever else happens, it leaves the query to the loop.
+ * the object still serves. Only a shard's only voter can: other leaders must ask a quorum, on the
+ * loop. Whatever else happens, it leaves the query to the loop.
  */
 final class LoneReader implements QueryCall.Reader {
   private final Resources node;
@@ -38,6 +39,7 @@ final class LoneReader implements QueryCall.Reader {
   public boolean tryRead(QueryCall call) {
     OpenDatabase database = byId.apply(call.route.getId());
     if (database == null
+        || !database.shard.leadsAlone()
         || !call.baton.isEmpty()
         || !call.idempotencyKey.isEmpty()
         || !Engine.mayBeBrief(call.requests, database.pages)
@@ -54,7 +56,7 @@ final class LoneReader implements QueryCall.Reader {
     long rowsRead = session.rowsRead();
     session.reset();
     connection.endTurn();
-    answers &= database.shard.hasLease() && !database.stopped;
+    answers &= database.shard.leadsAlone() && !database.stopped;
     if (answers) {
       database.used = true;
       database.activity.onAnswer(rowsRead);

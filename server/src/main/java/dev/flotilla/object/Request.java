@@ -21,7 +21,7 @@ final class Request {
     ON_WORKER,
     /** It waits for the write lock. */
     PARKED,
-    /** It has its outcome, which waits at the output gate or for the lease. */
+    /** It has its outcome, which waits at the output gate or for a quorum. */
     HELD,
     ENDED
   }

@@ -16,7 +16,7 @@ public interface ShardPort {
   CompletableFuture<Void> replicate(ByteString entry);
 
   /** Whether {@link #confirmLeadership} would complete at once. For any thread. */
-  boolean hasLease();
+  boolean leadsAlone();
 
   /** Completes once no other leader can have committed anything before this call. */
   CompletableFuture<Void> confirmLeadership();

@@ -27,7 +27,7 @@ final class ElectionTest {
 
   @ParameterizedTest
   @CsvSource({"false, 280", "true, 850"})
-  void aLostLeaderIsReplacedSoonAndADeadOneOnceItsLeaseHasEnded(boolean paused, long mostMillis) {
+  void aLostLeaderIsReplacedSoonAndADeadOneOnceVotesAreNoLongerHeld(boolean paused, long mostMillis) {
     List<Long> millis = new ArrayList<>();
     for (int seed = 0; seed < 100; seed++) {
       Rig run = Rig.ofThree(seed, Rig.SMALL);
@@ -133,20 +133,36 @@ final class ElectionTest {
   }
 
   @Test
-  void aReadIsImmediateUnderALeaseAndOtherwiseWaitsForAQuorum() {
-    assertThat(rig.tally("a").read()).isCompletedWithValue(3);
-    rig.world.network().dropIf(message -> carries(message, RaftMessage::hasHeartbeatReply));
-    rig.world.runFor(Duration.ofMillis(600));
+  void aReadWaitsForAQuorumButNotForAHeartbeat() {
+    long start = rig.world.nanos();
+    for (int i = 0; i < 10; i++) {
+      assertThat(rig.world.await(rig.tally("a").read())).isEqualTo(3);
+    }
+    assertThat(rig.world.nanos() - start).isLessThan(Timing.TICK.toNanos());
+
+    rig.loseMessagesOf("a");
     CompletableFuture<Integer> read = rig.tally("a").read();
-    rig.world.runFor(Duration.ofMillis(100));
+    rig.world.runFor(Duration.ofMillis(300));
     assertThat(read).isNotDone();
     rig.loseNoMessages();
     assertThat(rig.world.await(read)).isEqualTo(3);
   }
 
-  /** Here c is ready to win at once, and only b's promise keeps a's lease true. */
   @Test
-  void aRestartedFollowerHonoursTheLeaseThatItGave() {
+  void aLeaderWhoseClockStoodStillConfirmsNoRead() {
+    Tally old = rig.tally("a");
+    rig.world.await(old.read());
+    rig.loseMessagesOf("a");
+    rig.machine("a").suspend();
+    rig.write(1);
+    rig.machine("a").resume();
+
+    assertThat(rig.world.awaitFailure(old.read()).code()).isEqualTo(Code.NOT_LEADER);
+  }
+
+  /** Here c is ready to win at once, and b has just answered a. */
+  @Test
+  void aRestartedFollowerHelpsNoDeposedLeaderToARead() {
     rig.world.network().cut("a", "c");
     rig.runSeconds(3);
     rig.world.network().isolate("a");

@@ -77,7 +77,7 @@ final class RestartRuleTest {
   }
 
   @Test
-  void aRecoveringReplicaNeitherAcknowledgesNorRenewsALease() {
+  void aRecoveringReplicaNeitherAcknowledgesNorConfirmsARead() {
     rig.machine("c").crash();
     rig.reboot("b");
     CompletableFuture<Void> write = rig.tally("a").write(rig.command());
@@ -297,7 +297,7 @@ final class RestartRuleTest {
   @Test
   void foundingAgainChangesNothing() {
     rig.found(SHARD, "a", "b", "c");
-    assertThat(rig.tally("a").read()).isCompletedWithValue(3);
+    assertThat(rig.world.await(rig.tally("a").read())).isEqualTo(3);
   }
 
   @ParameterizedTest

@@ -45,6 +45,11 @@ final class Clocks {
     originNanos += now - nanoTime();
   }
 
+  /** The monotonic clock has not counted this much true time. */
+  void lose(long trueNanos) {
+    originNanos -= (long) (trueNanos * rate);
+  }
+
   void jumpWall(Duration by) {
     highestWallMillis = highestWallMillis();
     wallErrorMillis += by.toMillis();

@@ -22,6 +22,7 @@ public final class Machine {
   private NodeContext context;
   private boolean powered = true;
   private boolean installed = true;
+  private long suspendedAtNanos = -1;
   private long resumedAtNanos;
   private long tasks;
 
@@ -128,7 +129,17 @@ public final class Machine {
     world.network().reassess();
   }
 
+  /** A pause that the monotonic clock does not count, as a virtual machine's may not. */
+  public void suspend() {
+    pause();
+    suspendedAtNanos = world.nanos();
+  }
+
   public void resume() {
+    if (suspendedAtNanos >= 0) {
+      clocks.lose(world.nanos() - suspendedAtNanos);
+      suspendedAtNanos = -1;
+    }
     resumedAtNanos = world.nanos();
     loop.resume();
     world.network().reassess();

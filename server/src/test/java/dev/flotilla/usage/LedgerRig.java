@@ -113,7 +113,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
-  public boolean hasLease() {
+  public boolean leadsAlone() {
     return isLeading();
   }
 

@@ -25,7 +25,7 @@ final class ProcessFaults {
         });
   }
 
-  /** Some pauses are shorter than a lease, and some are longer than an election. */
+  /** Some pauses are shorter than two heartbeats, and some are longer than an election. */
   static void pause(Stage stage, List<Machine> machines) throws IOException, InterruptedException {
     stage.outage(
         "pause",

@@ -44,8 +44,8 @@ enum Check {
   ONE_LEADER_A_TERM,
   /** No replica votes twice in a term, and nothing is promised or applied before it is on disk. */
   DURABLE_PROMISES,
-  /** A follower supports no candidate while a lease that it granted may be in use. */
-  LEASES_ARE_KEPT,
+  /** A follower supports no candidate soon after a heartbeat. */
+  VOTES_ARE_HELD,
   /** A replica's move among three sites never makes its shard depend on one of them. */
   OUTLASTS_A_SITE,
   /** Every replica makes the same changes for the same log index. */

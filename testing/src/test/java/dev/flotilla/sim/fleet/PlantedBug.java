@@ -31,13 +31,9 @@ enum PlantedBug {
   VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
   RECOVERY_FORGETS_FLOOR(
       "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
-  LEASE_IS_NOT_CHECKED(
-      "consensus/LeaderWaiters", "return now < leader.leaseEnd();", "return true;"),
-  LEASE_OUTLASTS_ELECTION(
-      "consensus/Progress",
-      "getSentNanos() + Timing.LEASE_NANOS",
-      "getSentNanos() + 10 * Timing.LEASE_NANOS"),
-  RESTART_FORGETS_LEASE(
+  READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
+  READ_TAKES_AN_EARLIER_ROUND("consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),
+  RESTART_FORGETS_VOTE_HOLD(
       "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),
   LOG_IS_CUT_ABOVE_NEEDED_ENTRIES(

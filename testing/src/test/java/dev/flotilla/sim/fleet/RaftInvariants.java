@@ -46,7 +46,7 @@ final class RaftInvariants {
 
   private final Fleet fleet;
   private final World world;
-  private final Leases leases;
+  private final VoteHolds voteHolds;
   private final List<Machine> hosts;
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Ballot, Vote> votes = new HashMap<>();
@@ -62,7 +62,7 @@ final class RaftInvariants {
     this.fleet = fleet;
     this.world = fleet.world();
     this.hosts = world.machines().stream().filter(each -> each.node().has(Role.HOST)).toList();
-    this.leases = new Leases(world);
+    this.voteHolds = new VoteHolds(world);
   }
 
   static void watch(Fleet fleet) {
@@ -79,7 +79,7 @@ final class RaftInvariants {
               .getMessagesList()
               .forEach(each -> {
                 onRaft(message.from(), message.to(), each);
-                leases.onRaft(message.from(), message.to(), each);
+                voteHolds.onRaft(message.from(), each);
               });
       case HeartbeatReply reply ->
           reply.getAbandonedList().forEach(shard -> note(abandoned, shard));

@@ -1,6 +1,6 @@
 package dev.flotilla.sim.fleet;
 
-import static dev.flotilla.sim.fleet.Check.LEASES_ARE_KEPT;
+import static dev.flotilla.sim.fleet.Check.VOTES_ARE_HELD;
 
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.raft.RaftMessage;
@@ -8,16 +8,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * Holds each follower, in true time, to the promise in its heartbeat replies. A broken promise
- * gives a stale read only if an election and a write also fit into the lease, which few seeds would
- * show.
- */
-final class Leases {
-  /** What a leader counts on, even if its clock is slow. */
-  private static final Duration LEASE = Duration.ofMillis(212);
+/** Holds each follower, in true time, to supporting no candidate just after a heartbeat. */
+final class VoteHolds {
+  private static final Duration HOLD = Duration.ofMillis(212);
 
-  private record Heartbeat(String leader, long sentNanos) {}
+  private record Heartbeat(int shard, long term, long round) {}
 
   private record Member(String node, int shard) {}
 
@@ -34,25 +29,29 @@ final class Leases {
   private final Map<Heartbeat, Long> sentAt = new HashMap<>();
   private final Map<Member, Promise> promises = new HashMap<>();
 
-  Leases(World world) {
+  VoteHolds(World world) {
     this.world = world;
   }
 
-  void onRaft(String from, String to, RaftMessage message) {
+  void onRaft(String from, RaftMessage message) {
     Member sender = new Member(from, message.getShard());
 
     if (message.hasHeartbeat()) {
-      sentAt.putIfAbsent(new Heartbeat(from, message.getHeartbeat().getSentNanos()), world.nanos());
-    } else if (message.getHeartbeatReply().hasSentNanos()) {
-      long start = sentAt.get(new Heartbeat(to, message.getHeartbeatReply().getSentNanos()));
-      promises.put(sender, new Promise(world.nanos(), start + LEASE.toNanos(), boundUntil(sender)));
+      sentAt.putIfAbsent(heartbeat(message, message.getHeartbeat().getRound()), world.nanos());
+    } else if (message.getHeartbeatReply().getRound() != 0) {
+      long start = sentAt.get(heartbeat(message, message.getHeartbeatReply().getRound()));
+      promises.put(sender, new Promise(world.nanos(), start + HOLD.toNanos(), boundUntil(sender)));
 
     } else if (message.getVoteReply().getGranted() && message.getVoteReply().getPreVote()) {
       // Every election but a hand-over starts here. A real vote waits for its sync, and so can
       // leave after a later promise.
-      LEASES_ARE_KEPT.require(
-          world.nanos() >= boundUntil(sender), "%s supports a candidate during a lease", sender);
+      VOTES_ARE_HELD.require(
+          world.nanos() >= boundUntil(sender), "%s supports a candidate while its leader is well", sender);
     }
+  }
+
+  private static Heartbeat heartbeat(RaftMessage message, long round) {
+    return new Heartbeat(message.getShard(), message.getTerm(), round);
   }
 
   private long boundUntil(Member member) {
