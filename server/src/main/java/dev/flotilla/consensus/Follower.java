@@ -92,9 +92,7 @@ final class Follower implements Role {
     return log.applied() >= earlierCommit && !log.isMemoryTight();
   }
 
-  /**
-   * There is no need to sit out the silence, but votes are still held.
-   */
+  /** There is no need to sit out the silence, but votes are still held. */
   void onLeaderGone() {
     silentTicks = electionTicks;
     if (!raft.isHoldingVotes() && raft.isEligible()) {

@@ -1,6 +1,5 @@
 package dev.flotilla.consensus;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.wire.raft.ChangeMembers;
@@ -11,13 +10,16 @@ import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.RaftMessage;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 
-/** Leads one term: it replicates and commits entries, has itself confirmed, and changes the members. */
+/**
+ * Leads one term: it replicates and commits entries, has itself confirmed, and changes the members.
+ */
 final class Leader implements Role {
   private record Probed(long nonce, long round) {}
 
@@ -85,7 +87,8 @@ final class Leader implements Role {
     Probed first =
         probes.compute(
             prober,
-            (_, last) -> last != null && last.nonce == nonce ? last : new Probed(nonce, askRound()));
+            (_, last) ->
+                last != null && last.nonce == nonce ? last : new Probed(nonce, askRound()));
     return isEstablished() && isConfirmed(first.round);
   }
 

@@ -58,7 +58,8 @@ public final class LeaderLog {
   }
 
   /**
-   * Comes true once a majority has answered a round that left after this call, which proves that nobody else led before it.
+   * Comes true once a majority has answered a round that left after this call, which proves that
+   * nobody else led before it.
    */
   public BooleanSupplier confirmation() {
     long round = leader.askRound();

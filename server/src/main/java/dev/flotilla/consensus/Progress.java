@@ -34,6 +34,7 @@ final class Progress {
   private long next;
   private long round;
   private boolean wantsSnapshot;
+  private boolean isKnownSound;
   private int silentTicks;
   private int quietTicks;
 
@@ -148,6 +149,9 @@ final class Progress {
       return;
     }
     match = Math.max(match, reply.getMatched());
+    if (isKnownSound && match == log.lastIndex()) {
+      behindTicks = 0;
+    }
     while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
       flightBytes -= flights.removeFirst().bytes;
     }
@@ -157,6 +161,7 @@ final class Progress {
     silentTicks = 0;
     onConfirmed(reply.getRound());
     wantsSnapshot = reply.getWantsSnapshot();
+    isKnownSound = !wantsSnapshot;
     boolean keepsUp = match > 0 && match >= earlierCommit;
     fitTicks = reply.getFit() && keepsUp ? fitTicks + 1 : 0;
     if (keepsUp || wantsSnapshot) {
@@ -174,6 +179,7 @@ final class Progress {
     behindTicks = Timing.SILENCE_TICKS;
     fitTicks = 0;
     wantsSnapshot = false;
+    isKnownSound = false;
     restartAfter(log.lastIndex());
     ask();
   }

@@ -60,8 +60,8 @@ public interface Replica {
 
   /**
    * Completes once it is certain that no other member had led a later term at the time of this
-   * call: after a round that a quorum has answered. Call it after the read that it
-   * is to vouch for. It fails with {@code NOT_LEADER}.
+   * call: after a round that a quorum has answered. Call it after the read that it is to vouch for.
+   * It fails with {@code NOT_LEADER}.
    */
   CompletableFuture<Void> confirmLeadership();
 

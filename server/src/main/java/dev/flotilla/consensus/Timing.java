@@ -3,8 +3,8 @@ package dev.flotilla.consensus;
 import java.time.Duration;
 
 /**
- * The protocol's clocks, on which no answer's safety rests. Time-outs are in ticks, which a
- * stalled node does not count, so it never blames its own pause on its peers.
+ * The protocol's clocks, on which no answer's safety rests. Time-outs are in ticks, which a stalled
+ * node does not count, so it never blames its own pause on its peers.
  */
 final class Timing {
   /** A leader sends a heartbeat on every tick. */

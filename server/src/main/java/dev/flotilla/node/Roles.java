@@ -62,6 +62,9 @@ public final class Roles {
   /** Starts every role that the node has in the topology. Call it on the loop. */
   public static Roles start(NodeContext context, Services services) {
     Roles roles = new Roles(context, services);
+    DiskProbe disk = new DiskProbe(context);
+    disk.start();
+    roles.describeWith(disk::describe);
     if (context.self().has(Role.ROUTING)) {
       roles.startRouting();
     }

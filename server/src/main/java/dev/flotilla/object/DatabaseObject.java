@@ -22,6 +22,7 @@ import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -306,6 +307,22 @@ public final class DatabaseObject {
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
   }
 
+  /** See {@link OpenDatabase#nextMillis}. */
+  private void confirmInTime(Request request) {
+    if (request.firstCommit == Request.NO_COMMIT
+        || database.pages.stored().revision.getTimeMillis() != database.nextMillis()) {
+      confirm(request);
+      return;
+    }
+    node.resources.loop.schedule(
+        Duration.ofMillis(1),
+        () -> {
+          if (request.state != State.ENDED) {
+            confirm(request);
+          }
+        });
+  }
+
   /**
    * A turn that committed has shown that this node led until then. Any other turn may have read
    * after a new leader wrote, so a quorum is asked now, after the read.
@@ -442,7 +459,7 @@ public final class DatabaseObject {
         answerAfter(
             request, database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)));
       } else {
-        confirm(request);
+        confirmInTime(request);
       }
     }
 

@@ -33,6 +33,14 @@ final class OpenDatabase implements SqlThread.Subject {
     this.activity = new Activity(record, shard::onActive);
   }
 
+  /**
+   * The time of a commit that is made now. It is rounded up, and the commit is acknowledged only
+   * once it has come. So a time that a client notes between two writes always tells them apart.
+   */
+  long nextMillis() {
+    return shard.commitMillis() + 1;
+  }
+
   @Override
   public String id() {
     return record.getRoute().getId();

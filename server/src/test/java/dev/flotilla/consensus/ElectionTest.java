@@ -27,7 +27,8 @@ final class ElectionTest {
 
   @ParameterizedTest
   @CsvSource({"false, 280", "true, 850"})
-  void aLostLeaderIsReplacedSoonAndADeadOneOnceVotesAreNoLongerHeld(boolean paused, long mostMillis) {
+  void aLostLeaderIsReplacedSoonAndADeadOneOnceVotesAreNoLongerHeld(
+      boolean paused, long mostMillis) {
     List<Long> millis = new ArrayList<>();
     for (int seed = 0; seed < 100; seed++) {
       Rig run = Rig.ofThree(seed, Rig.SMALL);

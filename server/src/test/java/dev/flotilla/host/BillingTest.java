@@ -116,6 +116,7 @@ class BillingTest extends OneDatabase {
     assertThat(ask(query(0, NEVER)).getFirstCount()).isEqualTo(2);
 
     passHours(25);
+    world.runFor(HostRig.HISTORY); // A time that a host starts with expires no history before that.
 
     assertThat(ask(query(0, NEVER)).getFirstCount()).isOne();
     // The hours of the last write, and of the expiry of its history.

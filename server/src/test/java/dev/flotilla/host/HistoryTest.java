@@ -1,12 +1,15 @@
 package dev.flotilla.host;
 
 import static dev.flotilla.host.HostRig.HISTORY;
+import static dev.flotilla.host.HostRig.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +50,68 @@ class HistoryTest extends OneDatabase {
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(countAt(before)).isOne();
+  }
+
+  @Test
+  void hostsThatStartWithFastClocksExpireNothingEarly() {
+    rig.history = Duration.ofHours(1);
+    rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(10));
+    long before = world.context("c").loop().wallMillis();
+    rig.run(database, "DELETE FROM t");
+    for (String host : List.of("a", "b")) {
+      world.machine(host).powerLoss();
+      world.machine(host).jumpWallClock(Duration.ofHours(2));
+      world.machine(host).restart();
+      world.runFor(Duration.ofSeconds(5));
+    }
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(countAt(before)).isOne();
+  }
+
+  @Test
+  void historyStillExpiresAfterTheFleetHasBeenOff() {
+    rig.run(database, INSERT, INSERT);
+    long after = world.context("c").loop().wallMillis();
+    world.runFor(Duration.ofSeconds(1));
+    rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(10));
+    HOSTS.forEach(host -> world.machine(host).powerLoss());
+    world.runFor(Duration.ofHours(1));
+    HOSTS.forEach(host -> world.machine(host).restart());
+    world.runFor(HISTORY.plusSeconds(30));
+
+    assertThat(rig.describe(database).getHistoryFromMillis()).isGreaterThan(after);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-20, 20})
+  void aLeaderWhoseClockIsOffTimesCommitsByItsPeers(int seconds) {
+    world.machine("a").jumpWallClock(Duration.ofSeconds(seconds));
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(3));
+    long between = world.context("b").loop().wallMillis();
+    world.runFor(Duration.ofSeconds(3));
+    rig.run(database, INSERT);
+
+    assertThat(countAt(between)).isOne();
+  }
+
+  @Test
+  void aTimeBetweenAnAnswerAndTheNextWriteTellsThemApartEvenWithinAMillisecond() {
+    HOSTS.forEach(host -> world.machine(host).disk().setSyncTime(Duration.ofNanos(10_000)));
+    world.network().setLatency((_, _) -> 10_000);
+    List<Long> times = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      times.add(world.context("a").loop().wallMillis());
+      rig.run(database, INSERT);
+    }
+
+    for (int i = 0; i < times.size(); i++) {
+      assertThat(countAt(times.get(i))).isEqualTo(i);
+    }
   }
 
   @Test

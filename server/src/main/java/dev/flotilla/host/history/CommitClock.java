@@ -2,13 +2,14 @@ package dev.flotilla.host.history;
 
 import dev.flotilla.pages.VolumeState;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.placer.ClockReading;
 import java.time.Duration;
 import java.util.List;
 
 /**
- * The time that a host gives to commits. It is its own wall clock's, unless that is well behind the
- * time that two of a shard's members have reached: a commit that looked old would lose its history
- * early. Any thread may read it.
+ * The time that a host gives to commits. It is its own wall clock's, unless the other members of a
+ * shard show that to be well off. A restore would then take the wrong commits, and one that looked
+ * old would lose its history early. Any thread may read it.
  */
 public final class CommitClock {
   private static final Duration POLL = Duration.ofSeconds(2);
@@ -24,6 +25,7 @@ public final class CommitClock {
   private final Loop loop;
   private final HistoryClock members;
   private volatile Reached reached;
+  private volatile long aheadMillis;
 
   public CommitClock(Loop loop, HistoryClock members) {
     this.loop = loop;
@@ -32,7 +34,7 @@ public final class CommitClock {
   }
 
   public long millis() {
-    long own = loop.wallMillis();
+    long own = loop.wallMillis() - aheadMillis;
     long least = reached.by(loop.nanoTime());
     return VolumeState.isBehind(own, least) ? least : own;
   }
@@ -40,12 +42,21 @@ public final class CommitClock {
   /** Call it about once a second, with the members of one of the host's shards. */
   public void tick(List<String> replicas) {
     if (loop.nanoTime() - reached.nanos >= POLL.toNanos()) {
-      members.latestReadings(replicas).thenAccept(this::learn);
+      long own = loop.wallMillis();
+      members.ask(replicas).thenAccept(readings -> learn(readings, own));
     }
   }
 
-  /** While a member is silent, one slow clock must not undo what all three agreed on. */
-  private void learn(List<Long> latest) {
+  private void learn(HistoryClock.Readings readings, long ownBefore) {
+    // It takes two others to show that this clock is the wrong one.
+    long second = readings.latest(ClockReading::getWallMillis).getLast();
+    if (!VolumeState.isBehind(second, ownBefore)) {
+      aheadMillis = 0;
+    } else if (readings.answers().size() > 2) {
+      aheadMillis = ownBefore - second;
+    }
+    // While a member is silent, one slow clock must not undo what all three agreed on.
+    List<Long> latest = readings.latest(ClockReading::getMillis);
     long now = loop.nanoTime();
     if (latest.getLast() > 0) {
       reached = new Reached(Math.clamp(reached.by(now), latest.getLast(), latest.getFirst()), now);

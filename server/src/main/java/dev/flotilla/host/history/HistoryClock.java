@@ -1,16 +1,24 @@
 package dev.flotilla.host.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.placer.ClockReading;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The time by which history expires. No one wall clock can bring it forward: each host's reading
@@ -22,22 +30,49 @@ public final class HistoryClock {
   /** A reading gains at most one part in so many on the monotonic clock. */
   private static final int SLEW_DIVISOR = 100;
 
+  private static final Duration SAVE_PERIOD = Duration.ofSeconds(5);
+  private static final byte[] KEY = "history_clock".getBytes(UTF_8);
+
+  /** What the members of a shard have answered. */
+  record Readings(List<ClockReading> answers, int members) {
+    /** The two latest, the later first, with 0 for a member that is silent. */
+    List<Long> latest(ToLongFunction<ClockReading> millis) {
+      return Stream.concat(
+              answers.stream().map(millis::applyAsLong),
+              Collections.nCopies(members - answers.size(), 0L).stream())
+          .collect(Comparators.greatest(2, Long::compare));
+    }
+
+    /**
+     * The time by which history of that period expires. A host may have started with a fast clock,
+     * so that counts only once all that came before the start is older than the period.
+     */
+    long expiringAfter(long periodMillis) {
+      return latest(
+              it -> it.getUptimeMillis() < periodMillis ? it.getProvenMillis() : it.getMillis())
+          .getLast();
+    }
+  }
+
   private final NodeContext context;
+  private final long startNanos;
   private double ceilingMillis;
+  private double provenMillis;
   private long lastNanos;
 
   public HistoryClock(NodeContext context) {
+    byte[] saved = context.store().get(Space.STORE, KEY);
+    long now = context.loop().wallMillis();
     this.context = context;
-    this.ceilingMillis = (double) context.loop().wallMillis();
-    this.lastNanos = context.loop().nanoTime();
+    this.ceilingMillis = (double) now;
+    this.provenMillis = (double) (saved == null ? now : Longs.fromByteArray(saved));
+    this.startNanos = context.loop().nanoTime();
+    this.lastNanos = startNanos;
   }
 
   public void start() {
-    context
-        .network()
-        .serve(
-            FleetCalls.CLOCK,
-            (_, _) -> completedFuture(ClockReading.newBuilder().setMillis(read()).build()));
+    context.network().serve(FleetCalls.CLOCK, (_, _) -> completedFuture(read()));
+    context.loop().repeat(Duration.ZERO, SAVE_PERIOD, this::save);
   }
 
   /** Call it about once a second, so that no jump hides in a long time between readings. */
@@ -45,35 +80,48 @@ public final class HistoryClock {
     long now = context.loop().nanoTime();
     double elapsedMillis = (now - lastNanos) / 1e6;
     lastNanos = now;
-    ceilingMillis += elapsedMillis;
-    double behindMillis = context.loop().wallMillis() - ceilingMillis;
-    ceilingMillis += Math.clamp(behindMillis, 0, elapsedMillis / SLEW_DIVISOR);
+    ceilingMillis = advanced(ceilingMillis, elapsedMillis);
+    provenMillis = advanced(provenMillis, elapsedMillis);
   }
 
   /** A time that two of the members have reached, or the only one. It is 0 if too few answer. */
   public CompletableFuture<Long> agreedMillis(List<String> members) {
-    return latestReadings(members).thenApply(List::getLast);
+    return ask(members).thenApply(it -> it.latest(ClockReading::getMillis).getLast());
   }
 
-  /** The two latest, the later first, with 0 for a member that does not answer. */
-  CompletableFuture<List<Long>> latestReadings(List<String> members) {
-    List<CompletableFuture<Long>> readings =
+  CompletableFuture<Readings> ask(List<String> members) {
+    List<ClockReading> answers = new ArrayList<>();
+    List<CompletableFuture<Void>> calls =
         members.stream()
             .map(member ->
                 context
                     .network()
                     .call(member, FleetCalls.CLOCK, Empty.getDefaultInstance(), TIMEOUT)
-                    .handle((reading, thrown) -> thrown == null ? reading.getMillis() : 0))
+                    .thenAccept(answers::add)
+                    .exceptionally(_ -> null))
             .toList();
-    return Futures.all(readings)
-        .thenApply(_ ->
-            readings.stream()
-                .map(CompletableFuture::join)
-                .collect(Comparators.greatest(2, Long::compare)));
+    return Futures.all(calls).thenApply(_ -> new Readings(answers, members.size()));
   }
 
-  private long read() {
+  private double advanced(double millis, double elapsedMillis) {
+    double behindMillis = context.loop().wallMillis() - millis - elapsedMillis;
+    return millis + elapsedMillis + Math.clamp(behindMillis, 0, elapsedMillis / SLEW_DIVISOR);
+  }
+
+  private ClockReading read() {
     tick();
-    return Math.min(context.loop().wallMillis(), (long) ceilingMillis);
+    long wall = context.loop().wallMillis();
+    return ClockReading.newBuilder()
+        .setWallMillis(wall)
+        .setMillis(Math.min(wall, (long) ceilingMillis))
+        .setProvenMillis(Math.min(wall, (long) provenMillis))
+        .setUptimeMillis((lastNanos - startNanos) / 1_000_000)
+        .build();
+  }
+
+  /** It goes to the disk with the next sync. An older one only keeps history for longer. */
+  private void save() {
+    byte[] millis = Longs.toByteArray(read().getProvenMillis());
+    context.store().write(new Batch().put(Space.STORE, KEY, millis));
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /** Goes round a leader's databases, a few at a time, for history that has outlived its period. */
 final class HistorySweeper {
@@ -93,32 +94,36 @@ final class HistorySweeper {
         .recent(records)
         .thenCompose(periods -> {
           periods.values().forEach(it -> restMillis = Math.min(restMillis, it / SLACK_DIVISOR));
-          return context.offload(() -> newFloors(records, periods, now));
+          return context.offload(() -> newFloors(records, periods, _ -> now));
         })
         .thenApply(due -> records.stream().filter(it -> due.containsKey(sequenceOf(it))).toList());
   }
 
   private CompletableFuture<Map<Long, Revision>> confirm(List<ObjectRecord> due) {
     return clock
-        .agreedMillis(leader.replicas())
-        .thenCompose(now ->
+        .ask(leader.replicas())
+        .thenCompose(times ->
             retention
                 .current(due)
-                .thenCompose(periods -> context.offload(() -> newFloors(due, periods, now))));
+                .thenCompose(periods ->
+                    context.offload(() -> newFloors(due, periods, times::expiringAfter))));
   }
 
   private Map<Long, Revision> newFloors(
-      List<ObjectRecord> records, Map<Long, Long> periods, long now) {
+      List<ObjectRecord> records, Map<Long, Long> periods, LongUnaryOperator nowForPeriod) {
     Map<Long, Revision> found = new HashMap<>();
     for (ObjectRecord record : records) {
       Long period = periods.get(record.getDatabase().getAccount());
+      if (period == null) {
+        continue;
+      }
+      long now = nowForPeriod.applyAsLong(period);
       Volume volume = record.getVolume();
       History history = leader.state().volumes.history(sequenceOf(record), volume);
-      if (period != null
-          && history
-              .at(now - period - period / SLACK_DIVISOR)
-              .filter(at -> at.getVersion() > volume.getFloor().getVersion())
-              .isPresent()) {
+      if (history
+          .at(now - period - period / SLACK_DIVISOR)
+          .filter(at -> at.getVersion() > volume.getFloor().getVersion())
+          .isPresent()) {
         history.at(now - period).ifPresent(at -> found.put(sequenceOf(record), at));
       }
     }

@@ -32,7 +32,8 @@ enum PlantedBug {
   RECOVERY_FORGETS_FLOOR(
       "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
   READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
-  READ_TAKES_AN_EARLIER_ROUND("consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),
+  READ_TAKES_AN_EARLIER_ROUND(
+      "consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),
   RESTART_FORGETS_VOTE_HOLD(
       "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),

@@ -46,7 +46,9 @@ final class VoteHolds {
       // Every election but a hand-over starts here. A real vote waits for its sync, and so can
       // leave after a later promise.
       VOTES_ARE_HELD.require(
-          world.nanos() >= boundUntil(sender), "%s supports a candidate while its leader is well", sender);
+          world.nanos() >= boundUntil(sender),
+          "%s supports a candidate while its leader is well",
+          sender);
     }
   }
 
