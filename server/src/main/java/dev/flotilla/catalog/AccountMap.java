@@ -34,7 +34,7 @@ public final class AccountMap {
   public @Nullable Group group(long account, String name) {
     Entry entry = groupEntry(account, name);
     if (entry != null) {
-      return entry.hasGroupCreated() ? entry.getGroupCreated() : null;
+      return entry.hasGroupCreated() ? Changes.group(entry) : null;
     }
     return name.equals(DEFAULT_GROUP)
         ? Group.newBuilder().setAccount(account).setName(name).build()
@@ -46,7 +46,7 @@ public final class AccountMap {
     byte[] prefix = Keys.group(account, "");
     Stream<Group> others =
         subjects.range(prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
-            .map(Entry::getGroupCreated)
+            .map(Changes::group)
             .filter(group -> !group.getName().equals(DEFAULT_GROUP));
     return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
   }

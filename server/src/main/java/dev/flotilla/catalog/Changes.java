@@ -2,6 +2,7 @@ package dev.flotilla.catalog;
 
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import java.util.LinkedHashSet;
@@ -45,6 +46,11 @@ public final class Changes {
             && seed.getParent().equals(parent.getName())
             && database.getCreatedAtMillis() >= parent.getCreatedAtMillis()
         : seed.getParentId().equals(parent.getRoute().getId());
+  }
+
+  /** The group that an entry makes or changes, with that entry's sequence number. */
+  static Group group(Entry entry) {
+    return entry.getGroupCreated().toBuilder().setSequence(entry.getSequence()).build();
   }
 
   /** The route that an entry brings to its shard, if any. */

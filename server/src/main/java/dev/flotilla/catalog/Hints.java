@@ -81,7 +81,7 @@ public final class Hints {
     }
     return new Subjects(store, space, new Tail())
         .range(Bytes.concat(TAG, Keys.group(account, "")), this::isNews, Integer.MAX_VALUE).stream()
-            .map(Entry::getGroupCreated)
+            .map(Changes::group)
             .toList();
   }
 

@@ -17,11 +17,18 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
+import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** What a node runs while it is the active sequencer. */
 final class ActiveSequencer {
+  /** Confirmations that come no faster than the feed's heartbeats take their place. */
+  private static final Duration CONFIRMATION_PAUSE = Duration.ofMillis(250);
+
   final Admission admission;
   final SequencerHandover handover;
   final Accounts accounts;
@@ -34,6 +41,7 @@ final class ActiveSequencer {
   final Sequencer sequencer;
 
   private final StoreScrubber scrubber;
+  private final SharedRun<Void> confirmations;
 
   /** The sequencer must have opened its epoch. */
   ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {
@@ -53,6 +61,8 @@ final class ActiveSequencer {
     this.placer =
         new Placer(epoch, sequencer, hostReports, policy, pins, chooser, moves::move, handover);
     this.refounding = new Refounding(epoch, sequencer);
+    this.confirmations =
+        new SharedRun<>(epoch.context.loop(), CONFIRMATION_PAUSE, sequencer::confirmLeadership);
     this.scrubber = new StoreScrubber(epoch);
   }
 
@@ -62,6 +72,11 @@ final class ActiveSequencer {
     scrubber.start();
     new Expiries(epoch, sequencer.checkpoints(), admission, databases).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
+  }
+
+  CompletableFuture<Position> confirmPublished() {
+    Position published = epoch.log.published();
+    return confirmations.join().thenApply(_ -> published);
   }
 
   long epoch() {

@@ -3,6 +3,7 @@ package dev.flotilla.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Hints;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * host drops the history that an account no longer wants.
  */
 final class AccountViews {
+  private final CatalogLog log;
   private final AccountMap published;
   private final Hints hints;
   private final Rounds rounds;
@@ -30,7 +32,7 @@ final class AccountViews {
   private final Announcer announcer;
 
   AccountViews(
-      AccountMap published,
+      CatalogLog log,
       Hints hints,
       Rounds rounds,
       ShardRounds shardRounds,
@@ -39,13 +41,18 @@ final class AccountViews {
     this.hints = hints;
     this.shardRounds = shardRounds;
 
-    this.published = published;
+    this.log = log;
+    this.published = log.map().publishedAccounts();
     this.rounds = rounds;
     this.freshness = freshness;
     this.announcer = announcer;
   }
 
   CompletableFuture<AccountView> account(AccountQuery query) {
+    return query.getAfterRound() ? find(query) : freshness.settled().thenCompose(_ -> find(query));
+  }
+
+  private CompletableFuture<AccountView> find(AccountQuery query) {
     AccountView known = query.getAfterRound() ? null : view(query);
     if (known != null) {
       return completedFuture(known);
@@ -112,6 +119,7 @@ final class AccountViews {
     return AccountView.newBuilder()
         .setAccount(entry.getAccount())
         .setAgeMillis(freshness.age().toMillis())
+        .setPublished(log.published().getSequence())
         .addAllGroups(groups.values())
         .build();
   }

@@ -35,9 +35,16 @@ final class Listings {
   private final CatalogMap map;
   private final ShardClient shards;
   private final Rounds rounds;
+  private final Freshness freshness;
   private final ShardRounds shardRounds;
 
-  Listings(CatalogLog log, Rounds rounds, ShardRounds shardRounds, ShardClient shards) {
+  Listings(
+      CatalogLog log,
+      Rounds rounds,
+      ShardRounds shardRounds,
+      Freshness freshness,
+      ShardClient shards) {
+    this.freshness = freshness;
     this.shardRounds = shardRounds;
     this.shards = shards;
     this.log = log;
@@ -131,13 +138,38 @@ final class Listings {
     return shards
         .read(route.getShard(), ShardCalls.DESCRIBE, route, DESCRIBE_TIMEOUT)
         .thenApply(object -> Optional.of(object.getDatabase()))
-        .exceptionally(thrown -> {
+        .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           if (failure.code() != Code.NOT_FOUND && failure.code() != Code.MOVED) {
             throw Code.UNAVAILABLE.because(
                 database.getName() + " is being changed, and its shard is out of reach");
           }
-          return Optional.of(database).filter(_ -> Forwarding.mayBeElsewhere(failure));
+          if (failure.code() == Code.MOVED) {
+            return believe(entry);
+          }
+          return Forwarding.mayBeElsewhere(failure)
+              ? ifMoved(database)
+              : completedFuture(Optional.empty());
+        });
+  }
+
+  /**
+   * The shard cannot tell a database that has moved from one that is deleted, or was never born. A
+   * move is published before the shard forgets, so a new round shows it.
+   */
+  private CompletableFuture<Optional<Database>> ifMoved(Database database) {
+    Route from = database.getRoute();
+    return rounds
+        .join()
+        .thenApply(complete -> {
+          if (!complete) {
+            throw Rounds.tooFewSites();
+          }
+          return Optional.ofNullable(map.database(database.getAccount(), database.getName()))
+              .filter(Changes::isLiveDatabase)
+              .map(Changes::database)
+              .filter(now ->
+                  now.getRoute().getId().equals(from.getId()) && !now.getRoute().equals(from));
         });
   }
 
@@ -153,11 +185,12 @@ final class Listings {
         ? rounds
             .join()
             .thenCompose(shardRounds::after)
-            .thenApply(_ -> placementsSince(query.getKnownVersion()))
-        : completedFuture(placementsSince(query.getKnownVersion()));
+            .thenApply(
+                complete -> placementsSince(query.getKnownVersion()).setComplete(complete).build())
+        : completedFuture(placementsSince(query.getKnownVersion()).build());
   }
 
-  private Placements placementsSince(long knownVersion) {
+  private Placements.Builder placementsSince(long knownVersion) {
     Placements.Builder placements = Placements.newBuilder().addAllHints(shardRounds.strays());
     for (Entry entry : map.placementEntries().values()) {
       placements.setVersion(Math.max(placements.getVersion(), entry.getSequence()));
@@ -168,6 +201,6 @@ final class Listings {
     for (NodeRecord node : map.fleet().nodesSince(knownVersion)) {
       placements.addNodes(node).setVersion(Math.max(placements.getVersion(), node.getSequence()));
     }
-    return placements.build();
+    return placements.setAgeMillis(freshness.age().toMillis());
   }
 }

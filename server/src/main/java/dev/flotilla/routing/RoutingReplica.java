@@ -56,7 +56,7 @@ public final class RoutingReplica {
     this.hints = new Hints(context.store(), Space.ROUTING, log);
     this.shardRounds = new ShardRounds(context, log, voter, hints);
     this.recovery = new Recovery(context, log, rounds, voter, reader);
-    this.freshness = new Freshness(context.loop(), voter, rounds);
+    this.freshness = new Freshness(context, log, voter, rounds);
     this.inspector = new Inspector(context, log);
   }
 
@@ -115,15 +115,9 @@ public final class RoutingReplica {
   private void serveEdgesAndHosts() {
     Lookups lookups = new Lookups(context.loop(), log.map(), hints, rounds, shardRounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
-    Listings listings = new Listings(log, rounds, shardRounds, shards);
+    Listings listings = new Listings(log, rounds, shardRounds, freshness, shards);
     AccountViews accounts =
-        new AccountViews(
-            log.map().publishedAccounts(),
-            hints,
-            rounds,
-            shardRounds,
-            freshness,
-            new Announcer(context, log));
+        new AccountViews(log, hints, rounds, shardRounds, freshness, new Announcer(context, log));
 
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
     log.onEntry(lookups::onEntry);

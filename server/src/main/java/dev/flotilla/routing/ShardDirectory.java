@@ -3,7 +3,6 @@ package dev.flotilla.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Maps;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -15,6 +14,8 @@ import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +38,11 @@ public final class ShardDirectory implements ShardClient.Directory {
   private final SharedRun<Void> search;
   private final Map<Integer, Placement> byShard = new TreeMap<>();
   private List<Placement> inOrder = List.of();
-  private Map<Integer, Placement> hints = Map.of();
+  private final Map<Integer, Placement> hints = new HashMap<>();
+
+  /** The shards that callers wait to hear of. */
+  private final Set<Integer> wanted = new HashSet<>();
+
   private long version;
 
   public ShardDirectory(NodeContext context, RoutingClient routing) {
@@ -58,6 +63,7 @@ public final class ShardDirectory implements ShardClient.Directory {
     if (known != null) {
       return completedFuture(known);
     }
+    wanted.add(shard);
     return search
         .join()
         .thenApply(_ -> {
@@ -100,13 +106,31 @@ public final class ShardDirectory implements ShardClient.Directory {
 
   private void refresh() {
     PlacementsQuery query = PlacementsQuery.newBuilder().setKnownVersion(version).build();
-    routing.callPeriodically(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
+    routing.watch(
+        RoutingCalls.PLACEMENTS,
+        query,
+        TIMEOUT,
+        answer -> {
+          adopt(answer);
+          return RoutingClient.isCurrent(answer.getAgeMillis());
+        });
   }
 
   private CompletableFuture<Void> search() {
     PlacementsQuery query =
         PlacementsQuery.newBuilder().setKnownVersion(version).setAfterRound(true).build();
-    return routing.call(RoutingCalls.PLACEMENTS, query, TIMEOUT).thenAccept(this::adopt);
+    Set<Integer> shards = Set.copyOf(wanted);
+    wanted.clear();
+    return routing
+        .callUntil(
+            RoutingCalls.PLACEMENTS,
+            query,
+            TIMEOUT,
+            answer -> {
+              adopt(answer);
+              return answer.getComplete() || shards.stream().allMatch(shard -> find(shard) != null);
+            })
+        .thenAccept(_ -> {});
   }
 
   private @Nullable Placement find(int shard) {
@@ -114,7 +138,10 @@ public final class ShardDirectory implements ShardClient.Directory {
   }
 
   private void adopt(Placements answer) {
-    hints = Maps.uniqueIndex(answer.getHintsList(), Placement::getShard);
+    if (RoutingClient.isCurrent(answer.getAgeMillis())) {
+      hints.clear();
+    }
+    answer.getHintsList().forEach(hint -> hints.put(hint.getShard(), hint));
     if (answer.getVersion() > version) {
       version = answer.getVersion();
       answer.getNodesList().forEach(context.roster()::adopt);

@@ -67,6 +67,11 @@ final class Voter {
     return isRecent(acceptedNanos);
   }
 
+  /** The one that it has heard from just now, or empty. */
+  String sequencer() {
+    return isRecent(heardNanos) ? sequencer : "";
+  }
+
   /** The replica promised nothing above {@code epoch}, and is to count again from {@code floor}. */
   void recover(long epoch, Position floor) {
     log.raiseFloor(floor);
@@ -167,7 +172,7 @@ final class Voter {
         .setPromised(promised())
         .setWhole(log.isWhole())
         .setCounts(counts())
-        .setSequencer(isRecent(heardNanos) ? sequencer : "");
+        .setSequencer(sequencer());
   }
 
   /** An entry that came from a peer shows that its epoch has begun, as a fence would have. */

@@ -12,6 +12,8 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Redirect;
 import dev.flotilla.sim.World;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
@@ -86,6 +88,11 @@ public final class FakePeers {
   public int snapshots;
   public long sourceVersion = 1;
   public String batonMark = "";
+
+  /** The one shard that takes branches, or 0 for any. */
+  public int pinnedTo;
+
+  public Duration copyTime = Duration.ZERO;
   public Duration queryTime = Duration.ZERO;
   public Optional<Failure> createRefusal = Optional.empty();
   public Optional<Failure> queryFailure = Optional.empty();
@@ -109,11 +116,14 @@ public final class FakePeers {
     host.serve(
         CopyCalls.TEMPLATE,
         (_, copy) ->
-            completedFuture(
-                Seed.newBuilder()
-                    .setShard(copy.getShard())
-                    .setRevision(copy.getSnapshot().getRevision())
-                    .build()));
+            Futures.delay(world.context("host").loop(), copyTime)
+                .thenApply(_ -> {
+                  held(copy.getSnapshot().getRoute());
+                  return Seed.newBuilder()
+                      .setShard(copy.getShard())
+                      .setRevision(copy.getSnapshot().getRevision())
+                      .build();
+                }));
     new OrderReceiver(world.context("standby"))
         .serve(
             ControlCalls.CREATE_DATABASE,
@@ -177,6 +187,9 @@ public final class FakePeers {
     }
     if (request.hasRefusal()) {
       throw Refusals.failure(request.getRefusal());
+    }
+    if (pinnedTo != 0 && request.getSeed().getShard() != pinnedTo) {
+      throw Code.MOVED.because("not copied yet", new Redirect.ToShard(pinnedTo));
     }
     Database database = create(request.getName(), 1000);
     if (!request.getIdempotencyKey().isEmpty()) {

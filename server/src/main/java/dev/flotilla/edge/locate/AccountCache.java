@@ -3,24 +3,27 @@ package dev.flotilla.edge.locate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,15 @@ public final class AccountCache {
 
   /** The token's share of a create's 3 s. */
   private static final Duration MANAGEMENT_PATIENCE = Duration.ofMillis(700);
+
+  /** A refresh takes this long only if the node has been paused, so its outcome is old. */
+  private static final Duration STOOD_STILL = Reads.ROUTING_TIMEOUT.plusSeconds(1);
+
+  /** An answer that is no longer usable is fallen back on only after this long, once a period. */
+  private static final Duration RECONNECTION = Duration.ofMillis(1_500);
+
+  private static final Duration TROUBLE_PERIOD = Duration.ofSeconds(30);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   private static final class Known {
     @Nullable ApiTokens apiTokens;
@@ -99,22 +111,28 @@ public final class AccountCache {
       apiTokens = apiTokens == null ? heard : TokenLists.later(apiTokens, heard);
     }
 
-    /** A replica that is behind must not undo a rotation. */
+    /** A replica that is behind must neither undo a rotation, nor bring an earlier group back. */
     void learn(Group group) {
-      groups.merge(
-          group.getName(),
-          group,
-          (old, _) ->
-              old.getId().equals(group.getId())
-                      && old.getTokenGeneration() > group.getTokenGeneration()
-                  ? old
-                  : group);
+      groups.merge(group.getName(), group, (old, _) -> isLater(old, group) ? old : group);
     }
 
-    void learnAll(List<Group> all) {
-      groups.keySet().retainAll(all.stream().map(Group::getName).collect(Collectors.toSet()));
-      all.forEach(this::learn);
+    private static boolean isLater(Group one, Group other) {
+      return one.getId().equals(other.getId())
+          ? one.getTokenGeneration() > other.getTokenGeneration()
+          : one.getSequence() > other.getSequence();
+    }
+
+    /** Takes the answer to a question that was asked at {@code askedNanos}. */
+    void learn(AccountView view, long askedNanos) {
+      Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
+      groups
+          .values()
+          .removeIf(
+              it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
+      view.getGroupsList().forEach(this::learn);
       hasAllGroups = true;
+      learn(view.getAccount().getApiTokens());
+      confirm(askedNanos - MILLISECONDS.toNanos(view.getAgeMillis()));
     }
   }
 
@@ -122,7 +140,11 @@ public final class AccountCache {
   private final Reads reads;
   private final Cache<Long, Known> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
 
+  /** When the last wait for a current replica began. */
+  private long troubleNanos;
+
   public AccountCache(Loop loop, Reads reads) {
+    this.troubleNanos = loop.nanoTime() - TROUBLE_PERIOD.toNanos();
     this.loop = loop;
     this.reads = reads;
   }
@@ -166,17 +188,47 @@ public final class AccountCache {
     long nowNanos = loop.nanoTime();
     long ageNanos = nowNanos - known.askedAtNanos;
     if ((blind || ageNanos >= FRESH.toNanos()) && known.refresh.isDone()) {
-      known.refresh =
-          reads
-              .fromRouting(RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(account).build())
-              .thenAccept(view -> {
-                known.learnAll(view.getGroupsList());
-                known.learn(view.getAccount().getApiTokens());
-                known.confirm(nowNanos - MILLISECONDS.toNanos(view.getAgeMillis()));
-              })
-              .handle((_, _) -> known.askedAtNanos = loop.nanoTime());
+      known.refresh = refresh(account, known);
     }
     return !blind && ageNanos < USABLE.toNanos() ? completedFuture(null) : known.refresh;
+  }
+
+  /** It does not fail. If no replica is current, what is known stands until the next refresh. */
+  private CompletableFuture<Void> refresh(long account, Known known) {
+    long askedNanos = loop.nanoTime();
+    return reads
+        .fromRouting(
+            RoutingCalls.ACCOUNT,
+            AccountQuery.newBuilder().setId(account).build(),
+            view -> {
+              known.learn(view, askedNanos);
+              return RoutingClient.isCurrent(view.getAgeMillis());
+            })
+        .handle((view, _) -> view != null && RoutingClient.isCurrent(view.getAgeMillis()))
+        .thenCompose(isCurrent -> {
+          long nowNanos = loop.nanoTime();
+          if (nowNanos - askedNanos > STOOD_STILL.toNanos()) {
+            return refresh(account, known);
+          }
+          if (isCurrent) {
+            troubleNanos = nowNanos - TROUBLE_PERIOD.toNanos();
+          } else if (isWorthWaiting(known, nowNanos)) {
+            return Futures.delay(loop, RETRY_PAUSE).thenCompose(_ -> refresh(account, known));
+          }
+          known.askedAtNanos = isCurrent ? askedNanos : nowNanos;
+          return completedFuture(null);
+        });
+  }
+
+  /** A node that wakes from a pause finds its peers again in a moment. A partition lasts. */
+  private boolean isWorthWaiting(Known known, long nowNanos) {
+    if (!known.hasAllGroups || nowNanos - known.askedAtNanos < USABLE.toNanos()) {
+      return false;
+    }
+    if (nowNanos - troubleNanos >= TROUBLE_PERIOD.toNanos()) {
+      troubleNanos = nowNanos;
+    }
+    return nowNanos - troubleNanos < RECONNECTION.toNanos();
   }
 
   /** Notes the API tokens of an account that this edge has just read or changed. */

@@ -10,11 +10,12 @@ import dev.flotilla.wire.catalog.Placement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Calls that change no data. A lost answer is only a refusal, and never an unknown outcome. */
 public final class Reads {
   /** Covers a catch-up round that has to wait out a silent site. */
-  private static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(5);
 
   /** Covers an election. */
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
@@ -30,6 +31,12 @@ public final class Reads {
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromRouting(
       Method<Q, A> method, Q request) {
     return routing.call(method, request, ROUTING_TIMEOUT);
+  }
+
+  /** See {@link RoutingClient#callUntil}. */
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromRouting(
+      Method<Q, A> method, Q request, Predicate<A> enough) {
+    return routing.callUntil(method, request, ROUTING_TIMEOUT, enough);
   }
 
   /** Asks a second time if the leader is lost meanwhile. */

@@ -68,7 +68,7 @@ final class Branches {
         Caches.bounded(TRACKED_SOURCES).ticker(loop::nanoTime).expireAfterWrite(RESUMABLE).build();
     this.reads = reads;
     this.locator = locator;
-    this.templates = new Templates(context, reads, accounts);
+    this.templates = new Templates(context, reads, locator, accounts);
   }
 
   /**
@@ -102,15 +102,26 @@ final class Branches {
 
     CompletableFuture<Seed> seed() {
       return inTime(
-          snapshot.thenApply(taken -> templates.choose(attempt.name().account(), group, taken)),
+          snapshot.thenApply(taken -> templates.choose(attempt.wanted().source(), group, taken)),
           () -> Code.UNAVAILABLE.because("the source, " + sourceName() + ", is out of reach"));
     }
 
     /** For a group that is pinned away from the first seed. The copy goes on if time runs out. */
     CompletableFuture<Seed> seedInstead(Seed refused, int shard) {
       return inTime(
-          Futures.unavailableIfLost(templates.instead(refused, group, snapshot.join(), shard)),
+          templates
+              .instead(refused, attempt.wanted().source(), group, snapshot.join(), shard)
+              .exceptionally(thrown -> {
+                throw copyFailed(Failure.of(thrown));
+              }),
           this::stillCopying);
+    }
+
+    /** A snapshot that has expired is no verdict on the call: a repeat takes another. */
+    private static Failure copyFailed(Failure failure) {
+      return failure.code() == Code.CONFLICT
+          ? Code.UNAVAILABLE.because(failure.getMessage())
+          : failure;
     }
 
     private Failure stillCopying() {

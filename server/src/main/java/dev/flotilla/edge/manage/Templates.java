@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.edge.locate.AccountCache;
+import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
@@ -49,6 +51,7 @@ final class Templates {
   private record Copy(Seed seed, long madeAtNanos) {}
 
   private static final class Template {
+    final DatabaseName source;
     final Map<Integer, Copy> copies = new TreeMap<>();
     long windowStartNanos;
     int branches;
@@ -59,7 +62,8 @@ final class Templates {
     /** The copy that branches wait for, since their group forbids the source's shard. */
     CompletableFuture<?> required = completedFuture(null);
 
-    Template(long nowNanos) {
+    Template(DatabaseName source, long nowNanos) {
+      this.source = source;
       this.windowStartNanos = nowNanos;
       this.nextSpreadNanos = nowNanos;
     }
@@ -67,19 +71,21 @@ final class Templates {
 
   private final NodeContext context;
   private final Reads reads;
+  private final Locator locator;
   private final AccountCache accounts;
   private final Cache<Key, Template> templates = Caches.bounded(TRACKED_SNAPSHOTS).build();
 
-  Templates(NodeContext context, Reads reads, AccountCache accounts) {
+  Templates(NodeContext context, Reads reads, Locator locator, AccountCache accounts) {
+    this.locator = locator;
     this.context = context;
     this.reads = reads;
     this.accounts = accounts;
   }
 
   /** Counts one more branch of {@code snapshot} into {@code group}, and says where to seed it. */
-  Seed choose(long account, String group, Snapshot snapshot) {
+  Seed choose(DatabaseName source, String group, Snapshot snapshot) {
     long now = context.loop().nanoTime();
-    Template template = template(group, snapshot);
+    Template template = template(source, group, snapshot);
     if (now - template.windowStartNanos > WINDOW.toNanos()) {
       template.windowStartNanos = now;
       template.branches = 0;
@@ -89,7 +95,7 @@ final class Templates {
     if (++template.branches >= worthCopying
         && !template.spreading
         && now - template.nextSpreadNanos >= 0) {
-      spread(template, snapshot, accounts.group(account, group));
+      spread(template, snapshot, accounts.group(source.account(), group));
     }
     return next(template, snapshot);
   }
@@ -98,8 +104,9 @@ final class Templates {
    * A seed on a shard that the group allows, such as {@code shard}, in place of one that it
    * refused.
    */
-  CompletableFuture<Seed> instead(Seed refused, String group, Snapshot snapshot, int shard) {
-    Template template = template(group, snapshot);
+  CompletableFuture<Seed> instead(
+      Seed refused, DatabaseName source, String group, Snapshot snapshot, int shard) {
+    Template template = template(source, group, snapshot);
     template.copies.remove(refused.getShard());
     if (template.copies.isEmpty() && template.required.isDone()) {
       template.required = copy(template, snapshot, shard);
@@ -109,9 +116,9 @@ final class Templates {
         : completedFuture(next(template, snapshot));
   }
 
-  private Template template(String group, Snapshot snapshot) {
+  private Template template(DatabaseName source, String group, Snapshot snapshot) {
     Key key = new Key(snapshot.getRoute().getId(), snapshot.getRevision().getVersion(), group);
-    return requireNonNull(templates.get(key, _ -> new Template(context.loop().nanoTime())));
+    return requireNonNull(templates.get(key, _ -> new Template(source, context.loop().nanoTime())));
   }
 
   private Seed next(Template template, Snapshot snapshot) {
@@ -161,14 +168,21 @@ final class Templates {
             topology.isInService(member) && topology.node(member).region().equals(region));
   }
 
+  /** A source that moves takes its history along, so the same revision is copied from there. */
   private CompletableFuture<?> copy(Template template, Snapshot snapshot, int shard) {
+    return locator
+        .call(
+            template.source,
+            snapshot.getRoute(),
+            route -> copy(snapshot.toBuilder().setRoute(route).build(), shard))
+        .thenAccept(made -> template.copies.put(shard, new Copy(made, context.loop().nanoTime())));
+  }
+
+  private CompletableFuture<Seed> copy(Snapshot snapshot, int shard) {
     CopyTemplate request = CopyTemplate.newBuilder().setShard(shard).setSnapshot(snapshot).build();
-    CompletableFuture<Seed> seed =
-        shard == snapshot.getRoute().getShard()
-            ? completedFuture(besideSource(snapshot))
-            : reads.fromShardOnce(shard, CopyCalls.TEMPLATE, request, COPY_TIMEOUT);
-    return seed.thenAccept(
-        made -> template.copies.put(shard, new Copy(made, context.loop().nanoTime())));
+    return shard == snapshot.getRoute().getShard()
+        ? completedFuture(besideSource(snapshot))
+        : reads.fromShardOnce(shard, CopyCalls.TEMPLATE, request, COPY_TIMEOUT);
   }
 
   private static Seed besideSource(Snapshot snapshot) {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.order.Receipt;
 import java.time.Duration;
@@ -18,6 +20,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatabasesTest {
   private final EdgeRig rig = new EdgeRig();
@@ -109,6 +113,45 @@ class DatabasesTest {
     assertThat(world.await(branch("preview", "key"))).isEqualTo(first);
     assertThat(world.awaitFailure(branch("other", "other key")))
         .hasMessage("there is no database named main");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyForAPinnedGroupFollowsItsSource(boolean isForwarded) {
+    Database source = beginSlowCopy();
+    Route from = source.getRoute();
+    Route to = peers.record("main", 1001).getRoute().toBuilder().setId(from.getId()).build();
+    peers.delete(source);
+    peers.gone.put(
+        from.getSequence(), isForwarded ? Forwarding.to(to) : Forwarding.deletedOrMoved());
+    peers.objects.put(to.getSequence(), source.toBuilder().setRoute(to).build());
+    peers.published.add(peers.objects.get(to.getSequence()));
+    world.runFor(Duration.ofSeconds(5));
+
+    world.await(branch("preview", "key"));
+
+    assertThat(peers.creates.getLast().getSeed().getRevision().getVersion()).isOne();
+  }
+
+  @Test
+  void aRepeatThatComesMuchLaterTakesANewSnapshot() {
+    beginSlowCopy();
+    world.runFor(Duration.ofMinutes(3));
+
+    world.await(branch("preview", "key"));
+
+    assertThat(peers.creates.getLast().getSeed().getRevision().getVersion()).isEqualTo(2);
+  }
+
+  /** Gives the source, which has had another commit by the time of the 504. */
+  private Database beginSlowCopy() {
+    Database source = peers.create("main", 1001);
+    peers.pinnedTo = 1000;
+    peers.copyTime = Duration.ofSeconds(3);
+    assertFailsInTime(branch("preview", "key"), Code.OUTCOME_UNKNOWN);
+    peers.copyTime = Duration.ZERO;
+    peers.sourceVersion = 2;
+    return source;
   }
 
   @Test

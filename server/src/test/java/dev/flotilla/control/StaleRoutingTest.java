@@ -1,0 +1,141 @@
+package dev.flotilla.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.catalog.TokenLists;
+import dev.flotilla.edge.locate.AccountCache;
+import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.routing.ShardDirectory;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ApiTokenName;
+import dev.flotilla.wire.control.RotateGroup;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.routing.Lookup;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A routing replica that is out of date, and still answers the edge of its site. */
+class StaleRoutingTest {
+  private static final String NEAR = "site-1-a";
+  private static final List<String> FAR = List.of("site-2-a", "site-3-a");
+
+  private final CatalogRig rig = CatalogRig.started();
+  private final World world = rig.world;
+  private final long account = rig.account.getId();
+  private final NodeContext edge = world.context(CatalogRig.CLIENT);
+  private final RoutingClient routing = new RoutingClient(edge);
+  private final ShardDirectory directory = new ShardDirectory(edge, routing);
+  private final AccountCache cache =
+      new AccountCache(edge.loop(), new Reads(routing, new ShardClient(edge, directory)));
+
+  @Test
+  void aHeartbeatFromBeforeAPauseMakesNoReplicaCurrent() {
+    rig.runSeconds(3);
+    assertThat(RoutingClient.isCurrent(ageMillis())).isTrue();
+    world.machine(NEAR).pause();
+    world.runFor(Duration.ofMillis(400));
+    cutOffNear();
+    rig.runSeconds(45);
+    world.machine(NEAR).resume();
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(ageMillis()).isGreaterThan(45_000);
+  }
+
+  @Test
+  void norDoesASequencerThatHasBeenReplaced() {
+    rig.runSeconds(3);
+    String old = rig.sequencer();
+    world.machine(old).pause();
+    world.network().partition(List.of(NEAR, old, CatalogRig.CLIENT));
+    rig.runSeconds(45);
+    world.machine(old).resume();
+    world.runFor(Duration.ofMillis(500));
+
+    assertThat(ageMillis()).isGreaterThan(45_000);
+  }
+
+  @Test
+  void anEdgeTurnsToTheNextReplicaForRotationsAndRevocations() {
+    assertThat(generation("default")).isZero();
+    cutOffNear();
+    rotate("default");
+    rig.manage(
+        ControlCalls.REVOKE_API_TOKEN,
+        ApiTokenName.newBuilder().setAccount(account).setName("default").build());
+    rig.runSeconds(5);
+
+    assertThat(generation("default")).isOne();
+    assertThat(TokenLists.isRevoked(world.await(cache.apiTokens(account, 0)), 0)).isTrue();
+  }
+
+  @Test
+  void aReplicaThatIsOlderThanAGroupDoesNotUndoItsRotation() {
+    cutOffNear();
+    rig.manage(
+        ControlCalls.CREATE_GROUP, Group.newBuilder().setAccount(account).setName("apps").build());
+    cache.learn(rotate("apps"));
+    FAR.forEach(replica -> world.network().cut(CatalogRig.CLIENT, replica));
+    rig.runSeconds(10);
+
+    assertThat(generation("apps")).isOne();
+  }
+
+  @Test
+  void anEdgeThatFindsItsPeersAMomentLateDoesNotGoByAnOldAnswer() {
+    assertThat(generation("default")).isZero();
+    rotate("default");
+    world.network().isolate(CatalogRig.CLIENT);
+    rig.runSeconds(10);
+    world.after(Duration.ofMillis(500), world.network()::heal);
+
+    assertThat(generation("default")).isOne();
+  }
+
+  @Test
+  void aNodeHearsOfTheFleetFromACurrentReplicaAndThenAsksThatFirst() {
+    directory.start();
+    cutOffNear();
+    rig.manage(
+        FleetCalls.PUT_NODE,
+        edge.self().toRecord().setName("new").setHost("h").setPort(1).setRevision(1).build());
+    rig.create("app");
+    rig.runSeconds(6);
+
+    assertThat(edge.topology().isInService("new")).isTrue();
+    Lookup.Builder lookup = Lookup.newBuilder();
+    lookup.addNamesBuilder().setAccount(account).setName("app");
+    var located = routing.call(RoutingCalls.LOOKUP, lookup.build(), Duration.ofSeconds(1));
+    assertThat(world.await(located).getAnswers(0).getDatabasesList()).hasSize(1);
+  }
+
+  private void cutOffNear() {
+    for (String other : List.of(FAR.get(0), FAR.get(1), rig.controls.get(0), rig.controls.get(1))) {
+      world.network().cut(NEAR, other);
+      world.network().cut(other, NEAR);
+    }
+  }
+
+  private Group rotate(String group) {
+    return rig.manage(
+        ControlCalls.ROTATE_GROUP,
+        RotateGroup.newBuilder().setAccount(account).setName(group).build());
+  }
+
+  private int generation(String group) {
+    return world.await(cache.group(account, group)).getTokenGeneration();
+  }
+
+  private long ageMillis() {
+    AccountQuery query = AccountQuery.newBuilder().setId(account).build();
+    return world.await(rig.call(NEAR, RoutingCalls.ACCOUNT, query)).getAgeMillis();
+  }
+}
