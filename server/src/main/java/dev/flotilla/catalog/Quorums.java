@@ -9,6 +9,7 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.catalog.Voters;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +29,8 @@ import java.util.stream.Stream;
 public record Quorums(List<Quorum> all) {
   /**
    * The rule is about sites, but counting replicas keeps it true when only one of a site's replicas
-   * has an entry: so many replicas span W sites, whichever they are.
+   * has an entry: so many replicas span W sites, whichever they are. In one site or two, that could
+   * need every replica for a write or for a read, so there it yields to sparing any one.
    */
   public static Quorum among(List<Node> replicas) {
     Map<String, Long> perSite = replicas.stream().collect(groupingBy(Node::site, counting()));
@@ -38,10 +40,31 @@ public record Quorums(List<Quorum> all) {
             .limit(sitesToPublish(replicas, perSite.size()) - 1)
             .mapToLong(Long::longValue)
             .sum();
+    int write = Math.toIntExact(inFewerSites + 1);
     return Quorum.newBuilder()
         .addAllVoters(replicas.stream().map(Node::name).sorted().toList())
-        .setWrite(Math.toIntExact(inFewerSites + 1))
+        .setWrite(replicas.size() < 3 ? write : Math.clamp(write, 2, replicas.size() - 1))
         .build();
+  }
+
+  /**
+   * The replicas that can vote without making one of three or more sites indispensable. It leaves
+   * out the last ones of the sites that have too many.
+   */
+  public static List<Node> outlastingAnySite(List<Node> replicas) {
+    List<Node> voters = new ArrayList<>(replicas);
+    while (true) {
+      Map<String, Long> perSite = voters.stream().collect(groupingBy(Node::site, counting()));
+      long most = perSite.values().stream().max(Long::compare).orElse(0L);
+      if (perSite.size() < 3 || voters.size() - most >= fence(among(voters))) {
+        return voters;
+      }
+      voters.remove(
+          voters.reversed().stream()
+              .filter(it -> perSite.getOrDefault(it.site(), 0L) == most)
+              .findFirst()
+              .orElseThrow());
+    }
   }
 
   /** W: a majority of the sites, or enough to outlive the largest region if that is fewer. */

@@ -16,6 +16,7 @@ import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
@@ -71,6 +72,9 @@ final class FakeShards {
   Predicate<Entry> skipped = _ -> false;
 
   final Map<String, Long> spareBytes = new HashMap<>();
+
+  /** What a shard says of a database that it does not hold. */
+  Failure absence = Code.NOT_FOUND.because("no such object");
 
   Stage answerToBar = Stage.BARRED;
 
@@ -199,7 +203,7 @@ final class FakeShards {
   private ObjectInfo describe(Route route) {
     Database database = led(route.getShard()).objects.get(route.getSequence());
     if (database == null || !database.getRoute().equals(route)) {
-      throw Code.NOT_FOUND.because("no such object");
+      throw absence;
     }
     return ObjectInfo.newBuilder().setDatabase(database).build();
   }

@@ -11,6 +11,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
@@ -113,6 +114,17 @@ class RoutingTest {
     assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(rig.shards.holds(app)).isTrue();
     assertThat(rig.list("site-1-a")).containsExactly(app, other);
+  }
+
+  @Test
+  void aListShowsNoDeletedDatabaseThoughItsShardCannotTellItFromOneThatMoved() {
+    rig.shards.absence = Forwarding.deletedOrMoved();
+    rig.create("app");
+    Database other = rig.create("other");
+    rig.delete("app");
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+
+    assertThat(rig.list("site-1-a")).containsExactly(other);
   }
 
   @Test

@@ -51,6 +51,31 @@ class VotersTest {
   }
 
   @Test
+  void aSecondReplicaInOneOfThreeSitesDoesNotMakeThatSiteIndispensable() {
+    fleet.add(List.of(SECOND));
+    fleet.awaitRest();
+    world.machine("site-2-a").powerLoss();
+    world.machine(SECOND.name()).powerLoss();
+    rig.runSeconds(5);
+
+    Database app = rig.create("app");
+    assertThat(rig.list("site-1-a")).containsExactly(app);
+  }
+
+  @Test
+  void thatReplicaTakesTheVoteOfItsNeighbourWhenThatIsAway() {
+    fleet.add(List.of(SECOND));
+    fleet.awaitRest();
+    world.machine("site-2-a").powerLoss();
+    rig.runSeconds(20);
+    world.machine("site-3-a").powerLoss();
+    rig.runSeconds(5);
+
+    Database app = rig.create("app");
+    assertThat(rig.list("site-1-a")).containsExactly(app);
+  }
+
+  @Test
   void aReplicaThatMissedTheChangeDoesNotDenyWhatOnlyTheNewVotersHold() {
     world.network().isolate("site-1-a");
     fleet.add(NEWCOMERS);

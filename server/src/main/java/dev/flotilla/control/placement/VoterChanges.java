@@ -1,6 +1,7 @@
 package dev.flotilla.control.placement;
 
 import static dev.flotilla.control.placement.Spread.sites;
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.catalog.Quorums;
@@ -23,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the voters equal to the active routing replicas that are not long away. A newcomer is
- * nominated once it has caught up, and votes from the next entry on. One that loses its vote stays
- * a nominee, so a single entry gives it back. See {@link Quorums} for why a change is safe.
+ * Keeps the voters equal to the active routing replicas that are not long away, but for any that
+ * would make their site indispensable. A newcomer is nominated once it has caught up, and votes
+ * from the next entry on. One that loses its vote stays a nominee, so a single entry gives it back.
+ * See {@link Quorums} for why a change is safe.
  */
 final class VoterChanges {
   private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
@@ -67,9 +69,17 @@ final class VoterChanges {
     // Until a change is published, the old voters are still needed.
     List<Quorum> quorums = epoch.log.map().fleet().quorums().all();
     boolean hasSpare = quorums.stream().allMatch(Quorums::hasSpare);
-    for (Node replica : epoch.context.topology().active(Role.ROUTING)) {
+    Entry latest = epoch.log.map().fleet().voters();
+    Voters now = latest == null ? Voters.getDefaultInstance() : latest.getVoters();
+    List<Node> active = epoch.context.topology().active(Role.ROUTING);
+    List<String> wanted = choose(now, active).getVotersList();
+    if (!quorums.stream().allMatch(this::outlastsAnySite)) {
+      status.addChanges("the catalog's voters are being spread over the sites");
+    }
+    for (Node replica : active) {
       String name = replica.name();
-      if (quorums.stream().allMatch(voters -> voters.getVotersList().contains(name))) {
+      if (quorums.stream().allMatch(voters -> voters.getVotersList().contains(name))
+          || (isNominee(now, name) && !wanted.contains(name))) {
         continue;
       }
       if (!hasSpare) {
@@ -82,6 +92,12 @@ final class VoterChanges {
         status.addChanges(name + " is joining: it votes once it has copied the catalog");
       }
     }
+  }
+
+  private boolean outlastsAnySite(Quorum quorum) {
+    List<Node> voters =
+        quorum.getVotersList().stream().map(epoch.context.topology()::node).toList();
+    return Quorums.outlastingAnySite(voters).size() == voters.size();
   }
 
   /** A replica has caught up if it holds the entry {@code recent}. */
@@ -124,9 +140,11 @@ final class VoterChanges {
     }
     // With more away, the fault is likelier in the centre's own links.
     List<Node> present = wanted.stream().filter(node -> !isAway(node.name())).toList();
-    boolean fewAway = present.size() >= Quorums.fence(Quorums.among(active)) && sites(present) > 1;
+    boolean fewAway = present.size() >= Quorums.fence(choose(now, active)) && sites(present) > 1;
+    Quorum all = choose(now, wanted);
     // An unpublished change binds every later sequencer, so the new voters must be able to act.
-    Quorum next = Quorums.among(fewAway && isBetterWithout(wanted, present) ? present : wanted);
+    Quorum next =
+        fewAway && isBetterWithout(all, choose(now, present)) ? choose(now, present) : all;
     return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
   }
 
@@ -134,9 +152,19 @@ final class VoterChanges {
    * Voters that have no spare stop for good if one of them is destroyed, even once the absent ones
    * are back. That risk is taken only if a power cut would otherwise stop them for good.
    */
-  private static boolean isBetterWithout(List<Node> all, List<Node> present) {
-    return Quorums.hasSpare(Quorums.among(present))
-        || all.size() - present.size() > Quorums.mayBeAbsent(Quorums.among(all));
+  private boolean isBetterWithout(Quorum all, Quorum present) {
+    return Quorums.hasSpare(present) || Quorums.count(all, this::isAway) > Quorums.mayBeAbsent(all);
+  }
+
+  /** Where a site has too many, those that vote keep their votes unless they are away. */
+  private Quorum choose(Voters now, List<Node> replicas) {
+    return Quorums.among(
+        Quorums.outlastingAnySite(
+            replicas.stream()
+                .sorted(
+                    comparing((Node it) -> isAway(it.name()))
+                        .thenComparing(it -> !isVoter(now, it.name())))
+                .toList()));
   }
 
   private static boolean isVoter(Voters voters, String replica) {
