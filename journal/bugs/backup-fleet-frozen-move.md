@@ -7,7 +7,7 @@
 
 An independent test of backups killed a fleet just after some moves. In the restored fleet those databases answered 404 for good.
 
-A source logs its freeze as its own command, before any feed entry of the move, so cutting its log at the catalog's end kept the freeze.
+A source logs its freeze as its own command, before any feed entry of the move, so leaving out the entries that the catalog lacked kept the freeze.
 `CatchUp` now undoes any departure that the catalog does not know, and counts the bytes back in. That also frees the history of a database
 that was still being copied. Cutting the log at the freeze was rejected: a snapshot can hold one too, and it would lose the neighbours' writes.
 

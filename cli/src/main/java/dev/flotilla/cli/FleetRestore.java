@@ -47,9 +47,7 @@ final class FleetRestore {
       PrivateFiles.write(attempt, fresh.id().getBytes(UTF_8));
     }
     FleetFile fleet =
-        fresh
-            .with("id", Files.readString(attempt))
-            .succeeding(lost, catalog.sequence(), catalog.asOf().toEpochMilli());
+        fresh.with("id", Files.readString(attempt)).succeeding(lost, catalog.sequence());
     String url = fleet.catalogUrlOr(embedded);
     try (JdbcCatalogStore store = new JdbcCatalogStore(url, fleet.id())) {
       catalog.writeTo(store, fleet.topology().records());

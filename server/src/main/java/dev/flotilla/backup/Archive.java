@@ -32,6 +32,7 @@ import java.util.zip.CRC32C;
  * parts/POINT-NUMBER   Part
  * snapshots/POINT      Manifest
  * marks/POINT          nothing: the log was idle until the point's time
+ * forks/POINT          nothing: a fleet has been at this point, and lacked what the archive has
  *
  * an object: | format: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
  * </pre>
@@ -47,6 +48,7 @@ record Archive(BlobStore store, String root, String title) {
   private static final String PARTS = "/parts";
   private static final String SNAPSHOTS = "/snapshots";
   private static final String MARKS = "/marks";
+  private static final String FORKS = "/forks";
 
   /** The objects that a reader fetches at once. */
   private static final int READ_AHEAD = 4;
@@ -69,6 +71,14 @@ record Archive(BlobStore store, String root, String title) {
 
   void unmark(Point idle) {
     store.delete(root + MARKS, List.of(idle.name()));
+  }
+
+  void noteFork(Point stranger) {
+    write(FORKS, stranger.name(), Entries.getDefaultInstance());
+  }
+
+  List<Point> forks() {
+    return points(FORKS);
   }
 
   boolean has(Segment segment) {

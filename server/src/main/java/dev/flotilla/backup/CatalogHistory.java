@@ -3,6 +3,7 @@ package dev.flotilla.backup;
 import static java.util.stream.Collectors.toSet;
 
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,6 +25,14 @@ import java.util.stream.Stream;
 record CatalogHistory(Archive archive) {
   /** One stay of a database on a shard, and the entry that ended it, if any has. */
   record Stay(Route route, long endedBy) {}
+
+  /**
+   * A database's stays, the latest first.
+   *
+   * @param doubt the catalog's backup does not reach the time, so they count only if the shard's
+   *     shows that the first of them still went on then
+   */
+  record Found(List<Stay> stays, Optional<Failure> doubt) {}
 
   /** The entries of a chain's snapshot, and then those of its log. */
   Stream<Entry> entries(Chain chain) {
@@ -45,9 +55,8 @@ record CatalogHistory(Archive archive) {
 
   /**
    * Where the database lived that had a name at a time, or else the last that had it before then.
-   * The latest stay is first.
    */
-  List<Stay> find(String slug, String name, long atMillis) {
+  Found find(String slug, String name, long atMillis) {
     List<Point> snapshots = archive.requireSnapshots();
     List<Point> earlier =
         snapshots.reversed().stream()
@@ -57,10 +66,13 @@ record CatalogHistory(Archive archive) {
     Chain newest = listing.from(earlier.getFirst()).until(atMillis);
     if (atMillis == Long.MAX_VALUE) {
       newest.checkIsLatest();
-    } else {
-      newest.checkReaches(atMillis);
     }
-    long account = account(newest, slug);
+    Optional<Failure> doubt =
+        atMillis == Long.MAX_VALUE ? Optional.empty() : newest.shortOf(atMillis);
+    long account =
+        account(newest, slug)
+            .orElseThrow(() ->
+                doubt.orElse(Code.NOT_FOUND.because("the backup has no organization " + slug)));
     NavigableMap<Long, Entry> about = new TreeMap<>();
     List<Chain> cutShort = new ArrayList<>();
     Point later = null;
@@ -84,6 +96,9 @@ record CatalogHistory(Archive archive) {
       later = snapshot;
     }
     List<Entry> found = ofLastDatabase(about.values());
+    if (doubt.isPresent() && (found.isEmpty() || found.getLast().hasDatabaseDeleted())) {
+      throw doubt.get();
+    }
     if (found.isEmpty()) {
       throw Code.NOT_FOUND.because(
           "the backup has no database %s of %s%s"
@@ -91,16 +106,14 @@ record CatalogHistory(Archive archive) {
     }
     // The name may have passed to another database in a gap.
     cutShort.forEach(chain -> chain.checkReaches(Long.MAX_VALUE));
-    return stays(found);
+    return new Found(stays(found), doubt);
   }
 
-  private long account(Chain chain, String slug) {
+  private Optional<Long> account(Chain chain, String slug) {
     return entries(chain)
         .filter(entry -> entry.hasAccount() && entry.getAccount().getSlug().equals(slug))
         .findFirst()
-        .orElseThrow(() -> Code.NOT_FOUND.because("the backup has no organization " + slug))
-        .getAccount()
-        .getId();
+        .map(entry -> entry.getAccount().getId());
   }
 
   /** A branch that could not be made is no database, and a repeated delete may come at any time. */

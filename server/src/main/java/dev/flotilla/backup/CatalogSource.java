@@ -50,6 +50,14 @@ record CatalogSource(Control control, Epoch epoch) implements Source {
   }
 
   @Override
+  public boolean contradicts(Position position) {
+    var found = epoch.log.position(position.getIndex());
+    return position.getIndex() > last().getIndex()
+        || position.getTerm() > last().getTerm()
+        || (found != null && found.getEpoch() != position.getTerm());
+  }
+
+  @Override
   public Stretch read(Position after) {
     List<Entry> entries = epoch.log.entries(after.getIndex(), last().getIndex(), READ_ENTRIES);
     return new Stretch(

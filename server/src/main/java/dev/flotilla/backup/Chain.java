@@ -1,11 +1,13 @@
 package dev.flotilla.backup;
 
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,15 +102,22 @@ record Chain(
         && later.timeMillis() - completeMillis <= MAX_LAG.toMillis();
   }
 
-  /** Refuses unless it has all that was acknowledged before a time, as far as can be known. */
-  void checkReaches(long timeMillis) {
+  /** Why it may lack something that was acknowledged before a time, as far as can be known. */
+  Optional<Failure> shortOf(long timeMillis) {
     if (timeMillis <= completeMillis || (beyond == null && !isMarked)) {
-      return;
+      return Optional.empty();
     }
-    throw Code.NOT_FOUND.because(
-        beyond == null
-            ? "the backup of %s reaches only to %s".formatted(archive.title(), completeAsOf())
-            : "the backup of %s has a gap after %s".formatted(archive.title(), completeAsOf()));
+    String lack = beyond == null ? "reaches only to" : "has a gap after";
+    return Optional.of(
+        Code.NOT_FOUND.because(
+            "the backup of %s %s %s".formatted(archive.title(), lack, completeAsOf())));
+  }
+
+  void checkReaches(long timeMillis) {
+    shortOf(timeMillis)
+        .ifPresent(failure -> {
+          throw failure;
+        });
   }
 
   /** Refuses unless it leads to the last state that the archive knows of. */

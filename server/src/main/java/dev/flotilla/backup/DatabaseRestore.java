@@ -3,6 +3,7 @@ package dev.flotilla.backup;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.consensus.Restoration;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
@@ -37,6 +38,9 @@ public final class DatabaseRestore {
   private final long atMillis;
   private final Path file;
 
+  /** The replay has come to the database's delete, or to a move's freeze. */
+  private boolean hasStayEnded;
+
   private DatabaseRestore(Archive archive, CatalogHistory.Stay stay, long atMillis, Path file) {
     this.archive = archive;
     this.stay = stay;
@@ -51,13 +55,15 @@ public final class DatabaseRestore {
   public static Restored toFile(
       Backup backup, String slug, String name, Optional<Instant> at, Path file) throws IOException {
     long atMillis = at.map(Instant::toEpochMilli).orElse(Long.MAX_VALUE);
+    CatalogHistory.Found found = new CatalogHistory(backup.catalog()).find(slug, name, atMillis);
     // Around a move, only the shards know which of them had the database at that very time.
-    for (CatalogHistory.Stay stay :
-        new CatalogHistory(backup.catalog()).find(slug, name, atMillis)) {
+    for (CatalogHistory.Stay stay : found.stays()) {
       Archive archive = backup.shard(stay.route().getShard());
-      Optional<Restored> restored =
-          new DatabaseRestore(archive, stay, atMillis, file)
-              .write(archive.requireSnapshots(), Long.MAX_VALUE);
+      DatabaseRestore restore = new DatabaseRestore(archive, stay, atMillis, file);
+      Optional<Restored> restored = restore.write(archive.requireSnapshots(), Long.MAX_VALUE);
+      if (found.doubt().isPresent() && (restored.isEmpty() || restore.hasStayEnded)) {
+        throw found.doubt().get();
+      }
       if (restored.isPresent()) {
         return restored.get();
       }
@@ -81,6 +87,7 @@ public final class DatabaseRestore {
     try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
       ShardReplay shard = replay(snapshot, lostInEra, store);
       Optional<ObjectRecord> record = shard.state.records.find(stay.route());
+      hasStayEnded |= record.filter(ObjectRecords::isFrozen).isPresent();
       Optional<Revision> revision =
           record.flatMap(it -> shard.state.volumes.history(layer, it.getVolume()).at(atMillis));
       if (revision.isPresent()) {
@@ -149,6 +156,7 @@ public final class DatabaseRestore {
         return false;
       }
     } else if (Changes.ending(ShardReplay.feedEntryOf(command)).equals(stay.route())) {
+      hasStayEnded = true;
       return false;
     }
     shard.apply(entry.index(), command);

@@ -18,7 +18,6 @@ import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.backup.ShardFeed;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -33,12 +32,8 @@ final class ShardLoad {
   /** How long a new fleet's sequencer may take to begin its backup. */
   private static final int BEGINNING_SECONDS = 20;
 
-  /**
-   * A backup to look in. A shard's may be a few seconds ahead of the catalog's, so one of a fleet
-   * that has been lost is followed only as far as {@code lastEntry}, which was the last at {@code
-   * asOfMillis}.
-   */
-  record Origin(Supplier<Backup> backup, long lastEntry, long asOfMillis) {}
+  /** A backup to look in. That of a lost fleet's catalog has no entry after {@code lastEntry}. */
+  record Origin(Supplier<Backup> backup, long lastEntry) {}
 
   private final NodeContext context;
   private final LoopCalls onLoop;
@@ -97,13 +92,10 @@ final class ShardLoad {
             .findFirst()
             .orElseThrow(ShardLoad::noSnapshot);
     Chain chain = archive.chainFrom(snapshot);
-    if (load(chain, origin.lastEntry())) {
-      if (snapshot.equals(snapshots.getLast())) {
-        chain.checkIsLatest();
-      } else {
-        chain.checkReaches(origin.asOfMillis() - Chain.MAX_LAG.toMillis());
-      }
+    if (!chain.isAboutToReach(snapshots.getLast())) {
+      chain.checkIsLatest();
     }
+    load(chain, origin.lastEntry());
     catchUp();
     onLoop.run(() -> {
       target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
@@ -111,24 +103,18 @@ final class ShardLoad {
     });
   }
 
-  /** False if it stopped short of the chain's end, where the catalog's backup ends. */
-  private boolean load(Chain chain, long lastEntry) {
+  private void load(Chain chain, long lastEntry) {
     Archive archive = chain.archive();
     long totalBytes = archive.manifest(chain.snapshot()).getBytes() + chain.logBytes();
     onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
     archive.parts(chain.snapshot()).forEachOrdered(this::write);
     index = chain.end().index();
-    AtomicBoolean isPast = new AtomicBoolean();
+    WithinCatalog allowed = new WithinCatalog(lastEntry);
     apply(
         archive
             .entries(chain)
             .map(entry -> new Archive.Logged(entry.index(), Restoration.commandOf(entry.bytes())))
-            .filter(command -> !command.bytes().isEmpty())
-            .takeWhile(command -> {
-              isPast.set(ShardReplay.feedEntryOf(command.bytes()).getSequence() > lastEntry);
-              return !isPast.get();
-            }));
-    return !isPast.get();
+            .filter(command -> !command.bytes().isEmpty() && allowed.test(command.bytes())));
   }
 
   private void write(Part part) {

@@ -41,14 +41,12 @@ public final class ShardLoads {
     this.replicas = replicas;
     this.threads = threads;
     if (own != null) {
-      origins.add(new ShardLoad.Origin(() -> own, Long.MAX_VALUE, Long.MAX_VALUE));
+      origins.add(new ShardLoad.Origin(() -> own, Long.MAX_VALUE));
     }
     if (ancestor != null) {
       origins.add(
           new ShardLoad.Origin(
-              () -> ancestor.backup().open(ancestor.id()),
-              ancestor.feedSequence(),
-              ancestor.asOfMillis()));
+              () -> ancestor.backup().open(ancestor.id()), ancestor.feedSequence()));
     }
   }
 

@@ -47,6 +47,11 @@ record ShardSource(NodeContext context, LeaderLog log) implements Source {
   }
 
   @Override
+  public boolean contradicts(Position position) {
+    return log.contradicts(position);
+  }
+
+  @Override
   public Stretch read(Position after) {
     List<ByteString> entries = log.read(after.getIndex(), READ_BYTES);
     return new Stretch(entries, log.positionAt(after.getIndex() + entries.size()));

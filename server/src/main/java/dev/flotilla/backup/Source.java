@@ -42,6 +42,9 @@ interface Source {
   /** Whether the log has led through this position, and still has every entry after it. */
   boolean continues(Position position);
 
+  /** Whether it shows that it has not led through this position, with no override to say why. */
+  boolean contradicts(Position position);
+
   /** At least one committed entry after a position that the log continues, and that is not last. */
   Stretch read(Position after);
 

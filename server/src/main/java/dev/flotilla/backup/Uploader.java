@@ -65,6 +65,7 @@ final class Uploader {
   private record Base(Point point, long bytes) {}
 
   final Archive archive;
+  private final Archive catalog;
   private final Source source;
   private final Duration retention;
   private final Loop loop;
@@ -105,6 +106,7 @@ final class Uploader {
 
     this.source = source;
     this.archive = source.archiveIn(backup);
+    this.catalog = backup.catalog();
     this.retention = backup.retention();
     this.loop = loop;
     this.onLoop = new LoopCalls(loop);
@@ -151,12 +153,8 @@ final class Uploader {
   private void review() {
     List<Point> snapshots = archive.snapshots();
     Chain chain = snapshots.isEmpty() ? null : archive.chainFrom(snapshots.getLast());
+    checkIsOwn(chain);
     Position last = fromSource(source::last);
-    if (chain != null && chain.end().isAfter(last)) {
-      throw Code.CONFLICT.because(
-          "the backup has a later history than the fleet, so it is left alone; choose a new place"
-              + " for it");
-    }
     boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
     completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
     if (chain != null && continues(chain)) {
@@ -183,6 +181,30 @@ final class Uploader {
         REVIEW.plus(
             REVIEW_FOR_EACH_SEGMENT.multipliedBy(chain == null ? 0 : chain.segments().size()));
     reviewedNanos = loop.nanoTime();
+  }
+
+  /**
+   * A fleet whose disks were emptied or set back must not replace the history that it has lost.
+   * That shows only until its own log has gone past the archive's, so the store keeps a note of it.
+   */
+  private void checkIsOwn(@Nullable Chain chain) {
+    Point self = new Point(fromSource(source::last), loop.wallMillis());
+    boolean isForeign =
+        !catalog.forks().isEmpty()
+            || archive.forks().stream().anyMatch(fork -> fork.era() >= self.era());
+    if (!isForeign
+        && chain != null
+        && fromSource(() -> source.contradicts(chain.end().position()))) {
+      confirmLeadership();
+      archive.noteFork(self);
+      isForeign = true;
+    }
+    if (isForeign) {
+      completeAsOfMillis = 0;
+      throw Code.CONFLICT.because(
+          "the backup has a later history than the fleet, so it is left alone; restore the fleet,"
+              + " or choose a new place for it");
+    }
   }
 
   private boolean continues(Chain chain) {

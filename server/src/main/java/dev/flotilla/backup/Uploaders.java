@@ -1,9 +1,11 @@
 package dev.flotilla.backup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.consensus.Replicas;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ public final class Uploaders {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final int SNAPSHOTS_AT_ONCE = 2;
+  private static final int CATALOG_WATCHERS = 3;
 
   private record Running(Uploader uploader, long sinceMillis) {}
 
@@ -45,6 +48,27 @@ public final class Uploaders {
   public void addShards(Replicas replicas) {
     replicas.keepLogsUntilReleased();
     suppliers.add(() -> replicas.leaderLogs().stream().map(log -> new ShardSource(context, log)));
+    LoopCalls onLoop = new LoopCalls(context.loop());
+    RoutingClient routing = new RoutingClient(context);
+    CatalogTail tail =
+        new CatalogTail(
+            backup.catalog(),
+            read -> onLoop.await(() -> routing.call(FeedCalls.READ, read, CatalogTail.PERIOD)));
+    threads
+        .newThread(() -> {
+          while (true) {
+            Uninterruptibles.sleepUninterruptibly(CatalogTail.PERIOD);
+            if (running.keySet().stream().anyMatch(Uploaders::watchesCatalog)) {
+              tail.step();
+            }
+          }
+        })
+        .start();
+  }
+
+  /** A few hosts are enough, and the first shards' leaders are a few that are up. */
+  private static boolean watchesCatalog(Source source) {
+    return source instanceof ShardSource it && it.log().shard() <= CATALOG_WATCHERS;
   }
 
   public void addCatalog(Control control) {

@@ -84,6 +84,12 @@ public final class LeaderLog {
         && log.has(position);
   }
 
+  /** Whether it lacks an entry that was committed in this era or a later one. */
+  public boolean contradicts(Position committed) {
+    return HardState.era(committed.getTerm()) >= HardState.era(member.raft.term())
+        && !log.has(committed);
+  }
+
   /** The applied entries after an index, each an encoded {@code LogEntry}. */
   public List<ByteString> read(long after, int maxBytes) {
     return log.read(after + 1, log.applied(), maxBytes).stream().map(entry -> entry.bytes).toList();

@@ -162,13 +162,11 @@ public record FleetFile(
    * of the lost fleet that comes back cannot join it. It signs with its own key, so that the tokens
    * of a drill open nothing in the fleet that is still running.
    */
-  public FleetFile succeeding(FleetFile lost, long feedSequence, long asOfMillis) {
+  public FleetFile succeeding(FleetFile lost, long feedSequence) {
     List<String> keys = new ArrayList<>(secrets.tokens());
     keys.addAll(lost.secrets().tokens());
     return with("secrets", new Secrets(lost.adminToken(), secrets.node(), keys))
-        .with(
-            "restored_from",
-            new Ancestor(lost.id(), lost.requireBackup(), feedSequence, asOfMillis));
+        .with("restored_from", new Ancestor(lost.id(), lost.requireBackup(), feedSequence));
   }
 
   public BackupSettings requireBackup() {

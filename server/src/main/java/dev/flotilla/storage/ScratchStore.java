@@ -5,6 +5,7 @@ import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,15 @@ public final class ScratchStore implements View, AutoCloseable {
   private final Rocks rocks;
   private final Tables tables;
 
+  /** For a process that is told to stop first. */
+  private final Thread cleaner = new Thread(this::deleteAtExit);
+
   private ScratchStore(Path folder) throws IOException, RocksDBException {
     this.folder = folder;
     this.rocks = new Rocks(folder, Rocks.Access.CREATE, AbsoluteConsistency);
     Faults faults = new Faults(new StoreFolder(folder, /* onlyCopy= */ true));
     this.tables = new RocksTables(rocks, new Compactor(rocks), new DiskReserve(folder), faults);
+    Runtime.getRuntime().addShutdownHook(cleaner);
   }
 
   public static ScratchStore in(Path parent) throws IOException {
@@ -49,5 +54,16 @@ public final class ScratchStore implements View, AutoCloseable {
   public void close() throws IOException {
     rocks.close();
     MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    Runtime.getRuntime().removeShutdownHook(cleaner);
+  }
+
+  /** The tables are still being written, so the folder first goes where they cannot follow. */
+  private void deleteAtExit() {
+    try {
+      Path aside = Files.move(folder, folder.resolveSibling(folder.getFileName() + ".gone"));
+      MoreFiles.deleteRecursively(aside, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

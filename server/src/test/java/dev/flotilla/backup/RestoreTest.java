@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.TokenLists;
+import dev.flotilla.consensus.Restoration;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.wire.backup.Manifest;
@@ -18,6 +19,7 @@ import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.shard.Command;
@@ -106,9 +108,60 @@ class RestoreTest {
   void gapInTheCatalogIsNamedAndRefused() {
     catalog.index = 9;
     catalog.snapshot(80_000, ACCOUNT, created(database(9)));
+    shard.add(30_000, follow(entry(3).setPreviousInShard(2).setDatabaseDeleted(APP).build()));
 
     assertThatThrownBy(() -> stateAt(40_000)).hasMessageContaining("the catalog has a gap after");
     assertThat(Verifier.verify(backup).getFirst().gaps()).hasSize(1);
+  }
+
+  @Test
+  void shardVouchesForItsDatabaseDuringCentralOutage() throws IOException {
+    catalog.mark(2_000);
+    shard.add(5_000, commit(2, 4_000));
+    shard.mark(9_000);
+
+    assertThat(stateAt(8_000)).isEqualTo(4_000);
+  }
+
+  @Test
+  void writesPastTheCatalogAreKeptAndSoAreThePagesOfDatabaseThatStays() {
+    ByteString garbage =
+        Restoration.commandOf(
+            logged(
+                Command.newBuilder()
+                    .setOwn(
+                        DataCommand.newBuilder()
+                            .setGarbage(Garbage.getDefaultInstance())
+                            .build()
+                            .toByteString())));
+    ByteString write = Restoration.commandOf(commit(2, 4_000));
+    ByteString create = Restoration.commandOf(follow(created(database(3))));
+    ByteString delete = Restoration.commandOf(follow(entry(4).setDatabaseDeleted(APP).build()));
+
+    assertThat(
+            Stream.of(create, write, garbage, delete, garbage, write).filter(new WithinCatalog(2)))
+        .containsExactly(write, garbage, write);
+  }
+
+  @Test
+  void hostUploadsThePublishedEntriesThatTheSequencerHasLeft() {
+    List<Entry> log = List.of(created(database(3)), created(database(4)));
+    CatalogTail tail =
+        new CatalogTail(
+            backup.catalog(),
+            read ->
+                dev.flotilla.wire.feed.Segment.newBuilder()
+                    .setPublished(3)
+                    .addAllEntries(log.subList((int) read.getCursor().getSequence() - 2, 2))
+                    .build());
+    tail.step();
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(2);
+
+    for (int step = 0; step < 3; step++) {
+      tail.step();
+    }
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(3);
+    assertThat(new CatalogRestore(backup).asOf().toEpochMilli()).isEqualTo(1_000);
   }
 
   @Test

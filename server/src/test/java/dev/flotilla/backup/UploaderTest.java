@@ -144,7 +144,30 @@ class UploaderTest {
     uploader = newLeader();
     run(10);
     assertThat(uploader.problem()).contains("a later history");
-    assertThat(store.names("")).isEqualTo(before);
+    assertThat(store.names("")).filteredOn(it -> !it.contains("/forks/")).isEqualTo(before);
+  }
+
+  @Test
+  void fleetThatWasSetBackLeavesItsBackupAloneHoweverFarItGoesOn() {
+    write(10);
+    run(6);
+    Point end = archive.latest().end();
+    source.entries.subList(5, 10).clear();
+    for (int start = 0; start < 2; start++) {
+      source.term++;
+      source.append();
+      uploader = newLeader();
+      write(20);
+      source.base = source.entries.size();
+      assertThat(uploader.problem()).contains("a later history");
+    }
+    assertThat(archive.latest().end()).isEqualTo(end);
+
+    source.term = 1L << 32;
+    source.append();
+    uploader = newLeader();
+    run(6);
+    assertRestoresAll();
   }
 
   @Test
@@ -367,6 +390,13 @@ class UploaderTest {
     public boolean continues(Position position) {
       return position.getIndex() >= base
           && (position.getIndex() == 0 || entries.contains(position));
+    }
+
+    @Override
+    public boolean contradicts(Position position) {
+      return position.getTerm() >> 32 >= term >> 32
+          && position.getIndex() >= Math.max(base, 1)
+          && !entries.contains(position);
     }
 
     @Override

@@ -87,6 +87,7 @@ public final class FakePeers {
   public int refusedCreates;
   public int snapshots;
   public long sourceVersion = 1;
+  public long sourceTimeMillis;
   public String batonMark = "";
 
   /** The one shard that takes branches, or 0 for any. */
@@ -285,7 +286,11 @@ public final class FakePeers {
   private Snapshot snapshot(Route route) {
     snapshots++;
     Snapshot.Builder snapshot = Snapshot.newBuilder().setRoute(held(route).getRoute());
-    snapshot.getRevisionBuilder().setVersion(sourceVersion).setPageCount(10);
+    snapshot
+        .getRevisionBuilder()
+        .setVersion(sourceVersion)
+        .setTimeMillis(sourceTimeMillis)
+        .setPageCount(10);
     return snapshot.build();
   }
 

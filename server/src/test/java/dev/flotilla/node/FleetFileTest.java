@@ -52,7 +52,7 @@ class FleetFileTest {
     FleetFile lost = read(FLEET).with("backup", BackupSettings.inFolder(folder, null));
     FleetFile fresh = FleetFile.generate(lost.nodes());
 
-    assertThat(fresh.succeeding(lost, 1, 1).secrets().tokens())
+    assertThat(fresh.succeeding(lost, 1).secrets().tokens())
         .containsExactly(fresh.secrets().tokens().getFirst(), SECRET);
   }
 

@@ -46,7 +46,8 @@ final class Templates {
 
   private static final Duration RENEW = Duration.ofSeconds(20);
 
-  private record Key(String id, long version, String group) {}
+  /** A shard that has lost commits gives their versions out again, but at later times. */
+  private record Key(String id, long version, long timeMillis, String group) {}
 
   private record Copy(Seed seed, long madeAtNanos) {}
 
@@ -117,7 +118,12 @@ final class Templates {
   }
 
   private Template template(DatabaseName source, String group, Snapshot snapshot) {
-    Key key = new Key(snapshot.getRoute().getId(), snapshot.getRevision().getVersion(), group);
+    Key key =
+        new Key(
+            snapshot.getRoute().getId(),
+            snapshot.getRevision().getVersion(),
+            snapshot.getRevision().getTimeMillis(),
+            group);
     return requireNonNull(templates.get(key, _ -> new Template(source, context.loop().nanoTime())));
   }
 

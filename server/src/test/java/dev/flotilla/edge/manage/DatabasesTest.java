@@ -173,6 +173,20 @@ class DatabasesTest {
   }
 
   @Test
+  void aTemplateOfALostCommitDoesNotServeTheNextOfItsVersion() {
+    peers.create("main", 1001);
+    for (int i = 0; i < 40; i++) {
+      world.await(branch("app-" + i, ""));
+    }
+
+    peers.sourceTimeMillis = 9;
+    for (int i = 0; i < 2; i++) {
+      world.await(branch("later-" + i, ""));
+      assertThat(peers.creates.getLast().getSeed().getRevision().getTimeMillis()).isEqualTo(9);
+    }
+  }
+
+  @Test
   void branchesShareOnlyASnapshotThatIsTakenAfterTheyAsk() {
     peers.create("main", 1001);
     CompletableFuture<Database> early = branch("early", "");
