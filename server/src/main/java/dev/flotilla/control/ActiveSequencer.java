@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.control.commands.Accounts;
 import dev.flotilla.control.commands.Databases;
 import dev.flotilla.control.commands.Expiries;
@@ -17,9 +18,11 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
+import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +80,17 @@ final class ActiveSequencer {
   CompletableFuture<Position> confirmPublished() {
     Position published = epoch.log.published();
     return confirmations.join().thenApply(_ -> published);
+  }
+
+  CompletableFuture<Empty> refound(OverrideSafety order, Validity validity) {
+    return refounding
+        .refound(order, validity)
+        .thenApply(founded -> {
+          if (!order.getFromBackup()) {
+            moves.endAllTo(order.getShard());
+          }
+          return founded;
+        });
   }
 
   long epoch() {

@@ -119,8 +119,7 @@ public final class Control {
     serve(MoveCalls.START, _ -> OPERATOR, active -> active.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
-    orders.serve(
-        FleetCalls.REFOUND, (order, validity) -> active().refounding.refound(order, validity));
+    orders.serve(FleetCalls.REFOUND, (order, validity) -> active().refound(order, validity));
     context.network().serve(BackupCalls.FEED, (_, query) -> active().refounding.feed(query));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);

@@ -60,13 +60,6 @@ public final class Roster {
     }
   }
 
-  /** Takes a node's own word for its published record, only if nothing is known of that node. */
-  public void meet(NodeRecord published) {
-    if (!records.containsKey(published.getName())) {
-      adopt(published);
-    }
-  }
-
   /** A newer file's address stands, so that a fleet that has been stopped can move as a whole. */
   private NodeRecord merge(NodeRecord published) {
     topology = null;

@@ -143,7 +143,7 @@ public final class Node {
   }
 
   private void serve() throws IOException {
-    network.onIntroduced(context.roster()::meet);
+    network.onIntroduced(context.roster()::adopt);
     loop.execute(() -> context.roster().watch(this::connect));
     if (self.has(Role.CONTROL)) {
       EmbeddedCatalog.adoptRestored(fleetPath.toAbsolutePath().resolveSibling(""));

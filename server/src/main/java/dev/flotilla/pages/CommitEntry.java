@@ -136,7 +136,7 @@ public final class CommitEntry {
     return (bytes.get(FLAGS) & flag) != 0;
   }
 
-  int part() {
+  public int part() {
     return bytes.getInt(PART);
   }
 

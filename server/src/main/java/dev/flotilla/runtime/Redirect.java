@@ -21,6 +21,10 @@ public sealed interface Redirect {
     /** With {@code UNAVAILABLE}: a restore's content has moved. Its target is where it was. */
     FIND_CONTENT_AGAIN,
     /** With {@code BAD_REQUEST}: the message is well formed, so its connection may go on. */
-    KEEP_CONNECTION
+    KEEP_CONNECTION,
+    /**
+     * With {@code UNAVAILABLE}: the shard has lost the database, and will never serve that route.
+     */
+    LOST
   }
 }

@@ -43,9 +43,20 @@ public final class Forwarding {
     return failure.redirect() == Advice.FIND_CONTENT_AGAIN;
   }
 
+  /** The answer of a shard that was founded anew, or restored, without the database. */
+  public static Failure lost() {
+    return Code.UNAVAILABLE.because(
+        "the database's shard has lost its data; delete it to use its name again", Advice.LOST);
+  }
+
+  public static boolean isLost(Failure failure) {
+    return failure.redirect() == Advice.LOST;
+  }
+
   /** Whether a route could not be tried, so that the request may be sent once more. */
   public static boolean isOutOfReach(Failure failure) {
-    return failure.code() == Code.UNAVAILABLE && failure.redirect() == Advice.NONE;
+    return failure.code() == Code.UNAVAILABLE
+        && (failure.redirect() == Advice.NONE || isLost(failure));
   }
 
   /** Whether the database may answer at another route than the one that gave this failure. */

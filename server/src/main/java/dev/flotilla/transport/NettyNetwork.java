@@ -81,8 +81,8 @@ public final class NettyNetwork implements Network {
   }
 
   /**
-   * Shows {@code listener} the record of a node that has proved itself but has not been admitted.
-   * Unless the listener admits it, its connection is closed.
+   * Shows {@code listener} the record of each node that calls and proves itself. It may be new, or
+   * have a new address. Unless it is admitted by then, its connection is closed.
    */
   public void onIntroduced(Consumer<NodeRecord> listener) {
     onIntroduced = listener;
@@ -190,7 +190,7 @@ public final class NettyNetwork implements Network {
 
   private void onAccepted(Hello hello, Connection connection) {
     strangers.remove(connection);
-    if (!peers.containsKey(hello.getFrom()) && hello.hasRecord()) {
+    if (hello.hasRecord()) {
       onIntroduced.accept(hello.getRecord());
     }
     Peer peer = peers.get(hello.getFrom());

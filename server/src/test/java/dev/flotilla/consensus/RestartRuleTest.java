@@ -224,7 +224,7 @@ final class RestartRuleTest {
     assertThat(grown.replica("a").getRole()).isEqualTo(callsLate ? "leader" : "recovering");
 
     for (String host : List.of("b", "c")) {
-      grown.world.context("a").roster().meet(grown.world.topology().node(host).toRecord().build());
+      grown.world.context("a").roster().adopt(grown.world.topology().node(host).toRecord().build());
     }
     grown.loseNoMessages();
     grown.world.runFor(Duration.ofMillis(300));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.move.Pulled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,22 @@ class HistoryTest extends OneDatabase {
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(countAt(before)).isOne();
+  }
+
+  @Test
+  void aMoveWhoseTargetIsSilentIsCalledOffBeforeItBlocksWrites() {
+    rig.run(database, fill(50));
+    MoveRig moves = new MoveRig(rig);
+    world.network().dropIf(it -> it.body() instanceof Pulled);
+    Database moving = moves.start(database, HostRig.OTHER_SHARD);
+    world.runFor(Duration.ofSeconds(1));
+
+    for (int i = 0; i < 40; i++) {
+      rig.run(database, "UPDATE t SET v = randomblob(4000)");
+      world.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(moves.awaitReport(moving).getObstacle()).contains("called off");
   }
 
   @Test

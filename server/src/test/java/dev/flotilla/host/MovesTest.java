@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.hrana.StoreSql;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -205,6 +206,67 @@ class MovesTest extends OneDatabase {
     moves.abandon(moving);
     assertThat(rig.number(database, COUNT)).isEqualTo(1);
     assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void theMoveOfALostDatabaseIsCalledOffOnceItsTargetShowsThatItHasNotTakenOver() {
+    lose(database);
+    AtomicBoolean silent = new AtomicBoolean(true);
+    world.network().dropIf(it -> it.body() instanceof Pull && silent.get());
+    Database moving = moves.start(database, OTHER_SHARD);
+    assertThat(world.awaitFailure(moves.tryToBar(moving))).hasMessageContaining("taken");
+
+    silent.set(false);
+    assertThat(moves.awaitReport(moving).getObstacle()).contains("lost");
+    assertThat(moves.bar(moving)).isEqualTo(Stage.BARRED);
+  }
+
+  @Test
+  void aRestoredSourceServesAgainIfItsTargetHasLostTheDatabase() {
+    rig.run(database, INSERT);
+    world.network().dropIf(it -> it.body() instanceof Pull);
+    Database moving = moves.start(database, OTHER_SHARD);
+    rig.restoreSource(moving);
+    lose(atTarget(moving));
+
+    assertThat(moves.bar(moving)).isEqualTo(Stage.BARRED);
+    moves.abandon(moving);
+    assertThat(rig.number(database, COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void soDoesAFrozenOne() {
+    rig.run(database, INSERT);
+    Database moving = moves.start(database, OTHER_SHARD);
+    moves.awaitArrival(moving);
+    lose(atTarget(moving));
+
+    assertThat(moves.bar(moving)).isEqualTo(Stage.BARRED);
+    moves.abandon(moving);
+    rig.run(database, INSERT);
+    assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void theStagedPartsOfACommitThatWasCutShortKeepNoDatabaseFromMoving() {
+    rig.run(database, INSERT);
+    HostRig.HOSTS.forEach(host -> world.machine(host).disk().setSyncTime(Duration.ofMillis(100)));
+    rig.send(rig.query(database, fill(8_000)));
+    world.runUntil(() -> rig.pageRecords("b", SHARD) > 200);
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isOne();
+  }
+
+  /** Leaves what a shard that has been founded anew has of a database. */
+  private void lose(Database lost) {
+    rig.feed(lost.getRoute().getShard(), Entry.newBuilder().setObjectRemoved(lost).setRepeat(true));
+    rig.feed(lost.getRoute().getShard(), Entry.newBuilder().setObjectRestored(lost));
+  }
+
+  private static Database atTarget(Database moving) {
+    return moving.toBuilder().setRoute(moving.getMovingTo()).clearMovingTo().build();
   }
 
   private Query.Builder keyed(Database at, int number) {

@@ -258,6 +258,22 @@ class NettyNetworkTest {
     assertThat(b.held).isEmpty();
   }
 
+  @Test
+  void aKnownNodeShowsItsRecordTooSinceItsAddressMayBeNew() {
+    List<String> introduced = new CopyOnWriteArrayList<>();
+    CompletableFuture.runAsync(
+            () -> {
+              b.network.admit("moved", a.address);
+              b.network.onIntroduced(record -> introduced.add(record.getName()));
+            },
+            b.loop)
+        .join();
+
+    introducing("moved", SECRET).call("b", ECHO, HELLO).join();
+
+    assertThat(introduced).contains("moved");
+  }
+
   private TestNode introducing(String name, String secret) {
     TestNode node = start(name, secret, b.address);
     node.loop.execute(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.CatalogSnapshot;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.control.placement.Pins;
 import dev.flotilla.control.sequencer.Epoch;
@@ -151,6 +152,26 @@ public final class Moves {
     return ended;
   }
 
+  /** Ends the open moves to a shard that has been founded anew, which will never report them. */
+  public void endAllTo(int shard) {
+    CatalogSnapshot snapshot = epoch.log.snapshot();
+    epoch.after(
+        epoch.context.offload(() -> {
+          try (snapshot) {
+            return snapshot.entriesOf(shard).stream().filter(Entry::hasMoveStarted).toList();
+          }
+        }),
+        starts -> {
+          for (Entry start : starts) {
+            Database moving = start.getMoveStarted();
+            Entry latest = map.database(moving.getAccount(), moving.getName());
+            if (latest != null && latest.getSequence() == start.getSequence()) {
+              end(latest, "the shard that it was moving to lost every copy");
+            }
+          }
+        });
+  }
+
   /**
    * A branch's source may have left the seed's shard since the edge asked it. It took its history.
    */
@@ -220,6 +241,9 @@ public final class Moves {
           if (stands.getStage() != Stage.FROZEN && ending.containsKey(start.getSequence())) {
             LOG.info("Calling off the move of {}: {}", moving.getRoute().getId(), reason);
             record(start, reason);
+          } else {
+            // The target may lose the database before it reports.
+            epoch.after(BAR_TIMEOUT, () -> bar(start, reason));
           }
         },
         _ -> epoch.after(BAR_PAUSE, () -> bar(start, reason)));

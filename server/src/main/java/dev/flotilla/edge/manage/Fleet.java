@@ -97,10 +97,14 @@ public final class Fleet {
     return probes.join();
   }
 
-  /** Asks every edge for its part of the audit list. */
+  /** Asks every edge for its part of the audit list. One that is drained still has its own. */
   public CompletableFuture<AuditList> audit(AuditQuery query) {
     List<String> edges =
-        context.topology().with(Role.EDGE).stream().map(Topology.Node::name).toList();
+        context.topology().records().stream()
+            .filter(node -> node.getState() != NodeRecord.State.REMOVED)
+            .map(NodeRecord::getName)
+            .filter(name -> context.topology().node(name).has(Role.EDGE))
+            .toList();
     AuditQuery share =
         query.toBuilder().setLimit(AuditList.shareOf(query.getLimit(), edges.size())).build();
     return nodePoll

@@ -6,6 +6,9 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.Depart;
+import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.pages.Revision;
 import java.util.HashSet;
 import java.util.Map;
@@ -30,6 +33,25 @@ final class HistoryFloors {
    */
   CompletableFuture<Set<Long>> raise(Map<Long, Revision> floors) {
     return raise(new TreeMap<>(floors), new HashSet<>());
+  }
+
+  /**
+   * Bars the move that holds a database's history, if there is one that can still be barred. Its
+   * target or the sequencer may be out of reach, and the database's writes must not depend on them.
+   */
+  boolean callOffMove(long sequence) {
+    ObjectRecord record =
+        leader.state().records.get(sequence).orElse(ObjectRecord.getDefaultInstance());
+    if (leader.hasEnded() || !ObjectRecords.isLeaving(record) || ObjectRecords.isFrozen(record)) {
+      return false;
+    }
+    leader.propose(
+        DataCommand.newBuilder()
+            .setDepart(
+                Depart.newBuilder()
+                    .setSource(record.getDatabase().getRoute())
+                    .setDeparture(record.getDeparture().toBuilder().setStage(Stage.BARRED))));
+    return true;
   }
 
   private CompletableFuture<Set<Long>> raise(NavigableMap<Long, Revision> rest, Set<Long> held) {

@@ -17,10 +17,11 @@ import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.usage.Total;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
  * Keeps a shard's history within {@link HistoryBounds}, on its leader. The running totals say when
@@ -110,12 +111,15 @@ final class HistoryTrimmer {
         .raise(plan.cuts().stream().collect(toMap(Cut::sequence, Cut::floor)))
         .thenAccept(held -> {
           due |= !held.isEmpty();
-          leader.setHoldingHistory(
-              plan.cuts().stream()
-                  .filter(cut -> held.contains(cut.sequence()))
-                  .map(Cut::account)
-                  .filter(plan.bounds()::isFarOver)
-                  .collect(Collectors.toSet()));
+          Set<Long> blocked = new HashSet<>();
+          for (Cut cut : plan.cuts()) {
+            if (held.contains(cut.sequence())
+                && plan.bounds().isFarOver(cut.account())
+                && !floors.callOffMove(cut.sequence())) {
+              blocked.add(cut.account());
+            }
+          }
+          leader.setHoldingHistory(blocked);
         });
   }
 }

@@ -31,6 +31,9 @@ final class Backlog {
   /** Every commit above this version is here. */
   private long wholeAfter;
 
+  /** Some of the staged parts are not here. That matters only if their commit is ever finished. */
+  private boolean lacksParts;
+
   /** The version that the latest round goes through, and the cost of the commits since. */
   private long roundThrough = -1;
 
@@ -38,11 +41,13 @@ final class Backlog {
   private long stagedBytes;
 
   Backlog(Volume volume) {
-    this.wholeAfter = volume.getHead().getVersion() + (volume.getStagedParts() > 0 ? 1 : 0);
+    this.wholeAfter = volume.getHead().getVersion();
+    this.lacksParts = volume.getStagedParts() > 0;
   }
 
   void add(CommitEntry commit) {
     long version = commit.version();
+    lacksParts &= commit.part() > 0;
     commit.forEachPage(page -> pages.put(page, version));
     stagedBytes += LayerCopy.costOf(commit);
     if (commit.isKeyed()) {
@@ -52,12 +57,18 @@ final class Backlog {
           .forEach(key -> keys.put(key, version));
       stagedBytes += LayerCopy.costOf(receipt);
     }
+    if (pages.size() + keys.size() > MAX_ITEMS) {
+      forgetThrough(version - 1);
+      pages.clear();
+      keys.clear();
+      lacksParts = true;
+    }
     if (!commit.hasMore()) {
       bytes += stagedBytes;
       stagedBytes = 0;
-    }
-    if (pages.size() + keys.size() > MAX_ITEMS) {
-      forgetThrough(version);
+      if (lacksParts) {
+        forgetThrough(version);
+      }
     }
   }
 

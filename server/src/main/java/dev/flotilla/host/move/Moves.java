@@ -17,7 +17,7 @@ public final class Moves {
   public Moves(NodeContext context, ShardClient shards, ShardLeader leader, CutOverGate gate) {
     this.leader = leader;
     this.gate = gate;
-    this.outgoing = new OutgoingMoves(context, leader, gate);
+    this.outgoing = new OutgoingMoves(context, shards, leader, gate);
     this.incoming = new IncomingMoves(context, shards, leader, gate);
   }
 

@@ -9,7 +9,11 @@ import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -20,6 +24,7 @@ import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,19 +36,26 @@ import java.util.concurrent.CompletableFuture;
  * a new leader carries on with nothing but the database's record.
  */
 public final class OutgoingMoves {
+  /** Well within the sequencer's wait for a bar. */
+  private static final Duration ASK_TIMEOUT = Duration.ofMillis(700);
+
   private record Leaving(Backlog backlog, CutOver cutOver) {}
 
   private final NodeContext context;
+  private final ShardClient shards;
   private final ShardLeader leader;
   private final CutOverGate gate;
 
   /** By the database's sequence number here. */
   private final Map<Long, Leaving> leaving = new HashMap<>();
 
-  /** The moves from before a restore whose targets still pull, and so have not taken over. */
+  /**
+   * The moves from before a restore or a loss whose targets still pull, and so have not taken over.
+   */
   private final Set<Long> refused = new HashSet<>();
 
-  OutgoingMoves(NodeContext context, ShardLeader leader, CutOverGate gate) {
+  OutgoingMoves(NodeContext context, ShardClient shards, ShardLeader leader, CutOverGate gate) {
+    this.shards = shards;
     this.context = context;
     this.leader = leader;
     this.gate = gate;
@@ -56,6 +68,10 @@ public final class OutgoingMoves {
             .setDeparture(Departure.newBuilder().setDestination(pull.getDestination()))
             .build();
     long move = pull.getDestination().getSequence();
+    if (isLost(pull.getSource())) {
+      refused.add(move);
+      throw Code.CONFLICT.because("it has lost the database's data");
+    }
     if (recordOf(depart).getDatabase().hasMovingTo()) {
       refused.add(move);
     }
@@ -66,21 +82,61 @@ public final class OutgoingMoves {
   }
 
   /**
-   * A backup may lack a move's freeze, so a restored source first waits to hear from the target.
+   * A shard that was restored or founded anew may lack a move's freeze, so it first waits to hear
+   * from the target. A target that has lost the database leaves this copy the only one, frozen or
+   * not.
    */
   public CompletableFuture<Departure> bar(Depart bar) {
     Route destination = bar.getDeparture().getDestination();
-    boolean mayHaveFrozen =
-        leader
-            .state()
-            .records
-            .find(bar.getSource())
-            .filter(it -> it.getDatabase().getMovingTo().equals(destination) && !isFrozen(it))
-            .isPresent();
-    if (mayHaveFrozen && !refused.contains(destination.getSequence())) {
-      throw Code.UNAVAILABLE.because("the move's target may have taken the database over");
+    if (isLost(bar.getSource())) {
+      return unlessTakenOver(destination).thenApply(_ -> bar.getDeparture());
     }
-    return depart(bar);
+    if (isFrozenBy(bar)) {
+      return isLostAt(destination)
+          .thenCompose(lost -> lost && isFrozenBy(bar) ? thaw(bar) : depart(bar));
+    }
+    return recordOf(bar).getDatabase().getMovingTo().equals(destination)
+        ? unlessTakenOver(destination).thenCompose(_ -> depart(bar))
+        : depart(bar);
+  }
+
+  private CompletableFuture<?> unlessTakenOver(Route destination) {
+    if (refused.contains(destination.getSequence())) {
+      return completedFuture(null);
+    }
+    return isLostAt(destination)
+        .thenAccept(lost -> {
+          if (!lost) {
+            throw Code.UNAVAILABLE.because("the move's target may have taken the database over");
+          }
+        });
+  }
+
+  private CompletableFuture<Boolean> isLostAt(Route destination) {
+    return shards
+        .call(destination.getShard(), ShardCalls.DESCRIBE, destination, ASK_TIMEOUT)
+        .handle((_, thrown) -> thrown != null && Forwarding.isLost(Failure.of(thrown)));
+  }
+
+  private boolean isLost(Route source) {
+    return leader
+        .state()
+        .records
+        .get(source.getSequence())
+        .filter(ObjectRecord::getLost)
+        .isPresent();
+  }
+
+  private boolean isFrozenBy(Depart bar) {
+    ObjectRecord record = recordOf(bar);
+    return isFrozen(record)
+        && record.getDeparture().getDestination().equals(bar.getDeparture().getDestination());
+  }
+
+  private CompletableFuture<Departure> thaw(Depart bar) {
+    return leader
+        .propose(DataCommand.newBuilder().setUndoDeparture(bar.getSource().getSequence()))
+        .thenApply(_ -> recordOf(bar).getDeparture());
   }
 
   /** Takes a move to a stage, unless its record is past that, and gives the stage that stands. */

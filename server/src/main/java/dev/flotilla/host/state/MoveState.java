@@ -108,9 +108,12 @@ public record MoveState(View store, int shard, ShardState state) {
     state.records.update(after, batch);
   }
 
-  /** On a source that is being restored, if the move's target and its start have been lost. */
+  /** On a source whose move's target has lost the database, or whose catalog has lost the move. */
   void undoDeparture(long index, long sequence, Batch batch) {
-    ObjectRecord before = requireNonNull(state.marked(sequence, batch));
+    ObjectRecord before = state.marked(sequence, batch);
+    if (before == null) {
+      return;
+    }
     if (isFrozen(before)) {
       count(index, before.getDatabase(), before.getVolume(), 1);
     }

@@ -117,7 +117,7 @@ public final class ObjectRecords {
   private Failure absence(long sequence) {
     ObjectRecord record = get(sequence).orElse(ObjectRecord.getDefaultInstance());
     if (record.getLost()) {
-      return lost();
+      return Forwarding.lost();
     }
     if (record.hasArrival()) {
       return Failure.Code.UNAVAILABLE.because("the database has not arrived at this shard yet");
@@ -136,7 +136,7 @@ public final class ObjectRecords {
             .flatMap(sequence -> get(Longs.fromByteArray(sequence)))
             .orElseThrow(ObjectRecords::notFound);
     if (!record.hasVolume() || isFrozen(record)) {
-      throw record.getLost() ? lost() : notFound();
+      throw record.getLost() ? Forwarding.lost() : notFound();
     }
     return record;
   }
@@ -195,11 +195,6 @@ public final class ObjectRecords {
 
   public static long sequenceOf(ObjectRecord record) {
     return record.getDatabase().getRoute().getSequence();
-  }
-
-  private static Failure lost() {
-    return Failure.Code.UNAVAILABLE.because(
-        "the database's shard has lost its data; delete it to use its name again");
   }
 
   private @Nullable ObjectState load(long sequence) {

@@ -14,6 +14,7 @@ import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
 import java.util.List;
@@ -59,6 +60,33 @@ class LongOutageTest {
         .isEqualTo(Code.NOT_FOUND);
     assertThat(world.await(at("site-1-a").accounts().usage(account)).getDatabases()).isZero();
     fleet.awaitHealth();
+  }
+
+  @Test
+  void aMoveToAShardThatIsFoundedAnewIsCalledOff() {
+    Claims.Api account = newAccount("acme", OptionalLong.empty());
+    Database app =
+        world.await(NewDatabases.create(edge("site-1-a"), account, NewDatabases.empty("app")));
+    int target =
+        world
+            .await(NewDatabases.create(edge("site-7-a"), account, NewDatabases.empty("far")))
+            .getRoute()
+            .getShard();
+    world.network().dropIf(message -> message.body() instanceof Pulled);
+    world.await(at("site-1-a").databases().move(account, "app", target, now("site-1-a")));
+    for (String node : THIRD_REGION) {
+      world.machine(node).crash();
+      world.machine(node).disk().wipe();
+    }
+    THIRD_REGION.forEach(node -> world.machine(node).restart());
+    world.runFor(ofSeconds(20));
+
+    world.await(at("site-1-a").fleet().override(target, now("site-1-a")));
+    world.runFor(ofSeconds(5));
+
+    Database after = world.await(at("site-1-a").databases().watchMove(account, "app"));
+    assertThat(after.hasMovingTo()).isFalse();
+    assertThat(after.getRoute()).isEqualTo(app.getRoute());
   }
 
   @Test
