@@ -17,7 +17,4 @@ There is one record for each stream and not for each write, since every connecti
 
 **What is left.** The record lasts one to two days, as a key does, and is kept for 16 million of an account's streams a day in one shard. A baton has no idle limit (D17), so to remember for ever would take unbounded disk.
 
-**A lead that was closed with it.** `Delivery` trusted two clocks to 10% when it judged whether a leader's memory reaches back to an attempt, and the fault model allows a fifth. It now allows that. This has no test.
-An edge whose clock stands still while its machine is suspended could still misjudge it, if the leader has meanwhile restarted or dropped 2 MiB of receipts.
-
 The script failed on 923f892 and passes with the fix. The tests fail without it.

@@ -3,15 +3,12 @@ package dev.flotilla.edge;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.WireReader;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +45,9 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
     delivery.grant = next.grant();
     delivery.baton = baton;
     delivery.requests = requests;
-    delivery.idempotencyKey = fingerprint(idempotencyKey, requests);
+    boolean keyed = !idempotencyKey.isEmpty();
+    delivery.idempotencyKey = keyed ? Fingerprints.of(idempotencyKey, requests) : "";
+    delivery.formerKey = keyed ? Fingerprints.asSpelled(idempotencyKey, requests) : "";
   }
 
   void submit(long nowNanos) {
@@ -153,17 +152,5 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
 
   private Access access() {
     return requireNonNull(access);
-  }
-
-  /** A key that comes with other statements names another request. Hosts store the result. */
-  private static String fingerprint(String key, Buffer requests) {
-    if (key.isEmpty()) {
-      return "";
-    }
-    Hasher hasher = Hashing.sha256().newHasher().putInt(key.length()).putUnencodedChars(key);
-    for (WireReader request = new WireReader().open(requests); request.next(); ) {
-      hasher.putBytes(request.array(), request.from(), request.until() - request.from());
-    }
-    return hasher.hash().toString();
   }
 }

@@ -37,8 +37,9 @@ final class DataShard extends Shard implements ShardState.Listener {
   DataShard(Services services, Replica replica) {
     super(services.context(), replica);
     this.services = services;
-    this.recentWrites = new RecentWrites(context.loop());
+
     this.state = new ShardState(context.store(), replica.shard(), services.cachedRecords(), this);
+    this.recentWrites = new RecentWrites(context.loop(), state.receipts.highestAttempts());
   }
 
   /**

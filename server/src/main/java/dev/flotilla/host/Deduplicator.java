@@ -16,7 +16,10 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
@@ -88,20 +91,44 @@ final class Deduplicator {
     return key.isEmpty() ? Optional.empty() : object.replyTo(it -> it.idempotencyKey.equals(key));
   }
 
-  /** If a request with the call's idempotency key has written, ends the call as that one ended. */
-  boolean answerIfRepeat(QueryCall call) {
-    if (call.idempotencyKey.isEmpty()) {
+  /**
+   * If a request with the call's idempotency key has written, ends the call as that one ended. All
+   * COMMITs read the same, so one repeats another only if their transactions did the same.
+   */
+  boolean answerIfRepeat(QueryCall call, DatabaseObject object) {
+    Receipt receipt =
+        receiptOf(call, call.idempotencyKey).or(() -> receiptOf(call, call.formerKey)).orElse(null);
+    if (receipt == null) {
       return false;
     }
-    Optional<CompletableFuture<ByteString>> first =
-        leader
-            .state()
-            .receipts
-            .find(call.route.getSequence(), call.idempotencyKey)
-            .map(receipt -> leader.confirmLeadership().thenApply(_ -> answerIn(receipt)));
-    first.ifPresent(reply ->
-        Futures.on(clock, reply, answer -> call.succeed(new Buffer().put(answer)), call::fail));
-    return first.isPresent();
+    object.endTransaction(call.baton);
+    long context = DatabaseObject.contextOf(call.baton);
+    if (context != 0 && context != receipt.getContext()) {
+      throw Code.BAD_REQUEST.because(
+          "this Idempotency-Key has been used for the same statements in another transaction, or"
+              + " with other stored SQL. They were not run, and any open transaction has been"
+              + " rolled back; give each write a key of its own");
+    }
+    Futures.on(
+        clock,
+        leader.confirmLeadership().thenApply(_ -> answerIn(receipt, call)),
+        answer -> call.succeed(new Buffer().put(answer)),
+        call::fail);
+    return true;
+  }
+
+  /** Whether an answer has a result for each request. A repeat may add or leave out a close. */
+  static boolean fits(ByteString answer, QueryCall repeat) {
+    return new WireReader()
+            .open(Buffer.wrap(answer.toByteArray()))
+            .count(Answer.RESULTS_FIELD_NUMBER)
+        == new WireReader().open(repeat.requests).count(PipelineRequest.REQUESTS_FIELD_NUMBER);
+  }
+
+  private Optional<Receipt> receiptOf(QueryCall call, String key) {
+    return key.isEmpty()
+        ? Optional.empty()
+        : leader.state().receipts.find(call.route.getSequence(), key);
   }
 
   /**
@@ -154,11 +181,11 @@ final class Deduplicator {
     return settlement;
   }
 
-  private static ByteString answerIn(Receipt receipt) {
-    if (!receipt.hasAnswer()) {
+  private static ByteString answerIn(Receipt receipt, QueryCall repeat) {
+    if (!receipt.hasAnswer() || !fits(receipt.getAnswer(), repeat)) {
       throw Code.CONFLICT.because(
-          "a request with this Idempotency-Key has written, but was cut short or had an answer too"
-              + " large to keep");
+          "a request with this Idempotency-Key has written, but was cut short, had an answer too"
+              + " large to keep, or differed in its close");
     }
     return StoredAnswers.current(receipt.getAnswer());
   }

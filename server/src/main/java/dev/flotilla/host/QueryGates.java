@@ -83,7 +83,7 @@ final class QueryGates implements QueryCall.Handler {
         follow(call, leader.requests.during(call, first::get), object);
         return;
       }
-      if (leader.deduplicator.answerIfRepeat(call)) {
+      if (leader.deduplicator.answerIfRepeat(call, object)) {
         return;
       }
       leader.deduplicator.checkBatonUnspent(call, object);
@@ -106,11 +106,16 @@ final class QueryGates implements QueryCall.Handler {
    */
   private void follow(
       QueryCall repeat, CompletableFuture<ByteString> first, DatabaseObject object) {
+    // In a transaction or with stored SQL, only a request with the same baton is sure to be the
+    // same.
+    boolean isTwin = DatabaseObject.contextOf(repeat.baton) == 0 || object.isInUse(repeat.baton);
     Futures.on(
         loop,
         first,
         answer -> {
           if (answer.size() <= DatabaseObject.REPEATED_ANSWER_BYTES
+              && isTwin
+              && Deduplicator.fits(answer, repeat)
               && admitsRead(repeat.grant, object.database())) {
             repeat.succeed(new Buffer().put(answer));
           } else {

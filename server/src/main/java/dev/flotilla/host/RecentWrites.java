@@ -1,101 +1,90 @@
 package dev.flotilla.host;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.host.state.Receipts;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.storage.Records;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Receipt;
 import dev.flotilla.wire.shard.Settlement;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import java.util.Map;
 
 /**
  * The receipts of the writes that a replica has applied lately. They are in memory only, so a write
  * pays nothing on disk to be recognised after a failover. The price is that a missing receipt
  * proves something only as far back as the memory goes, and each answer says how far that is.
- *
- * <p>Receipts are written all the time and read almost never. So they are packed into blocks, which
- * cost the garbage collector nothing, and a search reads them all.
  */
 final class RecentWrites {
-  private static final int BLOCK_BYTES = 16 << 10;
-  private static final int MAX_BYTES = 2 << 20;
+  private static final int SMALL_BYTES = 512;
 
-  /** Each receipt follows its length. */
-  private static final int HEADER_BYTES = Integer.BYTES;
-
-  private static final class Block {
-    final ByteBuffer entries;
-    long lastNanos;
-
-    Block(int bytes) {
-      this.entries = ByteBuffer.allocate(bytes);
-    }
-  }
+  /** Each start of an edge counts as another. */
+  private static final int MAX_EDGES = 8_192;
 
   private final Loop clock;
 
-  /** Oldest first. */
-  private final Deque<Block> blocks = new ArrayDeque<>();
+  /** A large receipt is here without its answer, so that large answers push out only each other. */
+  private final ReceiptRing all = new ReceiptRing(this::onDropped);
 
-  private long bytes;
+  private final ReceiptRing large = new ReceiptRing(_ -> {});
 
-  /** Every receipt applied after this moment is here. */
+  /** By edge, the highest number of an attempt whose receipt is no longer here. */
+  private final LongObjectMap<long[]> dropped = new LongObjectHashMap<>();
+
+  /** Every receipt applied after this moment is here, or is covered by {@link #dropped}. */
   private long wholeSinceNanos;
 
-  RecentWrites(Loop clock) {
+  /**
+   * {@code earlier} has, by edge, the highest attempt that wrote before this replica was opened.
+   */
+  RecentWrites(Loop clock, Map<Long, Long> earlier) {
+    earlier.forEach((edge, number) -> dropped.put(edge, new long[] {number}));
     this.clock = clock;
     this.wholeSinceNanos = clock.nanoTime();
   }
 
   /** Takes a {@link Receipt} as it was logged. */
   void add(ByteString receipt) {
-    Block block = blockWithRoomFor(HEADER_BYTES + receipt.size());
-    receipt.copyTo(block.entries.putInt(receipt.size()));
-    block.lastNanos = clock.nanoTime();
+    if (receipt.size() <= SMALL_BYTES) {
+      all.add(receipt);
+      return;
+    }
+    large.add(receipt);
+    WireReader start =
+        new WireReader().open(new Buffer().put(receipt.substring(0, Receipts.START_BYTES)));
+    all.add(receipt.substring(0, start.require(Receipt.ATTEMPT_FIELD_NUMBER).until()));
   }
 
   /** From the attempt's last receipt, if it has any here. */
   Settlement settle(Attempt attempt) {
-    // The attempt is a receipt's first field, so a search compares bytes and parses nothing.
-    byte[] start = Receipt.newBuilder().setAttempt(attempt).build().toByteArray();
-    for (Block block : blocks.reversed()) {
-      byte[] found = lastIn(block.entries.duplicate().flip(), start);
-      if (found.length > 0) {
-        return Settlement.newBuilder().setApplied(Records.parse(Receipt.parser(), found)).build();
-      }
+    Receipt receipt = large.lastOf(attempt).or(() -> all.lastOf(attempt)).orElse(null);
+    if (receipt != null) {
+      return Settlement.newBuilder().setApplied(receipt).build();
     }
+    long[] highest = dropped.get(attempt.getEdge());
+    boolean mayBeDropped = highest != null && attempt.getNumber() <= highest[0];
     return Settlement.newBuilder()
-        .setNotAppliedWithinNanos(clock.nanoTime() - wholeSinceNanos)
+        .setNotAppliedWithinNanos(mayBeDropped ? 0 : clock.nanoTime() - wholeSinceNanos)
         .build();
   }
 
-  private Block blockWithRoomFor(int entryBytes) {
-    if (blocks.isEmpty() || blocks.getLast().entries.remaining() < entryBytes) {
-      blocks.addLast(new Block(Math.max(BLOCK_BYTES, entryBytes)));
-      bytes += blocks.getLast().entries.capacity();
+  private void onDropped(WireReader receipt) {
+    if (!receipt.next(Receipt.ATTEMPT_FIELD_NUMBER)) {
+      return;
     }
-    while (bytes > MAX_BYTES) {
-      Block oldest = blocks.removeFirst();
-      bytes -= oldest.entries.capacity();
-      wholeSinceNanos = oldest.lastNanos;
-    }
-    return blocks.getLast();
-  }
-
-  private static byte[] lastIn(ByteBuffer entries, byte[] start) {
-    byte[] found = {};
-    ByteBuffer wanted = ByteBuffer.wrap(start);
-    while (entries.hasRemaining()) {
-      int length = entries.getInt();
-      int at = entries.position();
-      if (entries.slice(at, Math.min(length, start.length)).equals(wanted)) {
-        found = new byte[length];
-        entries.get(at, found);
+    WireReader attempt = receipt.enter(receipt);
+    long edge = attempt.number(Attempt.EDGE_FIELD_NUMBER);
+    long[] highest = dropped.get(edge);
+    if (highest == null) {
+      if (dropped.size() >= MAX_EDGES) {
+        dropped.clear();
+        wholeSinceNanos = clock.nanoTime();
       }
-      entries.position(at + length);
+      highest = new long[1];
+      dropped.put(edge, highest);
     }
-    return found;
+    highest[0] = Math.max(highest[0], attempt.number(Attempt.NUMBER_FIELD_NUMBER));
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.object.DatabaseObject;
-import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Futures;
@@ -19,15 +18,22 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets streams outlive a hand-over that can wait. Requests that would use or leave a stream are
- * held back while open transactions end, and the idle streams then go to the successor. A request
- * that is a whole stream by itself is never held, since the edge can resend it.
+ * Lets streams outlive a hand-over that can wait. Requests that would use or leave a stream, or may
+ * commit several times, are held back while open transactions end, and the idle streams then go to
+ * the successor. A simple request is never held, since the edge can resend it. One that has made
+ * some of its commits is waited for.
  *
  * <p>A baton names one state of its stream, so a handoff can be late or in vain, but never wrong.
  */
 final class StreamHandoff {
   /** A transaction that stays open for longer is rolled back. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** How much longer a request that is half done is waited for. It doubles with each attempt. */
+  private static final Duration FIRST_EXTENSION = Duration.ofSeconds(2);
+
+  /** Between attempts, for what was held back. */
+  private static final Duration REST = Duration.ofSeconds(3);
 
   /** A hand-over that has not happened by then has been given up. */
   static final Duration HAND_OVER = Duration.ofSeconds(1);
@@ -54,8 +60,7 @@ final class StreamHandoff {
 
   /** Whether a query must wait for the hand-over. One that the hand-over waits for does not. */
   boolean holds(QueryCall call) {
-    if (!gate.isClosed(SHARD)
-        || (call.baton.isEmpty() && new PipelinePeek().closesStream(call.requests))) {
+    if (!gate.isClosed(SHARD) || DatabaseObject.isSimple(call)) {
       return false;
     }
     DatabaseObject object = awake.get(call.route.getSequence());
@@ -72,8 +77,7 @@ final class StreamHandoff {
     if (reopening != null) {
       reopening.cancel();
     }
-    gate.close(SHARD);
-    return Futures.poll(context.loop(), POLL, PATIENCE, this::isQuiet)
+    return drain(FIRST_EXTENSION)
         .thenCompose(_ -> sendStreams(successor))
         .handle((_, _) -> {
           reopening = context.loop().schedule(HAND_OVER, this::stop);
@@ -85,8 +89,37 @@ final class StreamHandoff {
     gate.openAll();
   }
 
+  private CompletableFuture<Void> drain(Duration extension) {
+    gate.close(SHARD);
+    return Futures.poll(context.loop(), POLL, PATIENCE, this::isQuiet)
+        .thenCompose(_ -> Futures.poll(context.loop(), POLL, extension, this::mayCutOff))
+        .thenCompose(ready -> {
+          if (ready) {
+            return completedFuture(null);
+          }
+          stop();
+          return Futures.delay(context.loop(), REST)
+              .thenCompose(_ -> drain(extension.multipliedBy(2)));
+        });
+  }
+
+  private boolean mayCutOff() {
+    boolean isWhole = awake.values().stream().noneMatch(DatabaseObject::hasHalfDoneRequest);
+    return sendBack(/* runningToo= */ isWhole) && isWhole;
+  }
+
+  /** One that got the lock now would open a transaction that has no time left. */
+  private boolean sendBack(boolean runningToo) {
+    boolean done = true;
+    for (DatabaseObject object : List.copyOf(awake.values())) {
+      done &= object.sendBack(runningToo);
+    }
+    return done;
+  }
+
   private boolean isQuiet() {
-    return awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
+    return sendBack(/* runningToo= */ false)
+        && awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
   }
 
   private CompletableFuture<?> sendStreams(String successor) {

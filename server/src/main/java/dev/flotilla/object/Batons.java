@@ -1,8 +1,10 @@
 package dev.flotilla.object;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.Baton;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Base64;
@@ -37,6 +39,7 @@ final class Batons {
     context.random().nextBytes(secret);
     stream.issuedNanos = context.loop().nanoTime();
     Baton.Builder baton = Baton.newBuilder().setSecret(ByteString.copyFrom(secret));
+    baton.setContext(stream.context);
     if (last != null && stream.connection == null) {
       baton.setStream(last.stream()).setTurn(last.number() + 1);
     }
@@ -72,6 +75,18 @@ final class Batons {
     return baton.hasState() && baton.getDatabase() == database
         ? baton.getState().toBuilder().clearStoredSql().build()
         : null;
+  }
+
+  /** See {@link Baton}. */
+  static long contextOf(String text) {
+    return text.isEmpty() ? 0 : parse(text.substring(text.lastIndexOf('.') + 1)).getContext();
+  }
+
+  /** The same of a transaction that has gone on with {@code requests}, or that they began. */
+  static long contextAfter(String text, Buffer requests) {
+    long hash =
+        Hashing.farmHashFingerprint64().hashBytes(requests.array(), 0, requests.size()).asLong();
+    return (Long.rotateLeft(contextOf(text), 1) * 31 + hash) | 1;
   }
 
   static Turn turnOf(String text) {

@@ -164,10 +164,39 @@ public final class DatabaseObject {
     return requestCount == 0 && (idleStreams == null || !idleStreams.hasTransaction());
   }
 
-  /** Whether a transaction is open, or a request that uses or leaves a stream is under way. */
+  /** Whether a transaction is open, or a request is under way that cannot simply be resent. */
   public boolean hasBusyStream() {
     return (idleStreams != null && idleStreams.hasTransaction())
-        || requests.stream().anyMatch(it -> !it.call.baton.isEmpty() || !it.closesStream());
+        || requests.stream().anyMatch(it -> !isSimple(it.call));
+  }
+
+  /** Whether it is a whole stream by itself, and looks as if it would commit once at most. */
+  public static boolean isSimple(QueryCall call) {
+    return call.baton.isEmpty() && new PipelinePeek().isSimple(call.requests);
+  }
+
+  /** Whether a change of leader could leave a request with only some of its commits. */
+  public boolean hasHalfDoneRequest() {
+    return requests.stream()
+        .anyMatch(it ->
+            it.firstCommit != Request.NO_COMMIT
+                && (it.state != State.HELD || it.lastCommit > it.firstCommit));
+  }
+
+  /**
+   * Has their edges resend the requests that are not simple, have left no trace, and wait for the
+   * lock or are running. Their streams are then idle again. False while one has yet to stop.
+   */
+  public boolean sendBack(boolean runningToo) {
+    for (Request request : List.copyOf(requests)) {
+      boolean isDue =
+          request.state == State.PARKED
+              || (runningToo && (request.state == State.ON_WORKER || request.state == State.READY));
+      if (isDue && request.restartable && !isSimple(request.call)) {
+        engine.drop(request, Code.FENCED.because("the database's leader is about to change"));
+      }
+    }
+    return requests.stream().noneMatch(it -> it.dropped != null && it.carried != null);
   }
 
   /** A baton's turn, unless this object alone can tell whether it has been used. */
@@ -176,6 +205,18 @@ public final class DatabaseObject {
     return baton.isEmpty() || (idle != null && !idle.adopted)
         ? Optional.empty()
         : Optional.of(Batons.turnOf(baton));
+  }
+
+  /** A hash of a baton's stored SQL and of what its transaction has been asked to do, or 0. */
+  public static long contextOf(String baton) {
+    return Batons.contextOf(baton);
+  }
+
+  /** Rolls back the transaction of a baton that has not been used, if there is one. */
+  public void endTransaction(String baton) {
+    if (idleStreams != null) {
+      idleStreams.endTransaction(baton);
+    }
   }
 
   public boolean isInUse(String baton) {
@@ -369,8 +410,13 @@ public final class DatabaseObject {
   private void fail(Request request, Failure cause) {
     engine.abort(request, cause);
     retire(request);
-    if (request.firstCommit == Request.NO_COMMIT) {
-      restoreBaton(request.call.baton);
+    if (request.firstCommit == Request.NO_COMMIT && request.carried != null && stopped == null) {
+      streams()
+          .adopt(
+              IdleStream.newBuilder()
+                  .setBaton(request.call.baton)
+                  .setState(request.carried)
+                  .build());
     }
     request.fail(cause);
   }
@@ -381,6 +427,18 @@ public final class DatabaseObject {
       requestCount--;
       node.requests.giveBack(database.account, request.weight);
     }
+  }
+
+  private void issueBaton(Request request, Stream stream) {
+    if (stream.inTransaction) {
+      stream.context = Batons.contextAfter(request.call.baton, request.requests);
+      stream.mark =
+          (node.resources.peek.asksAutocommit(request.requests) ? BatonMarks.TRACKED : "")
+              + (stream.holdsLock ? BatonMarks.WRITING : "");
+    } else if (stream.state.getStoredSqlCount() > 0) {
+      stream.context = (long) stream.state.getStoredSqlMap().hashCode() << 1 | 1;
+    }
+    streams().issueBaton(stream, request.turn);
   }
 
   private IdleStreams streams() {
@@ -422,13 +480,7 @@ public final class DatabaseObject {
     @Override
     public void onTurnKept(Request request) {
       if (request.stream != null) {
-        if (request.stream.inTransaction && node.resources.peek.asksAutocommit(request.requests)) {
-          request.stream.mark = BatonMarks.TRACKED;
-        }
-        if (request.stream.holdsLock) {
-          request.stream.mark += BatonMarks.WRITING;
-        }
-        streams().issueBaton(request.stream, request.turn);
+        issueBaton(request, request.stream);
       }
       if (!request.connection.commits.isEmpty()) {
         gate.submit(request);

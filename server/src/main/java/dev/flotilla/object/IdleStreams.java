@@ -76,6 +76,13 @@ final class IdleStreams {
         .ifPresent(this::expire);
   }
 
+  void endTransaction(String baton) {
+    Stream stream = streams.get(baton);
+    if (stream != null && stream.inTransaction) {
+      expire(stream);
+    }
+  }
+
   void adopt(IdleStream packed) {
     Stream stream = new Stream(account, packed.getState());
     stream.baton = packed.getBaton();

@@ -73,6 +73,7 @@ final class OutputGate {
       database.pages.publish(version);
       database.lock.addBacklog(version.weightBytes);
       request.firstCommit = Math.min(request.firstCommit, version.number);
+      request.lastCommit = version.number;
       boolean hasAnswer = request.state == Request.State.HELD && i == commits.size() - 1;
       Spill spill = version.spill;
       if (spill != null) {

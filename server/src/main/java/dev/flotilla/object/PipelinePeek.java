@@ -4,6 +4,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Execute;
+import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
@@ -61,6 +62,15 @@ public final class PipelinePeek {
       }
     }
     return true;
+  }
+
+  /** Whether it closes its stream, and either looks like a read or executes one statement. */
+  boolean isSimple(Buffer requests) {
+    return closesStream(requests)
+        && (looksLikeRead(requests)
+            || (pipeline.count(PipelineRequest.REQUESTS_FIELD_NUMBER) == 2
+                && pipeline.next()
+                && request.enter(pipeline).next(StreamRequest.EXECUTE_FIELD_NUMBER)));
   }
 
   /** Whether its one request executes a BEGIN, whose result shows nothing of the database. */

@@ -57,8 +57,13 @@ final class ReceiptWriter {
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
     WireWriter.number(out, Attempt.NUMBER_FIELD_NUMBER, call.attempt);
     WireWriter.end(out, attempt);
+    WireWriter.number(out, Receipt.NOTED_FIELD_NUMBER, 1);
     if (!call.idempotencyKey.isEmpty()) {
       WireWriter.string(out, Receipt.KEY_FIELD_NUMBER, call.idempotencyKey);
+      long context = Batons.contextOf(call.baton);
+      if (context != 0) {
+        WireWriter.fixed(out, Receipt.CONTEXT_FIELD_NUMBER, context);
+      }
     }
     Buffer results = request.connection.answer;
     if (withAnswer && results.size() <= DatabaseObject.REPEATED_ANSWER_BYTES) {

@@ -64,6 +64,8 @@ final class Request {
   /** The version of its first commit that was handed to the log. */
   long firstCommit = NO_COMMIT;
 
+  long lastCommit;
+
   /** The oldest version that its worker may be reading. */
   long pinnedVersion = Connection.NO_SNAPSHOT;
 

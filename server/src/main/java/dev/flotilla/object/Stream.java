@@ -31,6 +31,9 @@ final class Stream {
   /** What its baton starts with. See {@link dev.flotilla.protocol.BatonMarks}. */
   String mark = "";
 
+  /** See {@link dev.flotilla.wire.move.Baton}. */
+  long context;
+
   // While it is idle.
   String baton = "";
   long issuedNanos;

@@ -40,6 +40,7 @@ public abstract class QueryCall {
   public long edge;
   public long attempt;
   public String idempotencyKey = "";
+  public String formerKey = "";
   public String edgeNode = "";
   public int patienceMillis = Integer.MAX_VALUE;
 

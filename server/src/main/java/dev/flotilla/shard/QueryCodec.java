@@ -31,6 +31,7 @@ public final class QueryCodec {
     write(out, Query.GRANT_FIELD_NUMBER, call.grant);
     write(out, Query.BATON_FIELD_NUMBER, call.baton);
     write(out, Query.IDEMPOTENCY_KEY_FIELD_NUMBER, call.idempotencyKey);
+    write(out, Query.FORMER_KEY_FIELD_NUMBER, call.formerKey);
     WireWriter.number(out, Query.PATIENCE_MILLIS_FIELD_NUMBER, call.patienceMillis);
     int attempt = WireWriter.begin(out, Query.ATTEMPT_FIELD_NUMBER);
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
@@ -44,6 +45,7 @@ public final class QueryCodec {
     call.grant = Grant.getDefaultInstance();
     call.baton = "";
     call.idempotencyKey = "";
+    call.formerKey = "";
     call.edgeNode = from;
     call.edge = 0;
     call.attempt = 0;
@@ -57,6 +59,7 @@ public final class QueryCodec {
           case Query.GRANT_FIELD_NUMBER -> call.grant = parse(Grant.parser());
           case Query.BATON_FIELD_NUMBER -> call.baton = query.string();
           case Query.IDEMPOTENCY_KEY_FIELD_NUMBER -> call.idempotencyKey = query.string();
+          case Query.FORMER_KEY_FIELD_NUMBER -> call.formerKey = query.string();
           case Query.EDGE_NODE_FIELD_NUMBER -> call.edgeNode = query.string();
           case Query.PATIENCE_MILLIS_FIELD_NUMBER -> call.patienceMillis = (int) query.number();
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);

@@ -20,6 +20,7 @@ import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DeduplicatorTest extends OneDatabase {
@@ -56,7 +57,7 @@ class DeduplicatorTest extends OneDatabase {
 
   @Test
   void aRestartedReplicaDoesNotVouchForWhatCameBeforeIt() {
-    long sent = world.nanos();
+
     Query.Builder write = rig.query(database, INSERT);
     rig.run(write);
     world.runFor(Duration.ofSeconds(5));
@@ -67,7 +68,8 @@ class DeduplicatorTest extends OneDatabase {
 
     Settlement settlement = settle(write);
     assertThat(settlement.hasApplied()).isFalse();
-    assertThat(settlement.getNotAppliedWithinNanos()).isLessThan(world.nanos() - sent);
+    // Not even to an edge whose clock has stood still.
+    assertThat(settlement.getNotAppliedWithinNanos()).isZero();
   }
 
   @Test
@@ -251,6 +253,53 @@ class DeduplicatorTest extends OneDatabase {
     Answer first = rig.run(rig.query(database, statements).setIdempotencyKey("key"));
 
     assertThat(rig.run(rig.query(database, statements).setIdempotencyKey("key"))).isEqualTo(first);
+  }
+
+  @Test
+  void aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame() {
+    Answer first = world.await(commit(INSERT));
+
+    assertThat(world.await(commit(INSERT))).isEqualTo(first);
+    assertThat(world.awaitFailure(commit("INSERT INTO t VALUES (2)")).code())
+        .isEqualTo(Code.BAD_REQUEST);
+    var next = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(next).isCompleted();
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void aRepeatIsKnownByItsFormerKeyAndWithoutItsClose() {
+    Answer first = rig.run(rig.query(database, INSERT).setIdempotencyKey("old"));
+
+    assertThat(rig.run(rig.query(database, INSERT).setIdempotencyKey("new").setFormerKey("old")))
+        .isEqualTo(first);
+    assertThat(
+            world
+                .awaitFailure(rig.send(rig.open(database, INSERT).setIdempotencyKey("old")))
+                .code())
+        .isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void norDoesAStatementRepeatOneWhoseStoredTextWasAnother() {
+    Answer first = world.await(runStored(INSERT));
+
+    assertThat(world.await(runStored(INSERT))).isEqualTo(first);
+    assertThat(world.awaitFailure(runStored("DELETE FROM t")).code()).isEqualTo(Code.BAD_REQUEST);
+  }
+
+  private CompletableFuture<Answer> runStored(String sql) {
+    Query.Builder store = rig.open(database);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(sql);
+    Query.Builder use = rig.open(database).setBaton(rig.run(store).getBaton());
+    use.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    return rig.send(use.setIdempotencyKey("job"));
+  }
+
+  private CompletableFuture<Answer> commit(String write) {
+    String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE", write)).getBaton();
+    return rig.send(rig.query(database, "COMMIT").setBaton(baton).setIdempotencyKey("job"));
   }
 
   private void assertSpent(Database where, String baton) {

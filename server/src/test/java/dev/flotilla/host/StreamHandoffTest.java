@@ -7,6 +7,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,48 @@ class StreamHandoffTest extends OneDatabase {
     assertThat(held.getFirst()).isNotDone();
     assertThat(held.getLast()).isDone();
     assertThat(world.awaitFailure(held.getLast()).code()).isEqualTo(Code.OVERLOADED);
+  }
+
+  @Test
+  void aWriteThatWaitsForTheLockIsSentBackAndKeepsItsStoredSql() {
+    world.runFor(Duration.ofSeconds(10));
+    Query.Builder store = rig.open(database);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(INSERT);
+    Query.Builder write = rig.open(database).setBaton(rig.run(store).getBaton());
+    write.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> waiting = rig.send(write);
+    CompletableFuture<Answer> begin = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+
+    moveLeader();
+
+    assertThat(world.awaitFailure(begin).code()).isEqualTo(Code.FENCED);
+    assertThat(world.awaitFailure(waiting).code()).isEqualTo(Code.FENCED);
+    rig.run(write);
+    assertThat(rig.describe(database).getLeader()).isEqualTo("b");
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void aRequestThatHasMadeSomeOfItsCommitsIsWaitedFor() {
+    world.runFor(Duration.ofSeconds(10));
+    String first = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> second = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    // It passes the second transaction once, and its large commit ends that turn.
+    CompletableFuture<Answer> script = rig.send(rig.query(database, fill(5_000), INSERT));
+    world.runFor(Duration.ofMillis(100));
+    rig.run(rig.query(database, "COMMIT").setBaton(first));
+    String between = world.await(second).getBaton();
+
+    moveLeader();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(script).isNotDone();
+    rig.run(rig.query(database, "COMMIT").setBaton(between));
+
+    world.await(script);
+    world.runUntil(() -> rig.leads("b"));
+    assertThat(rig.number(database, COUNT)).isEqualTo(5_001);
   }
 
   @Test

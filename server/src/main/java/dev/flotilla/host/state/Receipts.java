@@ -5,6 +5,8 @@ import static dev.flotilla.storage.Space.STATE;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
  * r day f edge           the edge's attempts up to this number may no longer start
  * r day k sequence key   Receipt of the write that had this idempotency key, or a stream's last turn
  * r day s account        how many of the account's streams have their turns kept
+ * r day w edge           the highest number of the edge's attempts that has written
  * </pre>
  *
  * <p>Days come from the shard's age, which its leaders count on their monotonic clocks, so a wall
@@ -49,11 +52,19 @@ public final class Receipts {
   /** Of one account. They take about a gigabyte. */
   private static final long STREAMS_A_DAY = 1 << 24;
 
+  /** More than a receipt's first field takes. */
+  public static final int START_BYTES = 32;
+
+  private static final int NOTED_TAG = Receipt.NOTED_FIELD_NUMBER << 3;
+
   private final View store;
   private final int shard;
 
   /** The stored fences, by edge. Every query is checked against them. */
   private final Map<Long, Long> fences = new HashMap<>();
+
+  /** By edge, what today's records of the highest attempt lack until the next checkpoint. */
+  private final Map<Long, Long> unstoredAttempts = new HashMap<>();
 
   private long age;
 
@@ -173,7 +184,39 @@ public final class Receipts {
     return stored == null ? 0 : Longs.fromByteArray(stored);
   }
 
+  /** Takes a {@link Receipt} as it was logged. */
+  void noteAttempt(ByteString receipt) {
+    WireReader at =
+        new WireReader()
+            .open(new Buffer().put(receipt.substring(0, Math.min(receipt.size(), START_BYTES))));
+    if (!at.next() || at.field() != Receipt.ATTEMPT_FIELD_NUMBER) {
+      return;
+    }
+    WireReader attempt = new WireReader().enter(at);
+    // The flag comes second, where an older receipt may have a long answer.
+    if (at.until() < receipt.size() && receipt.byteAt(at.until()) == NOTED_TAG) {
+      unstoredAttempts.merge(
+          attempt.number(Attempt.EDGE_FIELD_NUMBER),
+          attempt.number(Attempt.NUMBER_FIELD_NUMBER),
+          Math::max);
+    }
+  }
+
+  /** By edge, the highest number of its attempts that had written by the last checkpoint. */
+  public Map<Long, Long> highestAttempts() {
+    return highestByEdge('w');
+  }
+
+  void checkpoint(Batch batch) {
+    unstoredAttempts.forEach((edge, number) -> {
+      byte[] key = day(today()).tag('w').int64(edge).bytes();
+      batch.put(STATE, key, Longs.toByteArray(Math.max(number, count(key))));
+    });
+    unstoredAttempts.clear();
+  }
+
   void growOlder(Batch batch) {
+    checkpoint(batch);
     age++;
     batch.put(STATE, Shard.key(shard, 'e').bytes(), Longs.toByteArray(age));
     if (age % PERIODS_A_DAY == 0) {
@@ -184,15 +227,21 @@ public final class Receipts {
 
   private void loadFences() {
     fences.clear();
+    fences.putAll(highestByEdge('f'));
+  }
+
+  private Map<Long, Long> highestByEdge(char kind) {
+    Map<Long, Long> highest = new HashMap<>();
     for (long day = today() - 1; day <= today(); day++) {
-      byte[] prefix = day(day).tag('f').bytes();
+      byte[] prefix = day(day).tag(kind).bytes();
       try (View.Scan scan = store.scanPrefix(STATE, prefix)) {
         while (scan.next()) {
           long edge = ByteBuffer.wrap(scan.key()).getLong(prefix.length);
-          fences.merge(edge, Longs.fromByteArray(scan.value()), Math::max);
+          highest.merge(edge, Longs.fromByteArray(scan.value()), Math::max);
         }
       }
     }
+    return highest;
   }
 
   private Optional<Receipt> find(long day, long sequence, String key) {

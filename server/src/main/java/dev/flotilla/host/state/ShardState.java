@@ -91,6 +91,7 @@ public final class ShardState {
   public void checkpoint(Batch batch) {
     records.store(Integer.MAX_VALUE, batch);
     totals.store(Integer.MAX_VALUE, batch);
+    receipts.checkpoint(batch);
     sums.checkpoint(batch);
   }
 
@@ -215,6 +216,7 @@ public final class ShardState {
       total.rowsWritten += commit.rowsWritten();
       grow(total, volume.storageBytes() - storageBefore, volume.historyBytes() - historyBefore);
     }
+    receipts.noteAttempt(commit.receipt());
     if (commit.isKeyed()) {
       receipts.keep(object.account, commit, batch);
     }
