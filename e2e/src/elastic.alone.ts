@@ -100,6 +100,15 @@ describe("a running fleet", () => {
     assert.match(await refusal(a, b), /c is not drained/);
     assert.match(await refusal(a, b, { ...c, drain: true }), /3 must stay/);
     assert.match(await refusal(a, b, { ...c, site: "par" }), /cannot change/);
+    const twoForOne = [a, { ...b, drain: true }, { ...c, drain: true }, d];
+    assert.match(await refusal(...twoForOne), /3 must stay/);
+    assert.match(await apply(a, b, c), /No node has changed/);
+  });
+
+  it("keeps `flotilla up` out of its folder", async () => {
+    const { stderr } = await run(["up", "--port", String(a.port), "--dir", fleet.dir]);
+    assert.match(stderr, /holds a fleet of `flotilla fleet init`/);
+    assert.match(await apply(a, b, c), /No node has changed/);
   });
 
   it("gains a node and a site, and keeps every promise", async () => {

@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { describe, it } from "node:test";
+import { LAUNCHER } from "../support/cluster.js";
 import { run, type Setting } from "../support/command.js";
 import { cluster } from "./cluster.js";
 
@@ -46,6 +49,24 @@ describe("the command line", () => {
 
     const counted = await succeeds(["shell", "shop", "select count(*) n from t", "--json"]);
     assert.deepEqual(JSON.parse(counted), { columns: ["n"], rows: [[2]], affected_rows: 0 });
+  });
+
+  it("fails a script whose transaction had expired when it ended", async () => {
+    const shell = spawn(LAUNCHER, ["shell", "shop", "--dir", cluster.dir]);
+    const exit = once(shell, "close");
+    shell.stdin.write("begin; delete from t; select 'deleted';\n");
+    await once(shell.stdout, "data");
+    // This write gets the lock once the idle transaction has been rolled back.
+    await succeeds(["shell", "shop", "update t set a = a"]);
+    shell.stdin.end();
+    assert.deepEqual(await exit, [1, null]);
+  });
+
+  it("takes SQL that starts with a comment, and fails if it cannot print", async () => {
+    assert.equal(await succeeds(["shell", "shop", "-- one\nselect 1 n"]), "n\n-\n1\n");
+    await fails(["shell", "shop", "--jsn"], /Unknown option: '--jsn'/);
+    const toFullDisk = ["-c", '"$0" db list >/dev/full', LAUNCHER];
+    await fails(toFullDisk, /output could not be written/, { program: "sh" });
   });
 
   it("branches, protects and deletes with only a URL and an API token", async () => {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type { Page, Route } from "playwright-core";
-import type { Created } from "../support/account.js";
+import type { Created, Database } from "../support/account.js";
+import type { Status } from "../support/cluster.js";
 import { inConsole, signIn } from "../support/browser.js";
 import { ok } from "../support/http.js";
 import { eventually, sleep } from "../support/wait.js";
@@ -12,6 +13,19 @@ const MARKUP = `<img src=x onerror="document.title='taken'"><script>alert(1)</sc
 async function runSql(page: Page, sql: string): Promise<void> {
   await page.getByLabel("Statement").fill(sql);
   await page.keyboard.press("Control+Enter");
+}
+
+const loseAnswer = (route: Route) => route.fetch().then(() => route.abort());
+
+/** A new database with a table t, whose SQL box is open and may write. */
+async function openForWrites(page: Page): Promise<Database> {
+  const database = await cluster.newDatabase("CREATE TABLE t (a)");
+  await page.goto(
+    `${cluster.edge(0)}/console#database?organization=${database.account.slug}&name=app`,
+  );
+  await signIn(page, cluster.file.admin_token);
+  await page.getByLabel("Allow writes").check();
+  return database;
 }
 
 describe("the console", () => {
@@ -127,13 +141,114 @@ describe("the console", () => {
       await sleep(500);
       assert.deepEqual(await database.column("SELECT a FROM t"), [1]);
 
-      const loseAnswer = (route: Route) => route.fetch().then(() => route.abort());
       await page.route("**/pipeline", loseAnswer, { times: 1 });
       await runSql(page, "INSERT INTO t VALUES (2)");
       assert.match(await page.getByRole("alert").innerText(), /outcome is unknown/);
       await page.getByRole("button", { name: "Try again" }).click();
       await page.getByText("1 row changed").waitFor();
       assert.deepEqual(await database.column("SELECT a FROM t"), [1, 2]);
+    }));
+
+  it("does not write to a later database of the same name", () =>
+    inConsole(cluster, async (page) => {
+      const { account } = await openForWrites(page);
+      await page.route("**/databases/app?", () => undefined); // The page is not refreshed.
+      await sleep(500);
+      ok(await account.tryDelete("app"));
+      const later = await account.create("app", "CREATE TABLE t AS SELECT 1 AS a");
+
+      await runSql(page, "DELETE FROM t");
+      await page.getByText("a later one has its name").waitFor();
+      assert.deepEqual(await later.column("SELECT a FROM t"), [1]);
+    }));
+
+  it("keeps a write that is in doubt under its key, whatever is touched or left", () =>
+    inConsole(cluster, async (page) => {
+      const database = await openForWrites(page);
+      const [statement, writes] = [page.getByLabel("Statement"), page.getByLabel("Allow writes")];
+      const tryAgain = page.getByRole("button", { name: "Try again" });
+      await page.route("**/pipeline", loseAnswer, { times: 1 });
+      await runSql(page, "INSERT INTO t VALUES (1)");
+      await page.getByText("Trying again is safe").waitFor();
+      await statement.fill("INSERT INTO t VALUES (2)");
+      assert.match(await page.getByRole("alert").innerText(), /now is a new one[^]*VALUES \(1\)/);
+      await statement.fill("INSERT INTO t VALUES (1)\n");
+      await writes.uncheck();
+      await writes.check();
+      await tryAgain.click();
+      await page.getByText("1 row changed").waitFor();
+
+      await statement.fill("INSERT INTO t VALUES (3) RETURNING zeroblob(100000)");
+      assert.ok(await page.getByText("1 row changed").isHidden());
+      const committed = new Promise((resolve) => {
+        void page.route("**/pipeline", (route) => route.fetch().then(resolve), { times: 1 });
+      });
+      await page.getByRole("button", { name: "Run" }).click();
+      await committed;
+      await page.getByRole("link", { name: "Nodes" }).click();
+      await page.goBack();
+      await page.getByText("The outcome is unknown.").waitFor();
+      await writes.check();
+      await tryAgain.click();
+      await page.getByText("It was applied.").waitFor();
+      assert.deepEqual(await database.column("SELECT a FROM t"), [1, 3]);
+    }));
+
+  it("refuses what would not outlast its run", () =>
+    inConsole(cluster, async (page) => {
+      await openForWrites(page);
+      for (const sql of [
+        "/* a */ begin",
+        "SAVEPOINT a",
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TEMP TABLE u (a)",
+        "CREATE TABLE IF NOT EXISTS temp.u (a)",
+      ]) {
+        await runSql(page, sql);
+        await page.getByText("Each run commits by itself").waitFor();
+      }
+      await runSql(page, "PRAGMA main.table_info(t)");
+      await page.getByText("1 row in").waitFor();
+      await runSql(page, "SELECT -0.0, 'a' || char(0) || 'b'");
+      await page.getByText("'a'||char(0)||'b'", { exact: true }).waitFor();
+      await page.getByText("-0.0", { exact: true }).last().waitFor();
+      assert.equal(await page.locator(".sql td").first().innerText(), "-0.0");
+    }));
+
+  it("shows no figure that it lacks, and soon notices that its edge is silent", () =>
+    inConsole(cluster, async (page) => {
+      const json = ok(await cluster.admin<Status>("/status"));
+      json.shards.forEach((shard) => Object.assign(shard, { leader: null }));
+      await page.route("**/admin/v1/status?", (route) => route.fulfill({ json }));
+      const usage = { storage_bytes: 500 };
+      await page.route("**/organizations?order=fullest*", (route) => {
+        const organizations = Array.from({ length: 200 }, (_, at) => ({
+          slug: `a${at}`,
+          storage_limit_bytes: 1000,
+          usage,
+        }));
+        return route.fulfill({ json: { organizations, next_cursor: null } });
+      });
+      let signIns = 0;
+      await page.route("**/admin/v1/routes", async (route) => {
+        signIns++;
+        await sleep(500);
+        await route.continue();
+      });
+      await signIn(page, cluster.file.admin_token);
+      await page.keyboard.press("Enter");
+      await page.getByRole("region", { name: "Usage lag" }).getByText("Unknown").waitFor();
+      assert.equal(signIns, 1);
+
+      await page.getByText("50%").first().waitFor();
+      usage.storage_bytes = 996;
+      await page.getByText("99%").first().waitFor({ timeout: 20_000 });
+      await page.getByRole("link", { name: "Accounts" }).click();
+      await page.getByLabel("Order").selectOption("fullest");
+      await page.getByText("Only the 200 closest").waitFor();
+
+      await page.route(/\/(health|status\?)$/, () => undefined);
+      await page.getByText("Not live").waitFor({ timeout: 9_000 });
     }));
 
   it("keeps each page fresh, and finds who deleted a database", () =>
@@ -155,6 +270,10 @@ describe("the console", () => {
       ok(await account.tryDelete("shop"));
       await page.getByText("token default").waitFor();
       assert.equal(await page.locator("tbody tr").count(), 1);
+
+      await page.getByRole("link", { name: "Nodes" }).click();
+      await go(`audit?method=DELETE&database=${account.slug}/shop`);
+      await page.getByText("token default").waitFor();
     }));
 
   it("shows each value whole, and with its type", () =>

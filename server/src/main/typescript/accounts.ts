@@ -2,7 +2,7 @@
 import type { OrganizationPage } from "#api";
 import { admin } from "./api.js";
 import { bytes, NONE } from "./format.js";
-import { badge, box, choice, heading, link, searchField, share } from "./parts.js";
+import { badge, box, choice, heading, link, note, searchField, share } from "./parts.js";
 import { numbers, pagedTable, type Column } from "./table.js";
 
 type Account = OrganizationPage["organizations"][number];
@@ -27,9 +27,14 @@ export const ACCOUNT_COLUMNS: Record<
   audit: { title: "Audit", cell: ({ slug }) => link("Calls", "audit", { organization: slug }) },
 };
 
+/** The most that one call gives. This order has no second page. */
+const FULLEST = 200;
+
 export function accounts(_: URLSearchParams, signal: AbortSignal) {
   const prefix = searchField("prefix", "Name starts with");
   const order = choice("order", "Order", { slug: "By name", fullest: "Closest to their limits" });
+  const cut = note(`Only the ${FULLEST} closest to their limits are listed.`);
+  cut.hidden = true;
 
   async function load(cursor: string) {
     prefix.disabled = order.value !== "slug";
@@ -37,8 +42,10 @@ export function accounts(_: URLSearchParams, signal: AbortSignal) {
     const page: OrganizationPage = await admin(["organizations"], {
       order: order.value,
       prefix: prefix.disabled ? "" : start,
+      limit: prefix.disabled ? String(FULLEST) : "",
       cursor,
     });
+    cut.hidden = !prefix.disabled || page.organizations.length < FULLEST;
     return { rows: page.organizations, cursor: page.next_cursor };
   }
 
@@ -46,7 +53,7 @@ export function accounts(_: URLSearchParams, signal: AbortSignal) {
     prefix,
     order,
   ]);
-  return [heading("Accounts", prefix, order), box("panel", list)];
+  return [heading("Accounts", prefix, order), box("panel", list, cut)];
 }
 
 export function isOverLimit({ usage, storage_limit_bytes: limit }: Account) {

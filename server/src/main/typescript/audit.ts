@@ -55,9 +55,13 @@ export function audit(_: URLSearchParams, signal: AbortSignal) {
   const gaps = html("div", { class: "notice warn", hidden: true });
 
   async function load(cursor: string) {
+    // Either field takes account/database, as the search for a database does.
+    const typed = `${organization.value}/${database.value}`.toLowerCase().split("/");
+    const names = typed.map((it) => it.trim());
+    const [account = "", name = ""] = names.length > 2 ? names.filter(Boolean).slice(-2) : names;
     const filters = {
-      organization: organization.value.trim().toLowerCase(),
-      database: database.value.trim().toLowerCase(),
+      organization: account,
+      database: name,
       method: method.value,
       caller: caller.value,
     };
@@ -71,7 +75,10 @@ export function audit(_: URLSearchParams, signal: AbortSignal) {
   }
 
   const list = pagedTable(COLUMNS, load, "No call matches.", signal, fields);
-  return [heading("Audit", ...fields), gaps, box("panel", list)];
+  const expiry = note(
+    "A database that expires is deleted by no call, and so has no entry for that.",
+  );
+  return [heading("Audit", ...fields), gaps, box("panel", list, expiry)];
 }
 
 function twoLines(first: Node | string, second: string) {

@@ -6,7 +6,18 @@ import { databaseTable, parentLink } from "./databases.js";
 import { html, patch } from "./dom.js";
 import { bytes, count, time } from "./format.js";
 import { keepFresh } from "./live.js";
-import { badge, box, facts, failure, heading, link, note, notice, panel } from "./parts.js";
+import {
+  address,
+  badge,
+  box,
+  facts,
+  failure,
+  heading,
+  link,
+  note,
+  notice,
+  panel,
+} from "./parts.js";
 import { shardLink } from "./shards.js";
 import { sqlBox } from "./sql.js";
 
@@ -16,9 +27,10 @@ export function database(parameters: URLSearchParams, signal: AbortSignal) {
   const path = ["organizations", organization, "databases", name];
   const warnings = box("stack");
   const summary = box("columns cards", note("Loading…"));
+  const sql = box("stack");
   const tools = box(
     "stack",
-    sqlBox(organization, name, () => void refresh()),
+    sql,
     panel("Branches", databaseTable([...path, "branches"], "It has no branches.", signal)),
   );
 
@@ -45,11 +57,19 @@ export function database(parameters: URLSearchParams, signal: AbortSignal) {
         admin<LocatedDatabase>(path),
         blockOf(organization),
       ]);
+      if (signal.aborted) {
+        return;
+      }
       if (!isMeant(found)) {
         showGone(found);
         return;
       }
       id = found.id;
+      if (!sql.hasChildNodes()) {
+        // So that a reload, or going back, keeps to it too.
+        history.replaceState(null, "", address("database", { organization, name, id }));
+        sql.append(sqlBox({ organization, name, id }, () => void refresh()));
+      }
       patch(warnings, blocked);
       patch(summary, ...describe(found));
       summary.hidden = tools.hidden = false;

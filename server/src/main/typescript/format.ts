@@ -31,8 +31,9 @@ export function millis(value: Figure) {
   return value < 1000 ? `${ROUGH.format(value)} ms` : `${ROUGH.format(value / 1000)} s`;
 }
 
+/** What is short of the whole never shows as 100%. */
 export function percent(share: number) {
-  return `${count(100 * share)}%`;
+  return `${count(share < 1 ? Math.min(99, 100 * share) : 100 * share)}%`;
 }
 
 /** In UTC, as the logs have it. */

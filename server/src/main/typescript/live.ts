@@ -15,6 +15,9 @@ const PERIOD_MS_A_NODE = 5;
 const REST_FACTOR = 10;
 const LONGEST_REST_MS = 30_000;
 
+const SLOW_MS = 1_000;
+const SILENT_MS = 2_000;
+
 const HISTORY_MS = 5 * 60_000;
 
 export const live = {
@@ -60,11 +63,28 @@ export async function poll(onAttempt: () => void) {
   for (;;) {
     const next = new Promise((resolve) => setTimeout(resolve, period()));
     if (!document.hidden) {
-      await refresh();
+      const asked = refresh();
+      void watchOver(asked, onAttempt);
+      await asked;
       onAttempt();
       changes.dispatchEvent(new Event("change"));
     }
     await next;
+  }
+}
+
+/** A status may rightly take seconds, if some node is slow. The edge's own health may not. */
+async function watchOver(asked: Promise<void>, onSilence: () => void) {
+  const answered = asked.then(() => true);
+  const pause = () => new Promise<false>((resolve) => setTimeout(resolve, SLOW_MS, false));
+  while (!(await Promise.race([answered, pause()]))) {
+    const probe = fetch("/health", { signal: AbortSignal.timeout(SILENT_MS), cache: "no-store" });
+    try {
+      await Promise.race([answered, probe]);
+    } catch (error) {
+      live.error = error as Error;
+      onSilence();
+    }
   }
 }
 

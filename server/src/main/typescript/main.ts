@@ -45,7 +45,12 @@ function showGate() {
   );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
+    if (submit.disabled) {
+      return;
+    }
+    submit.disabled = true;
     session.open(token.value.trim()).then(showConsole, (error: unknown) => {
+      submit.disabled = false;
       patch(outcome, failure(error));
     });
   });

@@ -6,7 +6,7 @@ import { chart } from "./chart.js";
 import { html, patch } from "./dom.js";
 import { bytes, count, counted, millis, sum } from "./format.js";
 import { impact, nodeHealth, type Health } from "./health.js";
-import { live, watch } from "./live.js";
+import { keepFresh, live, watch } from "./live.js";
 import {
   badge,
   bar,
@@ -26,7 +26,6 @@ import { table } from "./table.js";
 const TOP = 5;
 const MAX_SENTENCES = 100;
 const PROMISED_USAGE_LAG_MS = 5_000;
-const ACCOUNTS_PERIOD_MS = 30_000;
 
 export function overview(_: URLSearchParams, signal: AbortSignal) {
   const fleet = box("stack", note("Loading…"));
@@ -45,15 +44,11 @@ export function overview(_: URLSearchParams, signal: AbortSignal) {
     patch(shards, busiestShards(status));
   }, signal);
 
-  const refresh = () =>
-    void fullestAccounts().then((content) => {
-      patch(accounts, content);
-    });
-  const timer = setInterval(refresh, ACCOUNTS_PERIOD_MS);
-  signal.addEventListener("abort", () => {
-    clearInterval(timer);
-  });
-  refresh();
+  const refresh = async () => {
+    patch(accounts, await fullestAccounts());
+  };
+  void refresh();
+  void keepFresh(refresh, signal);
   return [
     heading("Overview"),
     fleet,
@@ -114,6 +109,7 @@ function charts(now: Load) {
 
 function tiles({ load, shards, feed_lag, feed_sequence }: Status) {
   const [spent, budget] = [load.store_operations_per_second, load.store_budget_per_second];
+  const isCounting = shards.every(({ kind, leader }) => kind !== "ledger" || leader !== null);
   const lateUsage = load.usage_lag_millis > PROMISED_USAGE_LAG_MS;
   return box(
     "columns tiles",
@@ -132,8 +128,10 @@ function tiles({ load, shards, feed_lag, feed_sequence }: Status) {
     panel("Feed lag", figure(count(feed_lag)), note(`entries behind ${count(feed_sequence)}`)),
     panel(
       "Usage lag",
-      figure(millis(load.usage_lag_millis), lateUsage ? "bad" : undefined),
-      note("the promise is 5 s"),
+      isCounting
+        ? figure(millis(load.usage_lag_millis), lateUsage ? "bad" : undefined)
+        : figure("Unknown", "idle"),
+      note(isCounting ? "the promise is 5 s" : "a ledger shard has no leader"),
     ),
   );
 }

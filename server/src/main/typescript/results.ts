@@ -42,7 +42,7 @@ function cell(value: Value) {
 }
 
 function literal({ type, value, base64 = "" }: Value) {
-  const text = String(value);
+  const text = Object.is(value, -0) ? "-0" : String(value);
   switch (type) {
     case "null":
       return "NULL";
@@ -51,7 +51,7 @@ function literal({ type, value, base64 = "" }: Value) {
     case "float":
       return /^-?\d+$/.test(text) ? `${text}.0` : text;
     case "text":
-      return `'${text.replaceAll("'", "''")}'`;
+      return `'${text.replaceAll("'", "''").replaceAll("\0", "'||char(0)||'")}'`;
     case "blob":
       return `x'${Array.from(atob(base64), hex).join("")}'`;
   }

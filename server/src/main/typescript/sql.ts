@@ -2,26 +2,50 @@
 import type { PipelineAnswer, Token } from "#api";
 import { admin, call, Refusal } from "./api.js";
 import { html, patch, type Child } from "./dom.js";
-import { box, failure, note, panel } from "./parts.js";
+import { box, failure, note, notice, panel } from "./parts.js";
 import { resultView } from "./results.js";
+import { doubtsOf, type Write } from "./writes.js";
+
+/** A name can pass to another database, so the box goes by the id. */
+export interface Target {
+  organization: string;
+  name: string;
+  id: string;
+}
 
 /** A statement may have been applied, though no answer says so. */
 class Unknown extends Error {}
 
-export function sqlBox(organization: string, name: string, onRun: () => void) {
+const COMMENT = /--.*|\/\*[^]*?\*\//g;
+
+/** What would seem to work, and end with the run's connection. */
+const PASSING = [
+  /^(BEGIN|SAVEPOINT|COMMIT|END|RELEASE|ROLLBACK)\b/i,
+  /^CREATE\s+(TEMP\b|TEMPORARY\b|(\w+\s+)+?\W?temp\W?\s*\.)/i,
+  /^PRAGMA\s+(\w+\s*\.\s*)?(?!user_version|application_id|table_|index_|foreign_key_|\w+_check\b|incremental_vacuum|optimize|wal_checkpoint)\w+\s*[=(]/i,
+];
+
+export function sqlBox(target: Target, onRun: () => void) {
+  const doubts = doubtsOf(target.id);
   const editor = html("textarea", { rows: 4, spellcheck: "false", "aria-label": "Statement" });
-  editor.value = "SELECT type, name, sql FROM sqlite_schema";
   const writes = html("input", { type: "checkbox" });
   const button = html("button", { class: "primary" }, "Run");
+  const dismiss = html("button", {}, "Dismiss the warning");
+  const warnings = box("stack");
   const output = box("stack");
+  editor.value = doubts.all().at(-1)?.sql ?? "SELECT type, name, sql FROM sqlite_schema";
 
-  // One write is one key, so however often it is sent, it is applied once.
-  let write = newWrite();
   let running = false;
+  let hasWritten = false;
 
   function update() {
-    button.disabled = running || write.state === "done";
-    button.textContent = write.state === "unknown" ? "Try again" : "Run";
+    const repeated = doubts.find(editor.value);
+    const shown = running ? [] : doubts.all();
+    editor.readOnly = writes.disabled = running;
+    button.disabled = running || hasWritten;
+    button.textContent = !running && repeated && writes.checked ? "Try again" : "Run";
+    patch(warnings, ...shown.map((it) => unknownOutcome(it, it.key === repeated?.key)));
+    dismiss.hidden = shown.length === 0;
   }
 
   async function run() {
@@ -31,90 +55,121 @@ export function sqlBox(organization: string, name: string, onRun: () => void) {
     running = true;
     update();
     patch(output, note("Running…"));
-    patch(output, ...(await attempt(writes.checked ? write : null)));
+    patch(output, ...(await attempt(editor.value).catch((error: unknown) => [failure(error)])));
     running = false;
     update();
     onRun();
   }
 
-  async function attempt(writing: Write | null): Promise<Child[]> {
+  async function attempt(sql: string): Promise<Child[]> {
+    const start = sql.replace(COMMENT, " ").replace(/^[\s;]+/, "");
+    if (PASSING.some((pattern) => pattern.test(start))) {
+      throw new Error(
+        "Each run commits by itself, on a connection of its own. For transactions, settings and temporary tables, use flotilla shell.",
+      );
+    }
+    return writes.checked ? write(sql) : execute(target, sql);
+  }
+
+  /** It is in doubt from before it is sent until its outcome has been shown. */
+  async function write(sql: string): Promise<Child[]> {
+    const repeated = doubts.find(sql);
+    const sent = repeated ?? doubts.add(sql);
     try {
-      const shown = await execute(organization, name, editor.value, writing?.key);
-      if (writing) {
-        writing.state = "done";
+      const shown = await execute(target, sent.sql, sent.key);
+      if (editor.isConnected) {
+        doubts.remove(sent);
       }
-      return [...shown, writing && note("To run it again, edit it or tick “Allow writes” anew.")];
+      hasWritten = true;
+      return [...shown, note("To run it again, edit it or tick “Allow writes” anew.")];
     } catch (error) {
       // That a repeat was refused says nothing of the first attempt.
-      if (writing && (error instanceof Unknown || writing.state === "unknown")) {
-        writing.state = "unknown";
-        return [unknownOutcome(error as Error)];
+      if (repeated || error instanceof Unknown || !editor.isConnected) {
+        return [note((error as Error).message)];
       }
-      return [failure(error)];
+      doubts.remove(sent);
+      throw error;
     }
   }
 
   for (const field of [editor, writes]) {
     field.addEventListener("input", () => {
-      write = newWrite();
+      hasWritten = false;
+      patch(output);
       update();
     });
   }
   button.addEventListener("click", () => void run());
+  dismiss.addEventListener("click", () => {
+    for (const doubt of doubts.all()) {
+      doubts.remove(doubt);
+    }
+    patch(output);
+    update();
+  });
   editor.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       void run();
     }
   });
+  update();
   const controls = box(
     "row",
     button,
     html("kbd", {}, "Ctrl Enter"),
     html("label", {}, writes, " Allow writes"),
+    dismiss,
   );
-  return box("sql", panel("SQL", editor, controls, output));
+  return box("sql", panel("SQL", editor, controls, warnings, output));
 }
 
-interface Write {
-  key: string;
-  state: "new" | "unknown" | "done";
-}
-
-function newWrite(): Write {
-  // randomUUID() is only for pages that came over TLS.
-  return { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), state: "new" };
-}
-
-function unknownOutcome(cause: Error) {
+function unknownOutcome({ sql }: Write, isRepeated: boolean) {
   return html(
     "div",
     { class: "notice warn", role: "alert" },
     html("strong", {}, "The outcome is unknown. "),
-    "The statement may have been applied. Trying again is safe: it is applied at most once.",
-    note(cause.message),
+    isRepeated
+      ? "The statement may have been applied. Trying again is safe: it is applied at most once."
+      : "This earlier statement may have been applied. What you run now is a new one.",
+    !isRepeated && note(html("code", {}, sql)),
   );
 }
 
-/** @param key the idempotency key of a statement that may write */
-async function execute(organization: string, name: string, sql: string, key?: string) {
+/** A token reaches only the database whose id it has, whatever becomes of the name. */
+async function mint({ organization, name, id }: Target, authorization: string) {
   const { jwt }: Token = await admin(
     ["organizations", organization, "databases", name, "auth", "tokens"],
-    { authorization: key ? "full-access" : "read-only", expiration: "5m" },
+    { authorization, expiration: "5m" },
     { method: "POST" },
   );
+  const claims = (jwt.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
+  if ((JSON.parse(atob(claims)) as { id: string }).id !== id) {
+    throw new Error("This database has been deleted, and a later one has its name.");
+  }
+  return jwt;
+}
+
+/** @param key the idempotency key of a statement that may write */
+async function execute(target: Target, sql: string, key?: string) {
+  const jwt = await mint(target, key ? "full-access" : "read-only");
   const requests = [{ type: "execute", stmt: { sql } }, { type: "close" }];
-  const url = `/db/${encodeURIComponent(organization)}/${encodeURIComponent(name)}/v2/pipeline`;
+  const url = `/db/${encodeURIComponent(target.organization)}/${encodeURIComponent(target.name)}/v2/pipeline`;
   const start = performance.now();
-  const { results } = await call<PipelineAnswer>(url, jwt, {
-    method: "POST",
-    headers: key ? { "idempotency-key": key } : {},
-    body: JSON.stringify({ requests }),
-  }).catch((error: unknown) => {
+  let answer: PipelineAnswer;
+  try {
+    answer = await call(url, jwt, {
+      method: "POST",
+      headers: key ? { "idempotency-key": key } : {},
+      body: JSON.stringify({ requests }),
+    });
+  } catch (error) {
+    if (key && error instanceof Refusal && error.status === 409) {
+      return [notice("good", "It was applied.", "Its answer was not kept.")];
+    }
     const refused = error instanceof Refusal && (error.status < 500 || error.status === 503);
     throw refused ? error : new Unknown((error as Error).message);
-  });
-  const result = results[0]?.response?.result;
-  return result
-    ? resultView(result, performance.now() - start)
-    : [failure(results[0]?.error?.message)];
+  }
+  const [first] = answer.results;
+  const result = first?.response?.result;
+  return result ? resultView(result, performance.now() - start) : [failure(first?.error?.message)];
 }

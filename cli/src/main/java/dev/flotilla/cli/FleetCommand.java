@@ -1,7 +1,6 @@
 package dev.flotilla.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,13 +11,8 @@ import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -138,8 +132,7 @@ final class FleetCommand {
         "the running nodes could not talk to the new ones; set node_tls to %s",
         earlier.nodesUseTls());
 
-    List<JsonNode> changed = change(target.admin(), earlier, fleet);
-    folder.write(fleet);
+    List<JsonNode> changed = new FleetChange(target.admin(), folder, earlier, fleet).apply();
 
     StringBuilder text = new StringBuilder(changed.isEmpty() ? "No node has changed.\n" : "");
     for (JsonNode node : changed) {
@@ -150,38 +143,6 @@ final class FleetCommand {
     }
     text.append("Follow the fleet with `flotilla status`.");
     target.print(Api.object().putPOJO("nodes", changed), text);
-  }
-
-  /** Each step can be repeated. Drains come last, since they may need the newcomers. */
-  private static List<JsonNode> change(Api admin, FleetFile earlier, FleetFile fleet) {
-    Map<String, Boolean> running = new TreeMap<>();
-    for (JsonNode node : admin.at("status").get().path("nodes")) {
-      running.put(node.path("name").asText(), node.path("state").asText().equals("active"));
-    }
-    Set<String> gone = new TreeSet<>(running.keySet());
-    earlier.nodes().forEach(node -> gone.add(node.name()));
-    fleet.nodes().forEach(node -> gone.remove(node.name()));
-
-    List<JsonNode> changed = new ArrayList<>();
-    gone.forEach(name -> changed.add(admin.at("nodes", name).delete()));
-    Set<NodeEntry> known = Set.copyOf(earlier.nodes());
-    for (NodeEntry node : fleet.nodes().stream().sorted(comparing(NodeEntry::drains)).toList()) {
-      if (!known.contains(node) || !Objects.equals(running.get(node.name()), !node.drains())) {
-        changed.add(admin.at("nodes", node.name()).put(body(node, fleet.revision())));
-      }
-    }
-    return changed;
-  }
-
-  private static JsonNode body(NodeEntry node, long revision) {
-    return Api.object()
-        .put("site", node.site())
-        .put("region", node.region())
-        .putPOJO("roles", ClusterFiles.roles(node))
-        .put("host", node.host())
-        .put("port", node.port())
-        .put("revision", revision)
-        .put("drain", node.drains());
   }
 
   private static Set<Topology.Node> shape(FleetFile fleet) {

@@ -30,6 +30,27 @@ record FleetFolder(Path dir) {
     return fleet;
   }
 
+  /** Whether it is an operator's or a node's, and no local cluster's. */
+  boolean isInUse() throws IOException {
+    Path file = dir.resolve(FleetFile.NAME);
+    if (Files.notExists(file)) {
+      return false;
+    }
+    FleetFile fleet = FleetFile.read(file);
+    return fleet.onlyFor() != null
+        || fleet.nodes().stream()
+            .anyMatch(node -> Files.exists(bundleOf(node).resolve(FleetFile.NAME)));
+  }
+
+  private Path bundleOf(NodeEntry node) {
+    return dir.resolve("nodes").resolve(node.name());
+  }
+
+  /** It exists while the fleet may have changes that the folder lacks. */
+  Path unfinishedApply() {
+    return dir.resolve("apply.unfinished");
+  }
+
   /** The fleet that a topology file describes, as the next revision of {@code earlier}. */
   static FleetFile revise(@Nullable FleetFile earlier, Path topology) throws IOException {
     FleetFile fleet = FleetFile.fromTopology(topology, earlier);
@@ -48,7 +69,7 @@ record FleetFolder(Path dir) {
     Authority authority = new Authority(fleet, dir);
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (NodeEntry node : fleet.nodes()) {
-      Path bundle = PrivateFiles.createFolder(dir.resolve("nodes").resolve(node.name()));
+      Path bundle = PrivateFiles.createFolder(bundleOf(node));
       fleet.copyFor(node).write(bundle.resolve(FleetFile.NAME));
       authority.issue(node, bundle);
       String dataDir = DATA_DIR + "/" + node.name();

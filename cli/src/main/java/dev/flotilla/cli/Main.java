@@ -1,5 +1,7 @@
 package dev.flotilla.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
 import dev.flotilla.client.Reply;
@@ -56,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     })
 public final class Main {
   static final String EXAMPLES = "%nExamples:%n";
+  static final String OUTCOME_UNKNOWN = "\nThe outcome is unknown: it may have been applied.";
 
   /** The version in the jar's manifest. */
   static final class Version implements CommandLine.IVersionProvider {
@@ -72,7 +75,13 @@ public final class Main {
     if (arguments.length > 0 && arguments[0].equals("node")) {
       startNodeAlone(Arrays.copyOfRange(arguments, 1, arguments.length));
     }
-    System.exit(commandLine().execute(arguments));
+    int status = commandLine().execute(arguments);
+    // A PrintStream keeps its failures to itself.
+    if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
+      System.err.println("error: the command ran, but its output could not be written");
+      status = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(status);
   }
 
   /** Spares a node the reading of every command's annotations. Returns if it is not to start. */
@@ -87,7 +96,10 @@ public final class Main {
   }
 
   static CommandLine commandLine() {
-    return configure(new CommandLine(new Main()));
+    CommandLine root = configure(new CommandLine(new Main()));
+    // SQL may start with a comment. The command refuses the options that this lets through.
+    requireNonNull(root.getSubcommands().get("shell")).setUnmatchedOptionsArePositionalParams(true);
+    return root;
   }
 
   private static CommandLine configure(CommandLine root) {
@@ -133,7 +145,7 @@ public final class Main {
   /** A failed call's message, and what it means for trying again. */
   static String explain(Reply<?> reply) {
     if (reply.unknown()) {
-      return reply.message() + "\nThe outcome is unknown: it may have been applied.";
+      return reply.message() + OUTCOME_UNKNOWN;
     }
     boolean busy = reply.status() == 429 || reply.status() == 503;
     return reply.message() + (busy ? "\nNothing was applied, so it is safe to try again." : "");

@@ -38,6 +38,9 @@ final class Shell implements AutoCloseable {
       " FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*'"
           + " AND (?1 IS NULL OR tbl_name = ?1 COLLATE NOCASE)";
 
+  /** Inside a transaction, these come as a statement's error. */
+  private static final List<String> UNKNOWN_OUTCOMES = List.of("OUTCOME_UNKNOWN", "INTERNAL");
+
   /** A statement or a command has failed. The shell can go on. */
   static final class FailedException extends Exception {
     FailedException(String message) {
@@ -48,6 +51,7 @@ final class Shell implements AutoCloseable {
   private final DatabaseClient database;
   private final SqlSplitter splitter = new SqlSplitter();
   private @Nullable String baton;
+  private boolean inTransaction;
   private boolean json;
   private boolean timer;
 
@@ -81,13 +85,8 @@ final class Shell implements AutoCloseable {
 
   /** Fails if a transaction is open, which a script that was cut short leaves behind. */
   void checkCommitted() throws FailedException {
-    if (baton == null) {
-      return;
-    }
-    Reply<Answer> reply =
-        database.stream(baton, List.of(Sql.of("ROLLBACK")), /* close= */ true).join();
-    baton = null;
-    if (reply.ok() && reply.value().results().getFirst() instanceof Result.Rows) {
+    if (inTransaction) {
+      close();
       throw new FailedException(
           "the script ends without a COMMIT, so its last transaction was rolled back");
     }
@@ -96,6 +95,7 @@ final class Shell implements AutoCloseable {
   /** Ends the stream, which rolls back an open transaction. The next statement starts another. */
   @Override
   public void close() {
+    inTransaction = false;
     if (baton != null) {
       database.stream(baton, List.of(), /* close= */ true).join();
       baton = null;
@@ -139,18 +139,21 @@ final class Shell implements AutoCloseable {
 
   private void run(Sql sql, Consumer<Result.Rows> printer) throws FailedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    Reply<Answer> reply = database.stream(baton, List.of(sql), /* close= */ false).join();
+    Reply<DatabaseClient.Step> reply = database.step(baton, sql).join();
     stopwatch.stop();
     if (!reply.ok()) {
       String lost = baton == null ? "" : "\nThe connection is lost, with any open transaction.";
       close();
       throw new FailedException(Main.explain(reply) + lost);
     }
-    baton = reply.value().baton();
-    if (reply.value().results().getFirst() instanceof Result.Failed(String code, String message)) {
-      throw new FailedException(Table.printable(message) + " (" + code + ")");
+    Answer answer = reply.value().answer();
+    baton = answer.baton();
+    inTransaction = !reply.value().isAutocommit();
+    if (answer.results().getFirst() instanceof Result.Failed(String code, String message)) {
+      String unknown = UNKNOWN_OUTCOMES.contains(code) ? Main.OUTCOME_UNKNOWN : "";
+      throw new FailedException(Table.printable(message) + " (" + code + ")" + unknown);
     }
-    printer.accept(reply.value().rows(0));
+    printer.accept(answer.rows(0));
     if (timer) {
       System.err.println("Took " + stopwatch);
     }

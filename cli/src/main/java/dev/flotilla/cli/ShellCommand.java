@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
@@ -23,7 +25,10 @@ import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 @Command(
     name = "shell",
@@ -47,8 +52,16 @@ final class ShellCommand implements Callable<Integer> {
 
   @Mixin private Target target;
 
+  @Spec private CommandSpec spec;
+
   @Override
   public Integer call() throws IOException {
+    for (String argument : List.of(database, Objects.toString(sql, ""))) {
+      // With one line, such SQL would be all comment.
+      if (argument.startsWith("-") && !argument.contains("\n")) {
+        throw new UnmatchedArgumentException(spec.commandLine(), List.of(argument));
+      }
+    }
     try (Shell shell = new Shell(target.database(database), target.isJson())) {
       if (sql != null) {
         runScript(shell, ScriptLines.exactly(sql));

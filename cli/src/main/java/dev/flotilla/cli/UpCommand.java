@@ -95,6 +95,10 @@ final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterFolder folder = ClusterFolder.at(PrivateFiles.createFolder(dir.path()));
+    checkArgument(
+        !new FleetFolder(folder.path()).isInUse(),
+        "%s holds a fleet of `flotilla fleet init`; choose another --dir or FLOTILLA_DIR",
+        dir.path());
     LocalCluster nodes;
     ClusterFile cluster;
     Thread stopper = new Thread(folder.runningNodes()::stop, "stop");

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries to one database, on one edge. Each call is one Hrana pipeline. */
 public final class DatabaseClient {
+  /** A statement's answer, and whether it is known to have left no transaction open. */
+  public record Step(Answer answer, boolean isAutocommit) {}
+
   private final EdgeClient edge;
   private final String path;
   private final String token;
@@ -58,6 +61,11 @@ public final class DatabaseClient {
         json -> Pipelines.statementsAnswer(json, statements.size()));
   }
 
+  /** Runs one statement as {@link #stream} does, and leaves the stream open. */
+  public CompletableFuture<Reply<Step>> step(@Nullable String baton, Sql statement) {
+    return post(Pipelines.step(baton, statement), Pipelines::stepAnswer);
+  }
+
   /** Fills an empty database from a SQLite file or a SQL dump that fits in memory. */
   public CompletableFuture<Reply<byte[]>> upload(byte[] file) {
     FullHttpRequest request = Http.request(HttpMethod.POST, path + "v1/upload", file);
@@ -65,7 +73,7 @@ public final class DatabaseClient {
     return edge.http().send(edge.url(), request, edge.timeout());
   }
 
-  private CompletableFuture<Reply<Answer>> post(byte[] body, Function<JsonNode, Answer> decoder) {
+  private <T> CompletableFuture<Reply<T>> post(byte[] body, Function<JsonNode, T> decoder) {
     return edge.send(HttpMethod.POST, path + "v2/pipeline", token, headers, body, decoder);
   }
 }

@@ -16,16 +16,34 @@ final class Pipelines {
 
   static byte[] statements(@Nullable String baton, List<Sql> statements, boolean close) {
     return Json.write(json -> {
-      json.writeStartObject();
-      json.writeStringField("baton", baton);
-      json.writeArrayFieldStart("requests");
-      for (Sql sql : statements) {
-        startTyped(json, "execute");
-        writeStatement(json, sql);
-        json.writeEndObject();
-      }
+      startStatements(json, baton, statements);
       endPipeline(json, close);
     });
+  }
+
+  static byte[] step(@Nullable String baton, Sql statement) {
+    return Json.write(json -> {
+      startStatements(json, baton, List.of(statement));
+      startTyped(json, "get_autocommit").writeEndObject();
+      endPipeline(json, /* close= */ false);
+    });
+  }
+
+  static DatabaseClient.Step stepAnswer(JsonNode json) {
+    boolean isAutocommit = json.at("/results/1/response/is_autocommit").asBoolean(false);
+    return new DatabaseClient.Step(statementsAnswer(json, 1), isAutocommit);
+  }
+
+  private static void startStatements(
+      JsonGenerator json, @Nullable String baton, List<Sql> statements) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("baton", baton);
+    json.writeArrayFieldStart("requests");
+    for (Sql sql : statements) {
+      startTyped(json, "execute");
+      writeStatement(json, sql);
+      json.writeEndObject();
+    }
   }
 
   static Answer statementsAnswer(JsonNode json, int statements) {

@@ -94,7 +94,14 @@ final class Leadership implements ShardPort, ShardLeader {
     this.deduplicator =
         new Deduplicator(
             services.context().loop(), services.context().limits(), this, recentWrites);
-    this.uploads = new Uploads(services.context(), services.shards(), this, snapshots, gate);
+    this.uploads =
+        new Uploads(
+            services.context(),
+            services.shards(),
+            this,
+            snapshots,
+            gate,
+            services.awake().writerMark);
     this.descriptions = new Descriptions(services.context().name(), this);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);

@@ -4,6 +4,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.session.Session;
+import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Grant;
@@ -37,8 +38,12 @@ public final class AwakeDatabases {
   /** For other threads. A database that is moving serves on one shard at a time. */
   private final Map<String, OpenDatabase> byId = new ConcurrentHashMap<>();
 
+  /** That of the SQLite that they run on. */
+  public final WriterMark writerMark;
+
   public AwakeDatabases(
       NodeContext context, Session.Factory sessions, Workers workers, long memoryBytes) {
+    this.writerMark = sessions.writerMark();
     RequestShares requests = new RequestShares(context.loop());
     StreamShares streams =
         new StreamShares(context.loop(), ObjectMemory.IDLE_STREAMS.of(memoryBytes));

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.pages.Header;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sqlite.WriterMark;
 
 /**
@@ -28,6 +29,16 @@ public final class OlderSqliteException extends RuntimeException {
       return IndexUpgrade.Need.OLDER_SQLITE;
     }
     return writer.equals(own) ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
+  }
+
+  /** For a database that is about to arrive, with this first page. */
+  public static void refuseIfNewer(byte[] header, WriterMark own) {
+    int writer = new WriterMark(Header.writerVersion(header)).version();
+    if (writer > own.version()) {
+      throw Code.UNAVAILABLE.because(
+          "the edge has SQLite %s, and the database's host only %s; use an edge that is not yet upgraded, or wait for the hosts' upgrade"
+              .formatted(spell(writer), spell(own.version())));
+    }
   }
 
   private static String spell(int version) {

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public interface Session extends AutoCloseable {
   interface Factory {
     /** Between a {@link #reset} and the next start, the backing may turn to another database. */
     Session open(Backing backing);
+
+    /** That of the SQLite that they run on. */
+    WriterMark writerMark();
   }
 
   /** Where a call of {@link #advance} stopped. */

@@ -6,6 +6,7 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_NOMEM;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.sqlite.WriterMark;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
@@ -100,6 +101,11 @@ public final class Sessions implements Session.Factory {
   @Override
   public Session open(Backing backing) {
     return new SqlSession(shared, backing);
+  }
+
+  @Override
+  public WriterMark writerMark() {
+    return WriterMark.of(shared.library());
   }
 
   /** Roughly the memory of the connections that are kept for later streams. */

@@ -18,9 +18,11 @@ import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.routing.AccountIds;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class CopiesTest extends OneDatabase {
@@ -169,15 +171,51 @@ class CopiesTest extends OneDatabase {
     assertThat(world.awaitFailure(upload(file, target, 1)).code()).isEqualTo(Code.CONFLICT);
   }
 
+  @Test
+  void anUploadThatIsRefusedHalfwayLetsQueriesInAtOnce() {
+    rig.run(database, fill(200));
+    Snapshot file = rig.snapshot(database);
+    Database target = rig.create();
+    world.await(upload(file, target, 1));
+
+    var refused = upload(file, target, 129, it -> it.getGrantBuilder().setReadOnly(true));
+
+    assertThat(world.awaitFailure(refused).code()).isEqualTo(Code.FORBIDDEN);
+    world.await(rig.send(rig.query(target, "SELECT 1")));
+  }
+
+  @Test
+  void anUploadThatANewerSqliteHasCheckedIsRefused() {
+    rig.run(database, fill(1));
+    Database target = rig.create();
+
+    var refused =
+        upload(
+            rig.snapshot(database),
+            target,
+            1,
+            it -> {
+              byte[] pages = it.getPages().toByteArray();
+              it.setPages(
+                  ByteString.copyFrom(ByteBuffer.wrap(pages).putInt(96, 3_999_501).array()));
+            });
+
+    assertThat(world.awaitFailure(refused)).hasMessageContaining("SQLite 3.999.1");
+    assertThat(rig.number(target, "SELECT count(*) FROM sqlite_schema")).isZero();
+  }
+
   private CompletableFuture<Empty> upload(Snapshot file, Database target, int first) {
+    return upload(file, target, first, _ -> {});
+  }
+
+  private CompletableFuture<Empty> upload(
+      Snapshot file, Database target, int first, Consumer<UploadPart.Builder> change) {
     int pageCount = file.getRevision().getPageCount();
     int count = Math.min(CopyCalls.MAX_PAGES, pageCount - first + 1);
     var read = ReadPages.newBuilder().setSnapshot(file).setFirst(first).setCount(count);
     ByteString pages = world.await(rig.call(SHARD, CopyCalls.READ, read.build())).getBytes();
     var part = UploadPart.newBuilder().setRoute(target.getRoute()).setGrant(GRANT).setUpload(1);
-    return rig.call(
-        SHARD,
-        CopyCalls.UPLOAD,
-        part.setFirst(first).setPages(pages).setPageCount(pageCount).build());
+    change.accept(part.setFirst(first).setPages(pages).setPageCount(pageCount));
+    return rig.call(SHARD, CopyCalls.UPLOAD, part.build());
   }
 }

@@ -14,6 +14,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.NodeRecord.State;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -87,13 +88,17 @@ public final class Nodes {
     Entry latest = map.node(name);
     if (latest == null) {
       request.refuse(null, Code.NOT_FOUND.because("the fleet has no node named " + name));
-    } else if (isInService(known)) {
-      String advice = " is not drained; drain it, and remove it once the status says that it is";
-      request.refuse(latest, Code.CONFLICT.because(name + advice));
+    } else if (objectionToRemoval(known).isPresent()) {
+      request.refuse(latest, Code.CONFLICT.because(objectionToRemoval(known).get()));
     } else {
       Entry entry = append(known.toBuilder().setState(State.REMOVED));
       request.onceSettled(entry, () -> request.answer().complete(Empty.getDefaultInstance()));
     }
+  }
+
+  public static Optional<String> objectionToRemoval(NodeRecord known) {
+    String advice = " is not drained; drain it, and remove it once the status says that it is";
+    return isInService(known) ? Optional.of(known.getName() + advice) : Optional.empty();
   }
 
   /** It does nothing if the operator has just called the drain off. */
@@ -105,6 +110,23 @@ public final class Nodes {
   }
 
   private Optional<String> objection(NodeRecord known, NodeRecord next) {
+    Collection<NodeRecord> all = map.nodesSince(0);
+    return objection(known, next, all)
+        .or(() ->
+            next.getState() == State.DRAINING
+                ? shortOfRegion(Node.of(next), othersInService(all, next))
+                : Optional.empty());
+  }
+
+  private static List<NodeRecord> othersInService(Collection<NodeRecord> all, NodeRecord node) {
+    return all.stream()
+        .filter(it -> isInService(it) && !it.getName().equals(node.getName()))
+        .toList();
+  }
+
+  /** The objections that follow from the nodes alone, which the CLI can foresee. */
+  public static Optional<String> objection(
+      NodeRecord known, NodeRecord next, Collection<NodeRecord> all) {
     Node node = Node.of(next);
     if (known.getState() == State.REMOVED && next.getState() != State.ACTIVE) {
       return Optional.of(node.name() + " is not in the fleet, so it cannot be drained");
@@ -114,18 +136,13 @@ public final class Nodes {
           "the site, region and roles of %s cannot change; add a node of another name, and drain it"
               .formatted(node.name()));
     }
-    List<NodeRecord> others =
-        map.nodesSince(0).stream()
-            .filter(it -> isInService(it) && !it.getName().equals(node.name()))
-            .toList();
+    List<NodeRecord> others = othersInService(all, next);
     for (NodeRecord other : others) {
       if (other.getSite().equals(node.site()) && !other.getRegion().equals(node.region())) {
         return Optional.of("site %s is in the region %s".formatted(node.site(), other.getRegion()));
       }
     }
-    return next.getState() == State.DRAINING
-        ? shortOfRole(node, others).or(() -> shortOfRegion(node, others))
-        : Optional.empty();
+    return next.getState() == State.DRAINING ? shortOfRole(node, others) : Optional.empty();
   }
 
   private Optional<String> shortOfRegion(Node leaver, List<NodeRecord> others) {

@@ -8,10 +8,14 @@ import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.FileCommit;
+import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
@@ -46,6 +50,7 @@ public final class Uploads {
 
   private final NodeContext context;
   private final ShardLeader leader;
+  private final WriterMark writerMark;
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Upload> uploads = new HashMap<>();
@@ -55,7 +60,9 @@ public final class Uploads {
       ShardClient shards,
       ShardLeader leader,
       Snapshots snapshots,
-      CutOverGate gate) {
+      CutOverGate gate,
+      WriterMark writerMark) {
+    this.writerMark = writerMark;
     this.context = context;
     this.leader = leader;
     this.restores = new Restores(context, shards, leader, snapshots, gate);
@@ -68,9 +75,16 @@ public final class Uploads {
 
   public CompletableFuture<Void> take(UploadPart part) {
     ObjectRecord record = leader.state().records.require(part.getRoute());
-    Grants.checkWrite(part.getGrant(), record.getDatabase());
-    leader.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
     long sequence = sequenceOf(record);
+    try {
+      Grants.checkWrite(part.getGrant(), record.getDatabase());
+      leader.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
+    } catch (Failure refusal) {
+      // The edge sends no more of it, and queries must not wait for that.
+      uploads.computeIfPresent(
+          sequence, (_, it) -> it.id == part.getUpload() && !it.busy ? null : it);
+      throw refusal;
+    }
     Upload upload = part.getFirst() == 1 ? start(record, part) : uploads.get(sequence);
     if (upload == null
         || upload.busy
@@ -110,6 +124,9 @@ public final class Uploads {
       throw Code.CONFLICT.because("the database has been written to; upload to a new one");
     }
     Grants.checkSize(part.getPageCount(), record.getDatabase(), context.limits());
+    checkArgument(part.getPages().size() >= Page.BYTES, "no first page");
+    OlderSqliteException.refuseIfNewer(
+        part.getPages().substring(0, Header.END).toByteArray(), writerMark);
     Upload earlier = uploads.get(sequence);
     if ((earlier != null && earlier.busy)
         || restores.holds(sequence)

@@ -13,6 +13,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.node.Roles;
 import dev.flotilla.object.Workers;
+import dev.flotilla.session.Backing;
 import dev.flotilla.session.Scratch;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
@@ -20,6 +21,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
@@ -214,6 +216,16 @@ final class Fleet implements AutoCloseable {
             scratch,
             /* idleBytes= */ 192 << 20,
             new FairPool(2 * context.limits().queryMemoryBytes()));
-    return backing -> sessions.open(factory, backing);
+    return new Session.Factory() {
+      @Override
+      public Session open(Backing backing) {
+        return sessions.open(factory, backing);
+      }
+
+      @Override
+      public WriterMark writerMark() {
+        return factory.writerMark();
+      }
+    };
   }
 }
