@@ -39,6 +39,11 @@ final class Fleet implements AutoCloseable {
   /** So short that some partitions and restarts set off a replacement too. */
   private static final int HOST_LOST_AFTER_SECONDS = 10;
 
+  /** Makes the fleet file, from one with the layout's nodes, once the central store is up. */
+  interface Preparation {
+    FleetFile complete(FleetFile plain, String catalogUrl) throws IOException, InterruptedException;
+  }
+
   private final Switchboard network = new Switchboard();
   private final List<Machine> machines = new ArrayList<>();
   private final Http http = new Http();
@@ -51,7 +56,7 @@ final class Fleet implements AutoCloseable {
   /** Its view of the founders' addresses is the catalog's. */
   private Machine firstSequencer;
 
-  Fleet(Layout layout, int firstPort, Path run, boolean backsUp)
+  Fleet(Layout layout, int firstPort, Path run, Preparation preparation)
       throws IOException, InterruptedException {
     List<NodeEntry> nodes = layout.nodes(firstPort);
     store = new CentralStore(firstPort + 3 * nodes.size(), run.resolve("store.log"));
@@ -60,7 +65,7 @@ final class Fleet implements AutoCloseable {
         FleetFile.generate(nodes)
             .with("object_memory_bytes", OBJECT_MEMORY_BYTES)
             .with("host_lost_after_seconds", HOST_LOST_AFTER_SECONDS);
-    file = backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain;
+    file = preparation.complete(plain, store.url(store.port()));
     file.write(run.resolve(FleetFile.NAME));
     for (NodeEntry node : nodes) {
       String catalogUrl = store.url(network.connect(node.name(), STORE, store.port()));
@@ -224,7 +229,7 @@ final class Fleet implements AutoCloseable {
     return awaitStatus(what, status -> status.path("ready").asBoolean() && condition.test(status));
   }
 
-  private JsonNode awaitStatus(String what, Predicate<JsonNode> condition)
+  JsonNode awaitStatus(String what, Predicate<JsonNode> condition)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + HEALING_TIME.toNanos();
     while (true) {

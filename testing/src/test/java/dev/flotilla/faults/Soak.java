@@ -62,7 +62,9 @@ final class Soak implements Callable<Integer> {
   @Option(names = "--megabytes", description = "The least size of every sixth database.")
   private int megabytes;
 
-  @Option(names = "--backup", description = "Back the fleet up, and check the backup at the end.")
+  @Option(
+      names = "--backup",
+      description = "Back the fleet up, and restore from the backup at the end.")
   private boolean backsUp;
 
   @Option(names = "--port", description = "The first of up to 37 ports.")
@@ -79,7 +81,10 @@ final class Soak implements Callable<Integer> {
     Path history = run.resolve("history.jsonl");
     Path faults = run.resolve("faults.jsonl");
     boolean survived;
-    try (Fleet fleet = new Fleet(layout, port, run, backsUp);
+    BackupAudit backup = null;
+    Fleet.Preparation preparation =
+        (plain, _) -> backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain;
+    try (Fleet fleet = new Fleet(layout, port, run, preparation);
         JsonLines<Fault> windows = new JsonLines<>(faults)) {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
       long start = Micros.now();
@@ -97,10 +102,17 @@ final class Soak implements Callable<Integer> {
       }
       if (backsUp) {
         Thread.sleep(BackupAudit.LAG);
+        backup = new BackupAudit(run, JsonLines.read(history, Operation.class));
+        new BackupRestores(run, backup).loseAndRestoreShards(fleet);
       }
     }
+    if (backup != null) {
+      backup.checkLastStates();
+      backup.checkPastStates(JsonLines.read(faults, Fault.class));
+      new BackupRestores(run, backup).restoreFleet(layout, port);
+    }
     List<Operation> operations = JsonLines.read(history, Operation.class);
-    boolean backupHolds = !backsUp || new BackupAudit(run).passes(operations);
+    boolean backupHolds = backup == null || backup.passes();
     Report report = Report.of(operations, JsonLines.read(faults, Fault.class));
     System.out.println(report);
     if (!survived) {
