@@ -3,7 +3,7 @@
 - **Promise:** B9, D1
 - **State:** fixed
 - **Test:** `ElectionTest.aLeaderWhoseClockStoodStillConfirmsNoRead`, `aReadWaitsForAQuorumButNotForAHeartbeat`
-- **Cost:** Each read takes a round trip to a follower, and none is answered off the node's loop. COSTS
+- **Cost:** Each read takes a round trip to a follower, and none is answered off the node's loop. Over loopback, against 923f892 in alternating runs: 21% fewer queries a second with 32 clients, as many with 256, 14% fewer hot reads, and a read's p50 of 2.1 ms for 0.76. A warm read allocates about 2,000 bytes, not under 500.
 
 It was known bug 2.1, and an independent test of disks showed it with a library that takes a pause off one process's monotonic clock, as a suspended virtual machine may.
 A lease is a promise about time, and the leader cannot tell that its own clock has stopped.
