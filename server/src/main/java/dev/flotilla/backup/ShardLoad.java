@@ -7,6 +7,7 @@ import dev.flotilla.consensus.Restoration;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -152,7 +153,7 @@ final class ShardLoad {
   private void catchUp() {
     long cursor = Shard.storedCursor(context.store(), shard);
     apply(
-        new CatchUp(context.store(), shard, cursor, feed(cursor))
+        new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed(cursor))
             .commands().stream()
                 .map(command -> new Archive.Logged(++index, command.toByteString())));
   }

@@ -78,6 +78,11 @@ final class Member implements Replica {
   }
 
   @Override
+  public long era() {
+    return HardState.era(raft.term());
+  }
+
+  @Override
   public List<String> members() {
     return raft.log.membership().getVotersList();
   }

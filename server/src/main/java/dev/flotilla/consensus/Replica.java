@@ -24,6 +24,9 @@ public interface Replica {
   /** True from {@link StateMachine#onLeading} until {@link StateMachine#onDeposed}. */
   boolean isLeading();
 
+  /** It rises whenever an override or a restore may have cost the log committed entries. */
+  long era();
+
   /** The names of the voting members. */
   List<String> members();
 

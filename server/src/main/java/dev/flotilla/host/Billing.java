@@ -5,12 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.HoldingsScan;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
 import dev.flotilla.object.Activity;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
@@ -18,11 +18,14 @@ import dev.flotilla.wire.host.LastReads;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.Holdings;
+import dev.flotilla.wire.usage.HoldingsQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * answers for periods, and gives up those that are too old.
  */
 final class Billing {
-  /** Scans share their threads with reads of pages. */
-  private static final int MAX_SCANS = 8;
-
   private static final int HOURS_BETWEEN_SWEEPS = 24;
 
   private final NodeContext context;
@@ -41,7 +41,7 @@ final class Billing {
   private final LoadMeter load;
   private final ReadTally reads;
   private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
-  private int scans;
+  private final ScanTurns turns;
   private boolean started;
   private boolean askingTime;
   private @Nullable StaySweep sweep;
@@ -53,6 +53,7 @@ final class Billing {
     this.clock = services.historyClock();
     this.leader = leader;
     this.load = load;
+    this.turns = new ScanTurns(context.loop());
     this.reads = new ReadTally(leader::propose);
   }
 
@@ -114,17 +115,29 @@ final class Billing {
   }
 
   CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
-    return leader.confirmLeadership().thenCompose(_ -> scan(query));
+    return query.getName().isEmpty()
+        ? turns.run(query.getPeriod().getAccount(), () -> scan(query))
+        : scan(query);
+  }
+
+  CompletableFuture<Holdings> holdings(HoldingsQuery query) {
+    long account = query.getAccount();
+    return turns.run(
+        account,
+        () -> runLatest(() -> new HoldingsScan(account, context.store(), leader.state())::run));
   }
 
   private CompletableFuture<Breakdown> scan(BreakdownQuery query) {
-    int weight = query.getName().isEmpty() ? 1 : 0;
-    if (scans + weight > MAX_SCANS) {
-      throw Code.OVERLOADED.because("a shard is already summing usage for " + MAX_SCANS + " calls");
-    }
-    StayScan scan = new StayScan(query, context.store(), leader.state(), unlogged(query));
-    scans += weight;
-    return context.offload(scan::run).whenComplete((_, _) -> scans -= weight);
+    return runLatest(
+        () -> new StayScan(query, context.store(), leader.state(), unlogged(query))::run);
+  }
+
+  /** Makes a scan on the loop, once it is sure to see every commit, and runs it off the loop. */
+  private <T> CompletableFuture<T> runLatest(Supplier<Supplier<T>> scan) {
+    return leader
+        .confirmLeadership()
+        .thenRun(leader::checkLeading)
+        .thenCompose(_ -> context.offload(scan.get()));
   }
 
   private Map<Long, Long> unlogged(BreakdownQuery query) {

@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.host.state.ObjectRecords;
@@ -32,6 +34,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   private final Services services;
   private @Nullable Leadership leadership;
+  private @Nullable EraStart eraStart;
   private HandedStreams handed = HandedStreams.getDefaultInstance();
 
   DataShard(Services services, Replica replica) {
@@ -52,6 +55,16 @@ final class DataShard extends Shard implements ShardState.Listener {
       throw replica.notLeader();
     }
     return leadership;
+  }
+
+  /** Whether it has a {@link #leadership}. */
+  boolean isServing() {
+    return leadership != null && replica.isLeading();
+  }
+
+  /** Whether it leads, and does not serve yet. See {@link EraStart}. */
+  boolean awaitsCatalog() {
+    return eraStart != null;
   }
 
   /** For the placer. Only the leader knows it. */
@@ -136,6 +149,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
+  protected boolean takesFeed() {
+    return !awaitsCatalog();
+  }
+
+  @Override
   protected void beforeFeedEntry() {
     leadership().billing.start();
   }
@@ -148,26 +166,37 @@ final class DataShard extends Shard implements ShardState.Listener {
   @Override
   public void onLeading() {
     super.onLeading();
+    if (state.summary().getEra() == replica.era()) {
+      serve();
+    } else {
+      eraStart = new EraStart(context, this, this::serve);
+      eraStart.start();
+    }
+  }
+
+  private void serve() {
+    eraStart = null;
+    resumeFeed();
     leadership = new Leadership(services, this, state, recentWrites);
     if (cursor() > 0) {
       leadership.billing.start();
     }
     leadership.adoptStreams(handed);
     handed = HandedStreams.getDefaultInstance();
-    reportTotals();
-  }
-
-  void reportTotals() {
-    state.totals.forEach(leadership().totals::report);
+    leadership.totals.start();
   }
 
   @Override
   public CompletableFuture<Void> prepareHandOver(String successor) {
-    return leadership().handoff.prepare(successor);
+    return awaitsCatalog() ? completedFuture(null) : leadership().handoff.prepare(successor);
   }
 
   @Override
   public void onDeposed() {
+    if (eraStart != null) {
+      eraStart.stop();
+      eraStart = null;
+    }
     Leadership ended = leadership;
     leadership = null;
     if (ended != null) {

@@ -116,6 +116,13 @@ public final class Host {
     return replicas;
   }
 
+  /** Reports every total of a ledger shard again, since it may have lost some. */
+  public void recount(int ledgerShard) {
+    dataShards().stream()
+        .filter(DataShard::isServing)
+        .forEach(it -> it.leadership().totals.reportAll(ledgerShard));
+  }
+
   /** What takes this node's queries. */
   public QueryCall.Handler queries() {
     return gates;
@@ -140,7 +147,12 @@ public final class Host {
         replica.setDatabases(data.state.summary().getDatabases());
         replica.setHistoryBytes(data.state.summary().getHistoryBytes());
         replica.setBytes(data.state.summary().getBytes());
-        if (data.replica().isLeading()) {
+        if (data.awaitsCatalog()) {
+          status.addStuck(
+              "shard %d was overridden or restored, and serves nothing until a sequencer has told it what it missed"
+                  .formatted(replica.getShard()));
+        }
+        if (data.isServing()) {
           long lost = data.state.summary().getLost();
           if (lost > 0) {
             status.addStuck(
@@ -175,7 +187,6 @@ public final class Host {
         ShardCalls.RECALL_DATABASES,
         (_, recall) ->
             completedFuture(shard(recall.getShard(), DataShard.class).recall(recall.getAfter())));
-    network.listen(FleetCalls.RECOUNT, (_, _) -> recount());
     network.serve(
         ShardCalls.LIST_OBJECTS,
         (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
@@ -189,6 +200,8 @@ public final class Host {
         (_, find) -> leader(find.getShard()).descriptions.named(find.getAccount(), find.getName()));
     network.serve(
         ShardCalls.BREAKDOWN, (_, query) -> leader(query.getShard()).billing.breakdown(query));
+    network.serve(
+        ShardCalls.HOLDINGS, (_, query) -> leader(query.getShard()).billing.holdings(query));
     network.serve(
         ShardCalls.SLOWEST,
         (_, query) -> completedFuture(leader(query.getShard()).slowStatements.list(query)));
@@ -249,10 +262,7 @@ public final class Host {
         .setShortOfDisk(services.disks().isShort())
         .setSpareBytes(services.disks().spareBytes())
         .addAllShards(
-            dataShards().stream()
-                .filter(it -> it.replica().isLeading())
-                .map(DataShard::load)
-                .toList())
+            dataShards().stream().filter(DataShard::isServing).map(DataShard::load).toList())
         .build();
   }
 
@@ -265,14 +275,6 @@ public final class Host {
 
   private List<DiskWatch.Share> diskShares() {
     return dataShards().stream().map(it -> DiskWatch.Share.of(it.replica(), it.state)).toList();
-  }
-
-  private void recount() {
-    for (Shard shard : shards.values()) {
-      if (shard instanceof DataShard data && data.replica().isLeading()) {
-        data.reportTotals();
-      }
-    }
   }
 
   private void rebuild(int shard) {
@@ -295,9 +297,11 @@ public final class Host {
     }
     for (Shard shard : shards.values()) {
       if (shard instanceof DataShard data
-          && data.replica().isLeading()
+          && data.isServing()
           && data.replica().shard() % LEADER_PHASES == phase) {
         data.leadership().tick();
+      } else if (shard instanceof LedgerShard ledger && phase == 0) {
+        ledger.auditSizes(services.shards());
       }
     }
   }

@@ -111,7 +111,7 @@ final class Leadership implements ShardPort, ShardLeader {
     this.reclaimer =
         new Reclaimer(
             services.context(), this, services.retention(), services.historyClock(), load::onSwept);
-    this.totals = new TotalReports(services.context().loop(), services.meter(), reclaimer);
+    this.totals = new TotalReports(services, this, reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 
@@ -190,6 +190,7 @@ final class Leadership implements ShardPort, ShardLeader {
   /** Does the leader's periodic work. */
   void tick() {
     billing.tick();
+    totals.tick();
     restrictions.tick();
     reclaimer.tick();
     snapshots.tick();

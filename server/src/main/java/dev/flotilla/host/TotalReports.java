@@ -1,29 +1,72 @@
 package dev.flotilla.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.host.history.Reclaimer;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.Totals;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.usage.Meter;
+import dev.flotilla.usage.LedgerCalls;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.Recount;
+import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.usage.Counted;
+import dev.flotilla.wire.usage.CountedQuery;
 import dev.flotilla.wire.usage.Total;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Gives a leader's changed totals to those who watch them, once for all the commits of a moment.
+ *
+ * <p>After an override or a restore, a ledger shard may have counted more than this shard has left.
+ * It is sent nothing until this shard has taken those counts over.
  */
 final class TotalReports {
   private static final Duration DELAY = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  private final Services services;
   private final Loop loop;
-  private final Meter meter;
+  private final ShardLeader leader;
   private final Reclaimer reclaimer;
   private final List<Totals.Running> changed = new ArrayList<>();
 
-  TotalReports(Loop loop, Meter meter, Reclaimer reclaimer) {
+  /** The ledger shards that are being asked for their counts. */
+  private final Set<Integer> asked = new HashSet<>();
+
+  TotalReports(Services services, ShardLeader leader, Reclaimer reclaimer) {
+    this.services = services;
+    this.loop = services.context().loop();
+    this.leader = leader;
     this.reclaimer = reclaimer;
-    this.loop = loop;
-    this.meter = meter;
+  }
+
+  /** Call it once the leader serves. */
+  void start() {
+    leader.state().totals.forEach(this::report);
+    tick();
+  }
+
+  /** Every ledger shard is asked, since the lost entries may have held an account's only trace. */
+  void tick() {
+    if (summary().getEra() == 0) {
+      return;
+    }
+    for (Placement placement : services.shards().directory().known()) {
+      int ledger = placement.getShard();
+      if (Shards.isLedger(ledger) && !summary().containsRecounted(ledger) && asked.add(ledger)) {
+        recount(ledger, 0, summary().getEra())
+            .thenRun(() -> loop.execute(() -> reportAll(ledger)))
+            .whenComplete((_, _) -> asked.remove(ledger));
+      }
+    }
   }
 
   void onChanged(Totals.Running total) {
@@ -36,9 +79,60 @@ final class TotalReports {
     }
   }
 
-  void report(Total total) {
-    meter.record(total);
+  void reportAll(int ledgerShard) {
+    if (leader.hasEnded()) {
+      return;
+    }
+    leader
+        .state()
+        .totals
+        .forEach(total -> {
+          if (total.getLedgerShard() == ledgerShard) {
+            report(total);
+          }
+        });
+  }
+
+  private void report(Total total) {
+    long era = summary().getRecountedOrDefault(total.getLedgerShard(), 0);
+    if (era >= summary().getEra()) {
+      services.meter().record(total.toBuilder().setEra(era).clearBeforeEra().build());
+    }
     reclaimer.onTotal(total);
+  }
+
+  /** {@code era} is above those of all totals before this account. */
+  private CompletableFuture<Void> recount(int ledger, long fromAccount, long era) {
+    CountedQuery query =
+        CountedQuery.newBuilder()
+            .setLedgerShard(ledger)
+            .setShard(leader.shard())
+            .setFromAccount(fromAccount)
+            .build();
+    return services
+        .shards()
+        .call(ledger, LedgerCalls.COUNTED, query, TIMEOUT)
+        .thenCompose(page -> takeOver(ledger, page, era));
+  }
+
+  private CompletableFuture<Void> takeOver(int ledger, Counted page, long eraSoFar) {
+    leader.checkLeading();
+    long era =
+        page.getTotalsList().stream().mapToLong(it -> it.getEra() + 1).reduce(eraSoFar, Math::max);
+    boolean isLast = page.getNextAccount() == 0;
+    Recount.Builder recount =
+        Recount.newBuilder()
+            .setLedgerShard(ledger)
+            .addAllTotals(page.getTotalsList())
+            .setEra(isLast ? era : 0);
+    return leader
+        .propose(DataCommand.newBuilder().setRecount(recount))
+        .thenCompose(
+            _ -> isLast ? completedFuture(null) : recount(ledger, page.getNextAccount(), era));
+  }
+
+  private SummaryOrBuilder summary() {
+    return leader.state().summary();
   }
 
   /** Totals are committed, so this may outlive the term. */

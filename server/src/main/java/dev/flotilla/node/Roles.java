@@ -153,6 +153,7 @@ public final class Roles {
               reporter,
               quotas);
       host.start();
+      quotas.onNewEra(host::recount);
       replicas = host.replicas();
       port.serve(host.queries());
       port.serveReads(host::newReader);

@@ -16,7 +16,7 @@ public final class BackupCalls {
   public static final Method<LoadBackup, Loading> LOAD =
       new Method<>(750, "backup.load", Lane.REQUEST, LoadBackup.parser(), Loading.parser());
 
-  /** The active sequencer says what the loaded shard has missed. */
+  /** The active sequencer says what a loaded or overridden shard has missed. */
   public static final Method<FeedQuery, ShardFeed> FEED =
       new Method<>(751, "backup.feed", Lane.BULK, FeedQuery.parser(), ShardFeed.parser());
 

@@ -36,10 +36,6 @@ public final class FleetCalls {
   public static final OrderMethod<OverrideSafety, Empty> REFOUND =
       new OrderMethod<>(142, "control.refound", OverrideSafety.parser(), Empty.parser());
 
-  /** One-way, to hosts: a ledger shard has lost its totals, so send them all again. */
-  public static final Method<Empty, Empty> RECOUNT =
-      new Method<>(395, "host.recount", Lane.REQUEST, Empty.parser(), Empty.parser());
-
   /** One-way, from a host whose disk is short of room, or has just stopped being so. */
   public static final Method<DiskReport, Empty> DISK =
       new Method<>(397, "host.disk", Lane.REQUEST, DiskReport.parser(), Empty.parser());

@@ -21,6 +21,8 @@ import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.Holdings;
+import dev.flotilla.wire.usage.HoldingsQuery;
 import dev.flotilla.wire.usage.SlowList;
 import dev.flotilla.wire.usage.SlowQuery;
 
@@ -81,6 +83,10 @@ public final class ShardCalls {
 
   public static final Method<SlowQuery, SlowList> SLOWEST =
       new Method<>(684, "shard.slowest", Lane.REQUEST, SlowQuery.parser(), SlowList.parser());
+
+  /** {@code UNAVAILABLE} while a database of the account is passing to or from the shard. */
+  public static final Method<HoldingsQuery, Holdings> HOLDINGS =
+      new Method<>(685, "shard.holdings", Lane.BULK, HoldingsQuery.parser(), Holdings.parser());
 
   private ShardCalls() {}
 }

@@ -63,6 +63,14 @@ public abstract class Shard implements StateMachine {
   /** Applies the shard's next feed entry. The store shows the effects of all earlier ones. */
   protected abstract void applyEntry(long index, Entry entry, Batch batch);
 
+  /**
+   * False while a leader moves its cursor by commands of its own. It then calls {@link
+   * #resumeFeed}.
+   */
+  protected boolean takesFeed() {
+    return true;
+  }
+
   /** On the leader, which is about to propose a feed entry. */
   protected void beforeFeedEntry() {}
 
@@ -84,6 +92,9 @@ public abstract class Shard implements StateMachine {
   public final CompletableFuture<Long> follow(List<Entry> entries) {
     if (!replica.isLeading()) {
       return failedFuture(replica.notLeader());
+    }
+    if (!takesFeed()) {
+      return CompletableFuture.completedFuture(cursor);
     }
     for (Entry entry : entries) {
       checkState(entry.getShard() == replica.shard(), "given another shard's entry");
@@ -135,6 +146,11 @@ public abstract class Shard implements StateMachine {
   /** Subclasses that override this call it first. */
   @Override
   public void onLeading() {
+    resumeFeed();
+  }
+
+  /** On a leader that has no feed entry in flight. */
+  protected final void resumeFeed() {
     proposedCursor = cursor;
     lastProposal = CompletableFuture.completedFuture(null);
   }

@@ -30,6 +30,8 @@ public final class Ledger {
         LedgerCalls.FULLEST,
         (_, query) -> shards.apply(query.getLedgerShard()).fullest(query.getLimit()));
     network.serve(
+        LedgerCalls.COUNTED, (_, query) -> shards.apply(query.getLedgerShard()).counted(query));
+    network.serve(
         LedgerCalls.REPORT, (_, report) -> shards.apply(report.getLedgerShard()).report(report));
     network.serve(
         LedgerCalls.QUOTAS,

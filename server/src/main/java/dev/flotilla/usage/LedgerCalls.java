@@ -6,6 +6,8 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Counted;
+import dev.flotilla.wire.usage.CountedQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
@@ -28,6 +30,9 @@ public final class LedgerCalls {
 
   public static final Method<FullestQuery, Fullest> FULLEST =
       new Method<>(680, "ledger.fullest", Lane.REQUEST, FullestQuery.parser(), Fullest.parser());
+
+  public static final Method<CountedQuery, Counted> COUNTED =
+      new Method<>(686, "ledger.counted", Lane.BULK, CountedQuery.parser(), Counted.parser());
 
   /** Answered once these totals, or later ones, are committed. It can be repeated. */
   static final Method<Report, Empty> REPORT =

@@ -10,7 +10,9 @@ import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
@@ -21,11 +23,15 @@ import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Balance;
+import dev.flotilla.wire.usage.Correction;
+import dev.flotilla.wire.usage.Counted;
+import dev.flotilla.wire.usage.CountedQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Sources;
 import dev.flotilla.wire.usage.Total;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +61,26 @@ public final class LedgerShard extends Shard {
 
   private final OverLimitSet overLimit;
   private final Hours hours;
+  private final SizeAudit audit;
   private int reportsInFlight;
 
   public LedgerShard(NodeContext context, Replica replica) {
     super(context, replica);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
+    this.audit =
+        new SizeAudit(
+            context.store(),
+            replica.shard(),
+            this::sourcesOf,
+            corrections -> log(Report.newBuilder().addAllCorrections(corrections)));
+  }
+
+  /** Call it about once a second. */
+  public void auditSizes(ShardClient shards) {
+    if (replica.isLeading()) {
+      audit.run(shards);
+    }
   }
 
   CompletableFuture<Usage> usage(long account) {
@@ -84,18 +104,44 @@ public final class LedgerShard extends Shard {
 
   /** Data shards give up their hours by age, and the ledger by number. */
   CompletableFuture<Sources> sources(PeriodQuery period) {
-    byte[] totals = key(replica.shard(), TOTAL).int64(period.getAccount()).bytes();
     return readLatest(() -> {
       long now = context.loop().wallMillis();
       hours.checkReach(period, Hours.of(now) - Hours.KEPT_HOURS, now);
-      Sources.Builder sources = Sources.newBuilder();
-      try (View.Scan scan = context.store().scanPrefix(Space.STATE, totals)) {
-        while (scan.next()) {
-          sources.addShards(Records.parse(Total.parser(), scan.value()).getShard());
+      return Sources.newBuilder().addAllShards(sourcesOf(period.getAccount())).build();
+    });
+  }
+
+  private List<Integer> sourcesOf(long account) {
+    byte[] totals = key(replica.shard(), TOTAL).int64(account).bytes();
+    List<Integer> shards = new ArrayList<>();
+    try (View.Scan scan = context.store().scanPrefix(Space.STATE, totals)) {
+      while (scan.next()) {
+        shards.add(Records.parse(Total.parser(), scan.value()).getShard());
+      }
+    }
+    return shards;
+  }
+
+  CompletableFuture<Counted> counted(CountedQuery query) {
+    return readLatest(() -> query).thenCompose(_ -> context.offload(() -> scanCounted(query)));
+  }
+
+  private Counted scanCounted(CountedQuery query) {
+    Counted.Builder page = Counted.newBuilder();
+    byte[] from = key(replica.shard(), TOTAL).int64(query.getFromAccount()).bytes();
+    try (View.Scan scan =
+        context.store().scan(Space.STATE, from, Key.after(key(replica.shard(), TOTAL).bytes()))) {
+      while (page.getNextAccount() == 0 && scan.next()) {
+        Total total = Records.parse(Total.parser(), scan.value());
+        if (total.getShard() == query.getShard()) {
+          page.addTotals(total);
+          if (page.getTotalsCount() == Reporter.MAX_TOTALS_IN_REPORT) {
+            page.setNextAccount(total.getAccount() + 1);
+          }
         }
       }
-      return sources.build();
-    });
+    }
+    return page.build();
   }
 
   CompletableFuture<Fullest> fullest(int limit) {
@@ -112,19 +158,23 @@ public final class LedgerShard extends Shard {
     // A data shard's new leader reports everything again, and little of that is news.
     List<Total> news =
         report.getTotalsList().stream()
-            .filter(total -> total.getVersion() > counted(total).getVersion())
+            .filter(total -> Source.isLater(total, counted(total)))
             .toList();
     if (news.isEmpty()) {
-      return completedFuture(Empty.getDefaultInstance());
+      // A leader from before an override must not vouch for totals that were lost with it.
+      return readLatest(Empty::getDefaultInstance);
     }
     if (reportsInFlight == MAX_REPORTS_IN_FLIGHT) {
       return failedFuture(Code.OVERLOADED.because("the usage ledger is behind on its reports"));
     }
     reportsInFlight++;
-    long nowMillis = context.loop().wallMillis();
-    return propose(Report.newBuilder().addAllTotals(news).setTimeMillis(nowMillis).build())
+    return log(Report.newBuilder().addAllTotals(news))
         .whenComplete((_, _) -> reportsInFlight--)
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Void> log(Report.Builder report) {
+    return propose(report.setTimeMillis(context.loop().wallMillis()).build());
   }
 
   CompletableFuture<QuotaUpdate> quotas(long version) {
@@ -170,6 +220,9 @@ public final class LedgerShard extends Shard {
     if (report.getAnew() || report.getRestored()) {
       overLimit.startAnew(index, batch);
     }
+    if (report.getEra() > overLimit.era()) {
+      overLimit.startAnew(QuotaSet.firstVersionOf(report.getEra()), batch);
+    }
     if (report.getAnew()) {
       hours.startAnew(batch);
     }
@@ -182,12 +235,27 @@ public final class LedgerShard extends Shard {
     Map<Long, Balance.Builder> balances = new LinkedHashMap<>();
     for (Total total : report.getTotalsList()) {
       Total counted = totals.computeIfAbsent(Source.of(total), _ -> counted(total));
-      if (total.getVersion() > counted.getVersion()) {
+      if (Source.isLater(total, counted)) {
         totals.put(Source.of(total), total);
         batch.put(Space.STATE, totalKey(total), total.toByteArray());
         Balance.Builder balance =
             balances.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());
         balance.setUsage(Usages.replace(balance.getUsage(), counted.getUsage(), total.getUsage()));
+        // An audit may have missed a shard that had not reported yet.
+        if (total.getEra() > counted.getEra()
+            || (counted.getVersion() == 0 && balance.getHadLoss())) {
+          balance.setHadLoss(true);
+          audit.doubt(index, total.getAccount(), batch);
+        }
+      }
+    }
+    for (Correction correction : report.getCorrectionsList()) {
+      Balance before = balance(correction.getAccount());
+      if (audit.tryClear(correction, batch) && !before.getExcess().equals(correction.getExcess())) {
+        Usage usage = Usages.replace(before.getUsage(), correction.getExcess(), before.getExcess());
+        balances.put(
+            correction.getAccount(),
+            before.toBuilder().setUsage(usage).setExcess(correction.getExcess()));
       }
     }
     balances.forEach((account, balance) -> {
@@ -196,6 +264,15 @@ public final class LedgerShard extends Shard {
       }
       settle(index, account, balance.build(), batch);
     });
+  }
+
+  /** Nodes see a new era in the version of their quotas, and hosts then report everything. */
+  @Override
+  public void onLeading() {
+    super.onLeading();
+    if (replica.era() > overLimit.era()) {
+      propose(Report.newBuilder().setEra(replica.era()).build());
+    }
   }
 
   @Override

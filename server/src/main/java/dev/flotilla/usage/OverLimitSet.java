@@ -37,8 +37,10 @@ final class OverLimitSet {
     if (set.contains(account) == over) {
       return;
     }
-    set.change(index, account, over);
-    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(index));
+    // After an override, versions are ahead of the log's indexes.
+    long version = set.version() > index ? set.version() + 1 : index;
+    set.change(version, account, over);
+    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(version));
     byte[] key = Shard.key(shard, MEMBER).int64(account).bytes();
     if (over) {
       batch.put(Space.STATE, key, Longs.toByteArray(account));
@@ -48,9 +50,13 @@ final class OverLimitSet {
   }
 
   /** Makes every copy take the whole set again. */
-  void startAnew(long index, Batch batch) {
-    set.reset(index, set.since(0).getOverList());
-    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(index));
+  void startAnew(long version, Batch batch) {
+    set.reset(version, set.since(0).getOverList());
+    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(version));
+  }
+
+  long era() {
+    return QuotaSet.eraOf(set.version());
   }
 
   QuotaUpdate since(long version) {

@@ -8,8 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * One ledger shard's accounts that are over their limits, with its latest changes. The version is
- * an index in that shard's log, so every copy gives the same set for the same version.
+ * One ledger shard's accounts that are over their limits, with its latest changes. The version
+ * comes from that shard's log, so every copy gives the same set for the same version.
  */
 final class QuotaSet {
   /** A node that has missed more changes than this is sent the whole set. */
@@ -28,6 +28,15 @@ final class QuotaSet {
 
   QuotaSet(int ledgerShard) {
     this.ledgerShard = ledgerShard;
+  }
+
+  /** Versions of a later era are above all that the lost entries can have given out. */
+  static long firstVersionOf(long era) {
+    return era << Integer.SIZE;
+  }
+
+  static long eraOf(long version) {
+    return version >>> Integer.SIZE;
   }
 
   long version() {

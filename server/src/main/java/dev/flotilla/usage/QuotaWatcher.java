@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /**
  * This node's copy of the accounts that are over their limits, which it takes from a {@link Relay}.
@@ -63,6 +64,8 @@ public final class QuotaWatcher implements Quotas {
   /** Each account that is over its limit, with its ledger shard. Only the loop writes it. */
   private final Map<Long, Integer> overLimit = new ConcurrentHashMap<>();
 
+  private IntConsumer onNewEra = _ -> {};
+
   public QuotaWatcher(NodeContext context, ShardClient shards) {
     this.context = context;
     this.shards = shards;
@@ -74,6 +77,11 @@ public final class QuotaWatcher implements Quotas {
 
   public void start() {
     context.loop().execute(this::askRelay);
+  }
+
+  /** The listener hears of each ledger shard that has been overridden or restored. */
+  public void onNewEra(IntConsumer listener) {
+    onNewEra = listener;
   }
 
   @Override
@@ -156,6 +164,10 @@ public final class QuotaWatcher implements Quotas {
     int shard = update.getLedgerShard();
     if (update.getVersion() <= known.getVersionsOrDefault(shard, -1)) {
       return;
+    }
+    if (QuotaSet.eraOf(update.getVersion())
+        > QuotaSet.eraOf(known.getVersionsOrDefault(shard, 0))) {
+      context.loop().execute(() -> onNewEra.accept(shard));
     }
     known.putVersions(shard, update.getVersion());
     Batch batch =

@@ -46,8 +46,12 @@ public final class Ranking {
   }
 
   public void add(DatabaseUsage database) {
-    sum = Usages.sum(sum, database.getUsage());
+    addToSum(database.getUsage());
     rank(database);
+  }
+
+  public void addToSum(Usage usage) {
+    sum = Usages.sum(sum, usage);
   }
 
   public Breakdown.Builder result() {

@@ -34,9 +34,7 @@ public final class Reporter implements Meter {
   /** A total, and when the oldest change in it that the ledger may lack was recorded. */
   private record Unsent(Total total, long sinceNanos) {
     Unsent merge(Unsent later) {
-      return later.total.getVersion() > total.getVersion()
-          ? new Unsent(later.total, sinceNanos)
-          : this;
+      return Source.isLater(later.total, total) ? new Unsent(later.total, sinceNanos) : this;
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
+import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.storage.ScratchStore;
 import dev.flotilla.wire.backup.ShardFeed;
@@ -151,7 +152,7 @@ class CatchUpTest {
             .setLast(100)
             .addAllLeaving(leaving)
             .build();
-    new CatchUp(store, SHARD, cursor, feed)
+    new CatchUp(store, SHARD, cursor, Long.MAX_VALUE, feed)
         .commands()
         .forEach(command -> shard.apply(++index, command.toByteString()));
   }

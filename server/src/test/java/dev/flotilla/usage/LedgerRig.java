@@ -39,6 +39,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   final NodeContext host = world.context("host");
   LedgerShard ledger;
   long index;
+  long era;
 
   LedgerRig() {
     for (String relay : List.of("relay-1", "relay-2")) {
@@ -105,6 +106,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     return completedFuture(null);
+  }
+
+  @Override
+  public long era() {
+    return era;
   }
 
   @Override

@@ -10,10 +10,7 @@ import dev.flotilla.catalog.CatalogSnapshot;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
-import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -35,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class Refounding {
   private static final Logger LOG = LoggerFactory.getLogger(Refounding.class);
   private static final Duration TIMEOUT = Duration.ofMillis(800);
+
+  /** Shorter than it takes to lose a shard again, and long enough for an era to fit an int. */
+  private static final long ERA_MILLIS = 2_000;
 
   private final Epoch epoch;
   private final Sequencer sequencer;
@@ -82,12 +81,13 @@ public final class Refounding {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** What a shard that is being loaded from its backup needs to know of the catalog. */
+  /** What a shard that may have lost entries needs to know of the catalog. */
   public CompletableFuture<ShardFeed> feed(FeedQuery query) {
     return sequencer
         .confirmLeadership()
         .thenCompose(_ -> {
           long last = epoch.log.tallies().of(query.getShard()).getLast();
+          long committed = sequencer.shardFeeder().committed(query.getShard());
           CatalogSnapshot snapshot = epoch.log.snapshot();
           return epoch.context.offload(() -> {
             try (snapshot) {
@@ -97,6 +97,7 @@ public final class Refounding {
                   .addAllEntries(
                       Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
                   .setLast(last)
+                  .setCommitted(committed)
                   .addAllLeaving(snapshot.leaving(entries))
                   .build();
             }
@@ -122,7 +123,7 @@ public final class Refounding {
     LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
     String first = restoredBy.isEmpty() ? members.getFirst() : restoredBy;
     // No disk knows the shard's last era. The clock only has to put this one above it.
-    int era = Math.toIntExact(TimeUnit.MILLISECONDS.toMinutes(epoch.context.loop().wallMillis()));
+    int era = Math.toIntExact(epoch.context.loop().wallMillis() / ERA_MILLIS);
     Found.Builder found =
         Found.newBuilder()
             .setShard(shard)
@@ -141,26 +142,14 @@ public final class Refounding {
           .setIncarnation(requireNonNull(answers.get(member)).getIncarnation());
     }
     return Futures.all(
-            members.stream()
-                .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
-                .toList())
-        .thenRun(() -> {
-          if (Shards.isLedger(shard)) {
-            recount();
-          }
-        });
+        members.stream()
+            .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
+            .toList());
   }
 
   private MessageLite firstCommand(int shard, boolean restored) {
     return Shards.isLedger(shard)
         ? Report.newBuilder().setAnew(!restored).setRestored(restored).build()
         : DataCommand.newBuilder().setLostThrough(epoch.log.published().getSequence()).build();
-  }
-
-  /** A host that is down misses this, but each new leader reports everything. */
-  private void recount() {
-    for (Node host : epoch.context.topology().with(Role.HOST)) {
-      network.send(host.name(), FleetCalls.RECOUNT, Empty.getDefaultInstance());
-    }
   }
 }

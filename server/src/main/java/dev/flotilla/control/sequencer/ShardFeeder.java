@@ -92,6 +92,11 @@ public final class ShardFeeder {
         ShardDelivery::committed);
   }
 
+  /** The shard is known to have committed its entries up to this one. */
+  public long committed(int shard) {
+    return delivery(shard).committed();
+  }
+
   public boolean isSlow(int shard) {
     return delivery(shard).isSilentFor(SLOW);
   }

@@ -16,6 +16,7 @@ import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.Recount;
 import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.pages.Revision;
@@ -71,8 +72,8 @@ public final class ShardState {
   public ShardState(View store, int shard, IntSupplier capacity, Listener listener) {
     this.records = new ObjectRecords(store, shard, capacity);
     this.volumes = new Volumes(store, shard);
-    this.totals = new Totals(store, shard, capacity);
     this.sums = new ShardSums(store, shard);
+    this.totals = new Totals(store, shard, sums.get(), capacity);
     this.stays = new Stays(store, shard, records, sums.get());
     this.receipts = new Receipts(store, shard);
     this.moves = new MoveState(store, shard, this);
@@ -241,6 +242,8 @@ public final class ShardState {
       case UNDO_DEPARTURE -> moves.undoDeparture(index, command.getUndoDeparture(), batch);
       case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
       case LOST_THROUGH -> startAnew(index, command.getLostThrough());
+      case ERA -> sums.beginEra(command.getEra());
+      case RECOUNT -> recount(index, command.getRecount(), batch);
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
@@ -253,6 +256,17 @@ public final class ShardState {
     List<Total> all = new ArrayList<>();
     totals.forEach(all::add);
     all.forEach(it -> listener.onTotal(totals.change(index, it.getAccount(), it.getLedgerShard())));
+  }
+
+  /** Each account gets a total, if only of zeros, to replace the one that the ledger has. */
+  private void recount(long index, Recount recount, Batch batch) {
+    for (Total counted : recount.getTotalsList()) {
+      Totals.Running total = totals.change(index, counted.getAccount(), recount.getLedgerShard());
+      stays.addLost(counted.getAccount(), total.takeOver(counted.getUsage()), batch);
+    }
+    if (recount.getEra() != 0) {
+      sums.setRecounted(recount.getLedgerShard(), recount.getEra());
+    }
   }
 
   private static CommitEntry convert(DataCommand format1) {

@@ -59,6 +59,16 @@ final class ShardSums {
     changed = true;
   }
 
+  void beginEra(long era) {
+    sums.setEra(era).clearRecounted();
+    changed = true;
+  }
+
+  void setRecounted(int ledgerShard, long era) {
+    sums.putRecounted(ledgerShard, era);
+    changed = true;
+  }
+
   void addUnborn(Database database) {
     sums.addUnborn(database);
     changed = true;

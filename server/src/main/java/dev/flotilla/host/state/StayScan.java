@@ -71,8 +71,23 @@ public final class StayScan {
           add(stay, 0, marks);
         }
       }
+      if (query.getName().isEmpty() && query.getGroup().isEmpty()) {
+        addLost();
+      }
     }
     return ranking.result().addAllMoved(moved).build();
+  }
+
+  private void addLost() {
+    try (View.Scan lost =
+        snapshot.scan(
+            STATE,
+            Stays.lostKey(query.getShard(), period.getAccount(), period.getFromHour()),
+            Stays.lostKey(query.getShard(), period.getAccount(), period.getToHour()))) {
+      while (lost.next()) {
+        ranking.addToSum(Records.parse(Usage.parser(), lost.value()));
+      }
+    }
   }
 
   /** A freeze has logged them. */

@@ -1,6 +1,7 @@
 package dev.flotilla.host.state;
 
 import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
@@ -25,6 +26,7 @@ import dev.flotilla.wire.usage.DatabaseUsage;
  * <pre>
  * u account sequence hour   Usage: a mark
  * f account name/ sequence  Stay: the database has been deleted, or has moved away
+ * L account hour            Usage: counts whose databases an override or a restore has forgotten
  * </pre>
  *
  * Nothing is stored until the shard has an hour, so entries of format 1 apply as they always did.
@@ -35,6 +37,7 @@ public final class Stays {
 
   static final char MARK = 'u';
   static final char ENDED = 'f';
+  private static final char LOST = 'L';
 
   private final View store;
   private final int shard;
@@ -87,6 +90,18 @@ public final class Stays {
       usage.setRowsRead(usage.getRowsRead() + reads.getRows());
       batch.put(STATE, key, stay.build().toByteArray());
     }
+  }
+
+  void addLost(long account, Usage lost, Batch batch) {
+    if (!lost.equals(Usages.NONE)) {
+      byte[] key = lostKey(shard, account, summary.getHour());
+      Usage sofar = requireNonNullElse(Records.get(store, STATE, key, Usage.parser()), Usages.NONE);
+      batch.put(STATE, key, Usages.sum(sofar, lost).toByteArray());
+    }
+  }
+
+  static byte[] lostKey(int shard, long account, long hour) {
+    return Shard.key(shard, LOST).int64(account).int64(hour).bytes();
   }
 
   /** The stay so far. */

@@ -6,6 +6,8 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
+import dev.flotilla.usage.Usages;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Total;
 import java.util.function.Consumer;
@@ -29,12 +31,16 @@ public final class Totals {
     private final long account;
     private final int ledgerShard;
     private long version;
+    private long era;
+    private Usage beforeEra;
 
     private Running(Total total) {
       Usage usage = total.getUsage();
       this.account = total.getAccount();
       this.ledgerShard = total.getLedgerShard();
       this.version = total.getVersion();
+      this.era = total.getEra();
+      this.beforeEra = total.getBeforeEra();
       this.writes = usage.getWrites();
       this.rowsWritten = usage.getRowsWritten();
       this.rowsRead = usage.getRowsRead();
@@ -44,7 +50,11 @@ public final class Totals {
     }
 
     public Total toTotal() {
-      return Total.newBuilder()
+      Total.Builder total = Total.newBuilder();
+      if (era != 0) {
+        total.setEra(era).setBeforeEra(beforeEra);
+      }
+      return total
           .setShard(shard)
           .setAccount(account)
           .setLedgerShard(ledgerShard)
@@ -60,6 +70,21 @@ public final class Totals {
           .build();
     }
 
+    /** Adds what the ledger had counted before this era and the shard has lost, and gives that. */
+    Usage takeOver(Usage counted) {
+      Usage lost =
+          Usage.newBuilder()
+              .setWrites(Math.max(0, counted.getWrites() - beforeEra.getWrites()))
+              .setRowsWritten(Math.max(0, counted.getRowsWritten() - beforeEra.getRowsWritten()))
+              .setRowsRead(Math.max(0, counted.getRowsRead() - beforeEra.getRowsRead()))
+              .build();
+      writes += lost.getWrites();
+      rowsWritten += lost.getRowsWritten();
+      rowsRead += lost.getRowsRead();
+      beforeEra = Usages.sum(beforeEra, lost);
+      return lost;
+    }
+
     @Override
     void store(Batch batch) {
       batch.put(STATE, key(account), toTotal().toByteArray());
@@ -68,9 +93,11 @@ public final class Totals {
 
   private final View store;
   private final int shard;
+  private final SummaryOrBuilder summary;
   private final WriteBackCache<Running> cache;
 
-  Totals(View store, int shard, IntSupplier capacity) {
+  Totals(View store, int shard, SummaryOrBuilder summary, IntSupplier capacity) {
+    this.summary = summary;
     this.store = store;
     this.shard = shard;
     this.cache = new WriteBackCache<>(this::load, capacity);
@@ -84,9 +111,19 @@ public final class Totals {
           new Running(Total.newBuilder().setAccount(account).setLedgerShard(ledgerShard).build());
       cache.put(account, total);
     }
+    if (total.era != summary.getEra()) {
+      total.beforeEra = Usages.withSizes(total.toTotal().getUsage(), Usages.NONE);
+      total.era = summary.getEra();
+    }
     total.version = index;
     cache.markChanged(total);
     return total;
+  }
+
+  /** All zeros if the account has no total here. */
+  Usage of(long account) {
+    Running total = cache.get(account);
+    return total == null ? Usages.NONE : total.toTotal().getUsage();
   }
 
   /** It may give an account twice. The later version counts. */

@@ -129,20 +129,20 @@ enum PlantedBug {
       "spread.leaders(it) < spread.leaders(leader)"),
   DOUBLED_REPORT(
       "usage/LedgerShard",
-      "total.getVersion() > counted(total).getVersion()",
+      "Source.isLater(total, counted(total))",
       "true",
-      "total.getVersion() > counted.getVersion()",
-      "total.getVersion() >= counted.getVersion()",
+      "Source.isLater(total, counted)",
+      "!Source.isLater(counted, total)",
       "counted.getUsage(),",
       "total.equals(counted) ? Usage.getDefaultInstance() : counted.getUsage(),"),
   LATE_REPORT_WINS(
       "usage/LedgerShard",
-      "total.getVersion() > counted(total).getVersion()",
+      "Source.isLater(total, counted(total))",
       "true",
-      "total.getVersion() > counted.getVersion()",
+      "Source.isLater(total, counted)",
       "true"),
   NEW_LEADER_REPORTS_NOTHING(
-      "host/DataShard", "state.totals.forEach(leadership().totals::report);", ""),
+      "host/TotalReports", "leader.state().totals.forEach(this::report);", ""),
   LIMIT_IS_HEARD_LATE(
       "usage/QuotaWatcher",
       "context.loop().untilTick(PERIOD), this::askRelay",

@@ -1,9 +1,7 @@
-package dev.flotilla.backup;
+package dev.flotilla.host.state;
 
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
@@ -18,20 +16,25 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The commands that take a shard from its backup to what the catalog has now. The true feed would
- * not do: deletes may have been trimmed from it, and its creates would serve a database empty that
- * has been written since.
+ * The commands that take a shard from its backup, or from the copy that an override went on from,
+ * to what the catalog has now. The true feed would not do: deletes may have been trimmed from it,
+ * and its creates would serve a database empty that has been written since.
  */
-final class CatchUp {
+public final class CatchUp {
   private final View store;
   private final int shard;
   private final ShardFeed feed;
   private final Set<Long> live;
   private final List<Command> commands = new ArrayList<>();
+  private final long lostThrough;
   private long cursor;
 
-  /** The store holds the shard as its backup left it, at {@code cursor}. */
-  CatchUp(View store, int shard, long cursor, ShardFeed feed) {
+  /**
+   * The store holds the shard at {@code cursor}. Databases that came to it after that, and up to
+   * the entry {@code lostThrough}, are marked as lost. Later ones are made.
+   */
+  public CatchUp(View store, int shard, long cursor, long lostThrough, ShardFeed feed) {
+    this.lostThrough = lostThrough;
     this.store = store;
     this.shard = shard;
     this.cursor = cursor;
@@ -39,7 +42,7 @@ final class CatchUp {
     this.live = Set.copyOf(feed.getLiveList());
   }
 
-  List<Command> commands() {
+  public List<Command> commands() {
     // Removals come first, since a later database may have taken the name.
     if (!Shards.isLedger(shard)) {
       new StoredRecords(store, shard).forEach(this::reconcile);
@@ -60,7 +63,8 @@ final class CatchUp {
 
   private void reconcile(ObjectRecord record) {
     long sequence = ObjectRecords.sequenceOf(record);
-    if (!ObjectRecords.isTemplate(record) && !live.contains(sequence)) {
+    // With no entry missed, an unknown object was not deleted, and may be the last of its data.
+    if (!ObjectRecords.isTemplate(record) && !live.contains(sequence) && cursor < feed.getLast()) {
       remove(record.getDatabase());
     } else if (ObjectRecords.isLeaving(record)
         && feed.getLeavingList().stream()
@@ -77,11 +81,19 @@ final class CatchUp {
     if (entry.hasDatabaseChanged() && wasArriving(entry.getDatabaseChanged().getRoute())) {
       remove(entry.getDatabaseChanged());
       markLost(entry.getDatabaseChanged());
-    } else if (joining == null || (entry.hasMoveStarted() && !changed.contains(joining))) {
+    } else if (joining == null
+        || isNew(entry, joining)
+        || (entry.hasMoveStarted() && !changed.contains(joining))) {
       add(entry.toBuilder(), entry.getSequence());
     } else if (live.contains(joining.getSequence())) {
       markLost(Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build());
     }
+  }
+
+  private boolean isNew(Entry entry, Route joining) {
+    return entry.hasDatabaseCreated()
+        && entry.getSequence() > lostThrough
+        && live.contains(joining.getSequence());
   }
 
   private boolean wasArriving(Route route) {

@@ -1,0 +1,109 @@
+package dev.flotilla.host;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.state.CatchUp;
+import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Store;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.shard.Command;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A data shard's leader after an override or a restore. The entries that were lost may have held
+ * deletes, rotations, blocks and moves, so it serves nothing until it has made up for them. Only
+ * the sequencer can tell it: a routing replica may be behind.
+ */
+final class EraStart {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final int COMMANDS_IN_FLIGHT = 128;
+
+  private final NodeContext context;
+  private final Shard shard;
+  private final Runnable onCaughtUp;
+  private boolean ended;
+
+  /** A sequencer that hangs has been asked, and is not asked again until that call ends. */
+  private final Set<String> asked = new HashSet<>();
+
+  private boolean catchingUp;
+
+  EraStart(NodeContext context, Shard shard, Runnable onCaughtUp) {
+    this.context = context;
+    this.shard = shard;
+    this.onCaughtUp = onCaughtUp;
+  }
+
+  void start() {
+    if (ended || catchingUp) {
+      return;
+    }
+    FeedQuery query =
+        FeedQuery.newBuilder().setShard(shard.replica().shard()).setAfter(shard.cursor()).build();
+    for (Topology.Node control : context.topology().with(Role.CONTROL)) {
+      if (asked.add(control.name())) {
+        Futures.on(
+            context.loop(),
+            context.network().call(control.name(), BackupCalls.FEED, query, TIMEOUT),
+            this::catchUp,
+            _ -> asked.remove(control.name()));
+      }
+    }
+    context.loop().schedule(PAUSE, this::start);
+  }
+
+  /** Call it when the term ends. */
+  void stop() {
+    ended = true;
+  }
+
+  /** A proposal fails only with the term, and the next leader starts over. */
+  private void catchUp(ShardFeed feed) {
+    if (ended || catchingUp) {
+      return;
+    }
+    catchingUp = true;
+    Store.Snapshot snapshot = context.store().snapshot();
+    CatchUp catchUp =
+        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), feed.getCommitted(), feed);
+    Futures.on(
+        context.loop(),
+        context.offload(() -> {
+          try (snapshot) {
+            return catchUp.commands();
+          }
+        }),
+        this::log);
+  }
+
+  private void log(List<Command> commands) {
+    DataCommand era = DataCommand.newBuilder().setEra(shard.replica().era()).build();
+    commands.add(Command.newBuilder().setOwn(era.toByteString()).build());
+    logFrom(commands, 0);
+  }
+
+  private void logFrom(List<Command> commands, int first) {
+    if (ended) {
+      return;
+    }
+    if (first == commands.size()) {
+      onCaughtUp.run();
+      return;
+    }
+    int end = Math.min(first + COMMANDS_IN_FLIGHT, commands.size());
+    Futures.all(
+            commands.subList(first, end).stream()
+                .map(command -> shard.replica().propose(command.toByteString()))
+                .toList())
+        .thenRun(() -> context.loop().execute(() -> logFrom(commands, end)));
+  }
+}

@@ -1,0 +1,244 @@
+package dev.flotilla.sim.fleet;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.status.ReplicaStatus;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.PeriodQuery;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Shards of the third region lose committed entries. Clients are in the first, which is sound. */
+class OverrideTest {
+  private static final String HOME = "site-1-a";
+  private static final String BEHIND = "site-9-a";
+  private static final List<String> AHEAD = List.of("site-7-a", "site-8-a");
+  private static final List<String> CENTRE = List.of("control-1", "control-2");
+
+  private final Fleet fleet = new Globe(3, 3, 1).boot(1);
+  private final World world = fleet.world();
+  private int accounts;
+
+  @AfterEach
+  void close() {
+    fleet.close();
+  }
+
+  @Test
+  void aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database deleted = create("site-7-a", account, "deleted");
+    Database blocked = create("site-7-a", account, "blocked");
+    Database kept = create("site-7-a", account, "kept");
+    stopOneMember();
+    world.await(NewDatabases.delete(edge(HOME), account, "deleted", ""));
+    var block = ChangeDatabase.newBuilder().setBlockReads(true);
+    world.await(home().databases().change(account, "blocked", block, now()));
+    CENTRE.forEach(node -> world.machine(node).crash());
+    // The feed is the other way for a shard to hear of them, and is too late for the first query.
+    world.network().dropIf(it -> it.method().name().equals("routing.heartbeat"));
+
+    loseDisksAndOverride(AHEAD);
+
+    for (Database database : List.of(deleted, blocked)) {
+      assertThat(world.awaitFailure(Demand.write(edge(HOME), database)).code())
+          .isEqualTo(Code.UNAVAILABLE);
+    }
+    CENTRE.forEach(node -> world.machine(node).restart());
+    world.runFor(ofSeconds(10));
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), blocked)).code())
+        .isEqualTo(Code.BLOCKED);
+    write(kept, 1);
+  }
+
+  @Test
+  void writesBeforeAndAfterAnOverrideAreEachCountedOnce() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database database = create("site-7-a", account, "app");
+    write(database, 1);
+    stopOneMember();
+    write(database, 30);
+    Usage before = usage(account);
+
+    loseDisksAndOverride(AHEAD);
+    assertThat(usage(account).getWrites()).isEqualTo(before.getWrites());
+    write(database, 2);
+
+    assertThat(usage(account).getWrites()).isEqualTo(before.getWrites() + 2);
+    assertThat(byDatabase(account).getWrites()).isEqualTo(before.getWrites() + 2);
+  }
+
+  @Test
+  void anAccountThatTheShardHasForgottenLosesItsSizes() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    stopOneMember();
+    write(create("site-7-a", account, "app"), 3);
+    Usage before = usage(account);
+    world
+        .network()
+        .dropIf(it ->
+            it.method().name().equals("relay.report")
+                && AHEAD.contains(it.from())
+                && !world.machine(BEHIND).isUp());
+    world.await(NewDatabases.delete(edge(HOME), account, "app", ""));
+
+    loseDisksAndOverride(AHEAD);
+
+    assertThat(usage(account))
+        .isEqualTo(
+            before.toBuilder().clearDatabases().clearStorageBytes().clearHistoryBytes().build());
+  }
+
+  @Test
+  void sizesAreRightAfterAShardHasForgottenMovesBothWays() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database leaving = create("site-7-a", account, "leaving");
+    Database other = create("site-7-a", account, "other");
+    Database coming = create(HOME, account, "coming");
+    List.of(leaving, other, coming).forEach(it -> write(it, 2));
+    move(account, "other", coming.getRoute().getShard());
+    stopOneMember();
+    write(leaving, 2);
+    move(account, "leaving", coming.getRoute().getShard());
+    move(account, "coming", leaving.getRoute().getShard());
+    Usage before = usage(account);
+
+    loseDisksAndOverride(List.of("site-7-a", "site-8-a", BEHIND));
+
+    long held =
+        Stream.of("leaving", "other")
+            .mapToLong(it ->
+                world.await(home().databases().describe(account, it)).getUsage().getStorageBytes())
+            .sum();
+    Usage after = usage(account);
+    assertThat(after.getDatabases()).isEqualTo(3);
+    assertThat(after.getStorageBytes()).isEqualTo(held);
+    assertThat(after.getWrites()).isEqualTo(before.getWrites());
+  }
+
+  @Test
+  void anOverriddenLedgerShardGetsItsTotalsBackAndFreesWhomItHadBlocked() {
+    Claims.Api counted = accountWithLedgerOn("site-7-a", OptionalLong.empty());
+    Claims.Api freed = accountWithLedgerOn("site-7-a", OptionalLong.of(1));
+    Database database = create(HOME, counted, "app");
+    stopOneMember();
+    write(database, 10);
+    write(create(HOME, freed, "app"), 1);
+    Usage before = usage(counted);
+    assertThat(
+            world
+                .awaitFailure(NewDatabases.create(edge(HOME), freed, NewDatabases.empty("more")))
+                .code())
+        .isEqualTo(Code.BLOCKED);
+    world
+        .network()
+        .dropIf(it -> it.method().name().equals("relay.report") && !world.machine(BEHIND).isUp());
+    world.await(NewDatabases.delete(edge(HOME), freed, "app", ""));
+
+    loseDisksAndOverride(AHEAD);
+
+    assertThat(usage(counted)).isEqualTo(before);
+    create(HOME, freed, "more");
+  }
+
+  private void stopOneMember() {
+    world.runFor(ofSeconds(1));
+    world.machine(BEHIND).crash();
+    world.runFor(ofSeconds(2));
+  }
+
+  private void loseDisksAndOverride(List<String> lost) {
+    List<Integer> shards =
+        fleet.reports().get("site-7-a").getReplicasList().stream()
+            .map(ReplicaStatus::getShard)
+            .toList();
+    for (String node : lost) {
+      world.machine(node).crash();
+      world.machine(node).disk().wipe();
+    }
+    AHEAD.forEach(node -> world.machine(node).restart());
+    world.machine(BEHIND).restart();
+    world.runFor(ofSeconds(10));
+    shards.forEach(shard -> world.await(home().fleet().override(shard, now())));
+    world.runFor(ofSeconds(3));
+  }
+
+  private Database create(String node, Claims.Api account, String name) {
+    return world.await(NewDatabases.create(edge(node), account, NewDatabases.empty(name)));
+  }
+
+  private void write(Database database, int times) {
+    for (int i = 0; i < times; i++) {
+      world.await(Demand.write(edge(HOME), database));
+    }
+  }
+
+  private void move(Claims.Api account, String name, int shard) {
+    world.await(home().databases().move(account, name, shard, now()));
+    world.runFor(ofSeconds(5));
+    assertThat(
+            world
+                .await(home().databases().describe(account, name))
+                .getDatabase()
+                .getRoute()
+                .getShard())
+        .isEqualTo(shard);
+  }
+
+  private Usage usage(Claims.Api account) {
+    world.runFor(ofSeconds(5));
+    return world.await(home().accounts().usage(account));
+  }
+
+  private Usage byDatabase(Claims.Api account) {
+    var always =
+        PeriodQuery.newBuilder()
+            .setLedgerShard(account.ledgerShard())
+            .setAccount(account.account())
+            .setToHour(Integer.MAX_VALUE);
+    BreakdownQuery query = BreakdownQuery.newBuilder().setPeriod(always).setLimit(1).build();
+    return world.await(home().bills().breakdown(query, Set.of())).getSum();
+  }
+
+  private Claims.Api accountWithLedgerOn(String node, OptionalLong limit) {
+    while (true) {
+      String slug = "org-" + accounts++;
+      Account made =
+          world.await(home().accounts().create(slug, limit, OptionalLong.empty(), now()));
+      if (fleet.reports().get(node).getReplicasList().stream()
+          .anyMatch(it -> it.getShard() == made.getLedgerShard())) {
+        return new Claims.Api(made.getId(), slug, made.getLedgerShard());
+      }
+    }
+  }
+
+  private Deadline now() {
+    return new Deadline(edge(HOME).context().loop());
+  }
+
+  private Management home() {
+    return edge(HOME).management();
+  }
+
+  private Edge edge(String node) {
+    return fleet.edge(world.machine(node));
+  }
+}
