@@ -21,6 +21,7 @@ import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.Holdings;
 import dev.flotilla.wire.usage.HoldingsQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Billing {
   private static final int HOURS_BETWEEN_SWEEPS = 24;
+
+  /** Old hours are given up by this clock, so no jump may take more than a tenth of them. */
+  private static final Duration LONGEST_JUMP = Duration.ofHours(Hours.KEPT_HOURS / 10);
 
   private final NodeContext context;
   private final HistoryClock clock;
@@ -91,9 +95,14 @@ final class Billing {
     }
   }
 
-  void tick() {
+  /** Call it before a planned change of leader too. */
+  void logReads() {
     gatherActivity();
     reads.flush();
+  }
+
+  void tick() {
+    logReads();
     keepTime();
     sweepSome();
   }
@@ -105,7 +114,7 @@ final class Billing {
     }
     askingTime = true;
     clock
-        .agreedMillis(leader.replicas())
+        .agreedMillis(leader.replicas(), LONGEST_JUMP)
         .thenAccept(millis -> {
           askingTime = false;
           if (Hours.of(millis) > hour()) {

@@ -188,7 +188,11 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public CompletableFuture<Void> prepareHandOver(String successor) {
-    return awaitsCatalog() ? completedFuture(null) : leadership().handoff.prepare(successor);
+    if (awaitsCatalog()) {
+      return completedFuture(null);
+    }
+    Leadership leaving = leadership();
+    return leaving.handoff.prepare(successor).thenRun(leaving.billing::logReads);
   }
 
   @Override

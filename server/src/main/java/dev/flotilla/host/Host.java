@@ -143,6 +143,9 @@ public final class Host {
       if (shard != null) {
         replica.setFeedCursor(shard.cursor());
       }
+      if (shard instanceof LedgerShard ledger && ledger.isRecounting()) {
+        status.addStuck("shard " + replica.getShard() + " is gathering its totals again");
+      }
       if (shard instanceof DataShard data) {
         replica.setDatabases(data.state.summary().getDatabases());
         replica.setHistoryBytes(data.state.summary().getHistoryBytes());

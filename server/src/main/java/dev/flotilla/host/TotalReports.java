@@ -2,15 +2,20 @@ package dev.flotilla.host;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.host.state.Totals;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Store;
 import dev.flotilla.usage.LedgerCalls;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Recount;
+import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.usage.Counted;
 import dev.flotilla.wire.usage.CountedQuery;
@@ -31,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 final class TotalReports {
   private static final Duration DELAY = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int ACCOUNTS_IN_COMMAND = 1_000;
 
   private final Services services;
   private final Loop loop;
@@ -52,6 +58,36 @@ final class TotalReports {
   void start() {
     leader.state().totals.forEach(this::report);
     tick();
+    if (summary().getDatabases() > 0) {
+      Store.Snapshot snapshot = services.context().store().snapshot();
+      services
+          .context()
+          .offload(() -> {
+            try (snapshot) {
+              return new StoredRecords(snapshot, leader.shard()).samples();
+            }
+          })
+          .thenAccept(this::addMissingTotals);
+    }
+  }
+
+  /** A move of format 1 left its target no total, so the ledger does not know to ask it. */
+  private void addMissingTotals(List<Database> samples) {
+    if (leader.hasEnded()) {
+      return;
+    }
+    Set<Long> counted = new HashSet<>();
+    leader.state().totals.forEach(total -> counted.add(total.getAccount()));
+    List<Database> missing =
+        samples.stream().filter(it -> !counted.contains(it.getAccount())).toList();
+    for (List<Database> some : Lists.partition(missing, ACCOUNTS_IN_COMMAND)) {
+      RowsRead.Builder none = RowsRead.newBuilder();
+      some.forEach(it ->
+          none.addAccountsBuilder()
+              .setAccount(it.getAccount())
+              .setLedgerShard(it.getLedgerShard()));
+      leader.propose(DataCommand.newBuilder().setRowsRead(none));
+    }
   }
 
   /** Every ledger shard is asked, since the lost entries may have held an account's only trace. */

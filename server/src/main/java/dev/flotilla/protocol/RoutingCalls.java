@@ -19,6 +19,8 @@ import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.search.AccountSearch;
 import dev.flotilla.wire.search.DatabaseSearch;
 import dev.flotilla.wire.search.Found;
+import dev.flotilla.wire.usage.Sources;
+import dev.flotilla.wire.usage.UsageQuery;
 
 /** What a routing replica serves to edges and hosts. No call waits on the central region. */
 public final class RoutingCalls {
@@ -39,6 +41,10 @@ public final class RoutingCalls {
   public static final Method<ListDatabases, DatabasePage> LIST =
       new Method<>(
           202, "routing.list", Lane.REQUEST, ListDatabases.parser(), DatabasePage.parser());
+
+  /** The shards of an account's databases. {@code UNAVAILABLE} short of a full round. */
+  public static final Method<UsageQuery, Sources> SHARDS =
+      new Method<>(687, "routing.shards", Lane.REQUEST, UsageQuery.parser(), Sources.parser());
 
   /** Every shard that the replica knows. A round that falls short is no failure. */
   public static final Method<PlacementsQuery, Placements> PLACEMENTS =

@@ -19,10 +19,13 @@ import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
+import dev.flotilla.wire.usage.Sources;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -71,6 +74,20 @@ final class Listings {
                 limit + 1,
                 new ArrayList<>(),
                 limit));
+  }
+
+  CompletableFuture<Sources> shardsOf(long account) {
+    Set<Integer> found = new TreeSet<>();
+    return rounds
+        .join()
+        .thenCompose(complete -> {
+          if (!complete) {
+            throw Rounds.tooFewSites();
+          }
+          return map.databases(
+              account, "", it -> found.add(it.getRoute().getShard()), Integer.MAX_VALUE);
+        })
+        .thenApply(_ -> Sources.newBuilder().addAllShards(found).build());
   }
 
   /** A parent that has been deleted is known only by its id. */

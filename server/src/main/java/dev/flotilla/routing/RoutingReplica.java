@@ -126,6 +126,7 @@ public final class RoutingReplica {
     serve(RoutingCalls.ACCOUNT, (_, query) -> accounts.account(query));
     serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(accounts.accounts(query)));
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
+    serve(RoutingCalls.SHARDS, (_, query) -> listings.shardsOf(query.getAccount()));
     serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
     Search search = new Search(context, Space.ROUTING);
     serve(RoutingCalls.SEARCH_ACCOUNTS, (_, query) -> search.accounts(query));

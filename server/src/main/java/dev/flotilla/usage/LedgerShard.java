@@ -31,11 +31,13 @@ import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Sources;
 import dev.flotilla.wire.usage.Total;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One shard of the ledger: the usage and the limits of its accounts.
@@ -59,10 +61,16 @@ public final class LedgerShard extends Shard {
   /** A relay sends a few reports a second, so this is reached only when commits stall. */
   private static final int MAX_REPORTS_IN_FLIGHT = 1_024;
 
+  /** How long the data shards get to report again. One that is down cannot be waited for. */
+  private static final Duration RECOUNT = Duration.ofSeconds(3);
+
   private final OverLimitSet overLimit;
   private final Hours hours;
   private final SizeAudit audit;
   private int reportsInFlight;
+
+  /** Until it is done, what this leader has may be from before a loss of entries. */
+  private CompletableFuture<Void> recounted = completedFuture(null);
 
   public LedgerShard(NodeContext context, Replica replica) {
     super(context, replica);
@@ -84,12 +92,12 @@ public final class LedgerShard extends Shard {
   }
 
   CompletableFuture<Usage> usage(long account) {
-    return readLatest(() -> balance(account).getUsage());
+    return readRecounted(() -> balance(account).getUsage());
   }
 
   /** A long period is thousands of records, so they are read in the background. */
   CompletableFuture<Usage> usage(PeriodQuery period) {
-    return readLatest(() -> period.getAccount())
+    return readRecounted(() -> period.getAccount())
         .thenCompose(account -> {
           Balance balance = balance(account);
           hours.checkReach(period, balance.getHoursFrom(), context.loop().wallMillis());
@@ -104,7 +112,7 @@ public final class LedgerShard extends Shard {
 
   /** Data shards give up their hours by age, and the ledger by number. */
   CompletableFuture<Sources> sources(PeriodQuery period) {
-    return readLatest(() -> {
+    return readRecounted(() -> {
       long now = context.loop().wallMillis();
       hours.checkReach(period, Hours.of(now) - Hours.KEPT_HOURS, now);
       return Sources.newBuilder().addAllShards(sourcesOf(period.getAccount())).build();
@@ -146,7 +154,7 @@ public final class LedgerShard extends Shard {
 
   CompletableFuture<Fullest> fullest(int limit) {
     byte[] balances = key(replica.shard(), BALANCE).bytes();
-    return readLatest(() -> balances)
+    return readRecounted(() -> balances)
         .thenCompose(
             _ -> context.offload(() -> FullestAccounts.scan(context.store(), balances, limit)));
   }
@@ -178,9 +186,24 @@ public final class LedgerShard extends Shard {
   }
 
   CompletableFuture<QuotaUpdate> quotas(long version) {
-    return replica.isLeading()
-        ? completedFuture(overLimit.since(version))
-        : failedFuture(replica.notLeader());
+    if (!replica.isLeading()) {
+      return failedFuture(replica.notLeader());
+    }
+    // The set that the asker has is better than one from before the loss.
+    QuotaUpdate.Builder update =
+        isRecounting() && version != 0
+            ? QuotaUpdate.newBuilder().setLedgerShard(replica.shard())
+            : overLimit.since(version).toBuilder();
+    return completedFuture(update.setEra(replica.era()).build());
+  }
+
+  /** Whether it leads after an override or a restore, and still waits for the totals. */
+  public boolean isRecounting() {
+    return !recounted.isDone();
+  }
+
+  private <T> CompletableFuture<T> readRecounted(Supplier<T> read) {
+    return recounted.thenCompose(_ -> readLatest(read));
   }
 
   /** Applied entries are published, so any member may answer. */
@@ -220,8 +243,8 @@ public final class LedgerShard extends Shard {
     if (report.getAnew() || report.getRestored()) {
       overLimit.startAnew(index, batch);
     }
-    if (report.getEra() > overLimit.era()) {
-      overLimit.startAnew(QuotaSet.firstVersionOf(report.getEra()), batch);
+    if (!overLimit.hasReached(report.getEra())) {
+      overLimit.startAnew(OverLimitSet.firstVersionOf(report.getEra()), batch);
     }
     if (report.getAnew()) {
       hours.startAnew(batch);
@@ -266,17 +289,31 @@ public final class LedgerShard extends Shard {
     });
   }
 
-  /** Nodes see a new era in the version of their quotas, and hosts then report everything. */
+  /** Hosts hear of a new era with their quotas, and then report everything. */
   @Override
   public void onLeading() {
     super.onLeading();
-    if (replica.era() > overLimit.era()) {
-      propose(Report.newBuilder().setEra(replica.era()).build());
+    if (!overLimit.hasReached(replica.era())) {
+      CompletableFuture<Void> ofThisTerm = new CompletableFuture<>();
+      recounted = ofThisTerm;
+      context
+          .loop()
+          .schedule(
+              RECOUNT,
+              () -> {
+                if (!ofThisTerm.isDone()) {
+                  propose(Report.newBuilder().setEra(replica.era()).build())
+                      .thenRun(() -> context.loop().execute(() -> ofThisTerm.complete(null)));
+                }
+              });
     }
   }
 
   @Override
-  public void onDeposed() {}
+  public void onDeposed() {
+    recounted.completeExceptionally(replica.notLeader());
+    recounted = completedFuture(null);
+  }
 
   @Override
   public void close() {}

@@ -55,8 +55,13 @@ final class OverLimitSet {
     batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(version));
   }
 
-  long era() {
-    return QuotaSet.eraOf(set.version());
+  boolean hasReached(long era) {
+    return era == 0 || set.version() >= firstVersionOf(era);
+  }
+
+  /** Above all that the lost entries can have given out, and the first indexes of the era. */
+  static long firstVersionOf(long era) {
+    return (era << Integer.SIZE) + Integer.MAX_VALUE;
   }
 
   QuotaUpdate since(long version) {

@@ -30,15 +30,6 @@ final class QuotaSet {
     this.ledgerShard = ledgerShard;
   }
 
-  /** Versions of a later era are above all that the lost entries can have given out. */
-  static long firstVersionOf(long era) {
-    return era << Integer.SIZE;
-  }
-
-  static long eraOf(long version) {
-    return version >>> Integer.SIZE;
-  }
-
   long version() {
     return version;
   }

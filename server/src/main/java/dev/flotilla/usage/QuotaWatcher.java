@@ -64,6 +64,7 @@ public final class QuotaWatcher implements Quotas {
   /** Each account that is over its limit, with its ledger shard. Only the loop writes it. */
   private final Map<Long, Integer> overLimit = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Long> eras = new HashMap<>();
   private IntConsumer onNewEra = _ -> {};
 
   public QuotaWatcher(NodeContext context, ShardClient shards) {
@@ -126,6 +127,13 @@ public final class QuotaWatcher implements Quotas {
 
   private void hear(QuotaNews news, long askedNanos) {
     news.getUpdatesList().forEach(this::apply);
+    news.getErasMap()
+        .forEach((shard, era) -> {
+          if (era > eras.getOrDefault(shard, 0L)) {
+            eras.put(shard, era);
+            onNewEra.accept(shard);
+          }
+        });
     for (int shard : news.getCurrentList()) {
       if (!known.containsVersions(shard)) {
         apply(QuotaUpdate.newBuilder().setLedgerShard(shard).build());
@@ -164,10 +172,6 @@ public final class QuotaWatcher implements Quotas {
     int shard = update.getLedgerShard();
     if (update.getVersion() <= known.getVersionsOrDefault(shard, -1)) {
       return;
-    }
-    if (QuotaSet.eraOf(update.getVersion())
-        > QuotaSet.eraOf(known.getVersionsOrDefault(shard, 0))) {
-      context.loop().execute(() -> onNewEra.accept(shard));
     }
     known.putVersions(shard, update.getVersion());
     Batch batch =

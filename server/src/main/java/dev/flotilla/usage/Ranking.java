@@ -5,6 +5,7 @@ import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.BreakdownQuery.Order;
 import dev.flotilla.wire.usage.DatabaseUsage;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,14 +36,32 @@ public final class Ranking {
   /** Joins the shards' answers to a query. The result has no moved databases apart. */
   public static Breakdown join(BreakdownQuery query, List<Breakdown> ofShards) {
     Ranking all = new Ranking(query);
-    Map<String, DatabaseUsage> moved = new HashMap<>();
     for (Breakdown part : ofShards) {
       all.sum = Usages.sum(all.sum, part.getSum());
       part.getFirstList().forEach(all::rank);
-      part.getMovedList().forEach(stay -> moved.merge(stay.getId(), stay, Ranking::joinStays));
     }
-    moved.values().forEach(all::add);
+    joinMoved(ofShards).forEach(all::add);
     return all.result().build();
+  }
+
+  /**
+   * The ids of the databases that these answers may have twice. The shards must be asked again,
+   * with those apart.
+   */
+  public static List<String> inDoubt(List<Breakdown> ofShards) {
+    return joinMoved(ofShards).stream()
+        .filter(DatabaseUsage::getMayBeRepeated)
+        .map(DatabaseUsage::getId)
+        .toList();
+  }
+
+  private static Collection<DatabaseUsage> joinMoved(List<Breakdown> ofShards) {
+    Map<String, DatabaseUsage> moved = new HashMap<>();
+    ofShards.stream()
+        .flatMap(part -> part.getMovedList().stream())
+        .sorted(Comparator.comparingLong(DatabaseUsage::getSequence))
+        .forEach(stay -> moved.merge(stay.getId(), stay, Ranking::joinStays));
+    return moved.values();
   }
 
   public void add(DatabaseUsage database) {
@@ -68,11 +87,12 @@ public final class Ranking {
   }
 
   /** A stay that a move ended keeps its last sizes, which count until a later stay is heard of. */
-  private static DatabaseUsage joinStays(DatabaseUsage one, DatabaseUsage other) {
-    DatabaseUsage later = one.getSequence() > other.getSequence() ? one : other;
+  private static DatabaseUsage joinStays(DatabaseUsage earlier, DatabaseUsage later) {
+    Usage counts =
+        later.getWhole() ? later.getUsage() : Usages.sum(earlier.getUsage(), later.getUsage());
     return later.toBuilder()
-        .setDeleted(one.getDeleted() || other.getDeleted())
-        .setUsage(Usages.withSizes(Usages.sum(one.getUsage(), other.getUsage()), later.getUsage()))
+        .setDeleted(earlier.getDeleted() || later.getDeleted())
+        .setUsage(Usages.withSizes(counts, later.getUsage()))
         .build();
   }
 

@@ -90,6 +90,9 @@ public final class Relay {
       if (line.overLimit.version() > version) {
         news.addUpdates(line.overLimit.since(version));
       }
+      if (line.era > 0) {
+        news.putEras(shard, line.era);
+      }
       if (now - line.currentAtNanos < QuotaWatcher.STALE.toNanos()) {
         news.addCurrent(shard);
       } else if (hasHadItsChance) {
@@ -108,6 +111,7 @@ public final class Relay {
     /** When the last question that was answered was asked. */
     private long currentAtNanos = loop.nanoTime() - QuotaWatcher.STALE.toNanos();
 
+    private long era;
     private boolean asking;
 
     /** A call to {@link #send} is scheduled. */
@@ -132,6 +136,7 @@ public final class Relay {
             asking = false;
             if (thrown == null) {
               currentAtNanos = askedNanos;
+              era = Math.max(era, update.getEra());
               overLimit.follow(update);
             }
           });

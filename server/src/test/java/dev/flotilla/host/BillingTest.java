@@ -6,6 +6,7 @@ import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.usage.Ranking;
 import dev.flotilla.wire.catalog.Database;
@@ -17,6 +18,7 @@ import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,44 @@ class BillingTest extends OneDatabase {
     rig.run(database, INSERT);
 
     assertThat(sum(first, first + 1).getWrites()).isEqualTo(2);
+  }
+
+  @Test
+  void hoursFollowAJumpThatEveryClockHasMade() {
+    int first = hour();
+    HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofHours(8)));
+    world.runFor(Duration.ofSeconds(2));
+    rig.run(database, INSERT);
+
+    assertThat(sum(first + 8, first + 9).getWrites()).isOne();
+  }
+
+  @Test
+  void readsOfManyDatabasesOutliveTheirLeader() {
+    List<Database> many = Stream.generate(rig::create).limit(100).toList();
+    many.forEach(it -> rig.run(it, "CREATE TABLE t AS SELECT 1 AS v"));
+    long before = sum(0, NEVER).getRowsRead();
+    many.forEach(it -> rig.run(it, "SELECT * FROM t"));
+    world.runFor(Duration.ofMillis(1_200));
+
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(sum(0, NEVER).getRowsRead()).isEqualTo(before + many.size());
+  }
+
+  @Test
+  void oneAccountsScansRefuseNoOthers() {
+    world.machine("a").setBackgroundTime(Duration.ofMillis(100));
+    BreakdownQuery greedy = query(0, NEVER).setShard(SHARD).build();
+    BreakdownQuery.Builder other = greedy.toBuilder();
+    other.getPeriodBuilder().setAccount(2);
+    List<CompletableFuture<Breakdown>> flood =
+        Stream.generate(() -> rig.call(SHARD, ShardCalls.BREAKDOWN, greedy)).limit(40).toList();
+
+    assertThat(world.await(rig.call(SHARD, ShardCalls.BREAKDOWN, other.build())).getFirstList())
+        .isEmpty();
+    assertThat(world.awaitFailure(flood.getLast()).code()).isEqualTo(Code.OVERLOADED);
   }
 
   @Test

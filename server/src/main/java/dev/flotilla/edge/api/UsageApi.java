@@ -137,7 +137,7 @@ final class UsageApi {
   }
 
   private CompletableFuture<Breakdown> breakdown(BreakdownQuery.Builder query) {
-    return management.bills().breakdown(query.build(), Set.of());
+    return management.bills().breakdown(query.build());
   }
 
   private static BreakdownQuery.Builder query(Claims.Api account, Period period) {

@@ -1,9 +1,11 @@
 package dev.flotilla.edge.manage;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import dev.flotilla.edge.locate.Reads;
+import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.usage.LedgerCalls;
@@ -14,6 +16,7 @@ import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.SlowQuery;
 import dev.flotilla.wire.usage.SlowStatement;
+import dev.flotilla.wire.usage.UsageQuery;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * An account's usage by database, and its slowest statements. The ledger knows which data shards to
- * ask, and each of those answers for its own databases, so the central region has no part.
+ * An account's usage by database, and its slowest statements. The ledger and routing know which
+ * data shards to ask, and each of those answers for its own databases, so the central region has no
+ * part.
  */
 public final class Bills {
   private final Reads reads;
@@ -36,15 +40,33 @@ public final class Bills {
     return reads.fromShard(period.getLedgerShard(), LedgerCalls.PERIOD, period);
   }
 
-  /** {@code alsoAsked} are shards that the ledger may not have heard from yet. */
+  /** Routing knows the shards of new databases, which the ledger may not have heard from yet. */
+  public CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
+    UsageQuery account = UsageQuery.newBuilder().setAccount(query.getPeriod().getAccount()).build();
+    return reads
+        .fromRouting(RoutingCalls.SHARDS, account)
+        .thenCompose(live -> breakdown(query, Set.copyOf(live.getShardsList())));
+  }
+
+  /** {@code alsoAsked} are the shards of the live databases that match. */
   public CompletableFuture<Breakdown> breakdown(BreakdownQuery query, Set<Integer> alsoAsked) {
-    return askShards(
-            query.getPeriod(),
-            alsoAsked,
-            shard ->
-                reads.fromShard(
-                    shard, ShardCalls.BREAKDOWN, query.toBuilder().setShard(shard).build()))
+    return partsOf(query, alsoAsked)
+        .thenCompose(parts -> {
+          List<String> inDoubt = Ranking.inDoubt(parts);
+          return inDoubt.isEmpty()
+              ? completedFuture(parts)
+              : partsOf(query.toBuilder().addAllApart(inDoubt).build(), alsoAsked);
+        })
         .thenApply(parts -> Ranking.join(query, parts));
+  }
+
+  private CompletableFuture<List<Breakdown>> partsOf(BreakdownQuery query, Set<Integer> alsoAsked) {
+    return askShards(
+        query.getPeriod(),
+        alsoAsked,
+        shard ->
+            reads.fromShard(
+                shard, ShardCalls.BREAKDOWN, query.toBuilder().setShard(shard).build()));
   }
 
   /** With an empty name, those of every database. */

@@ -43,6 +43,13 @@ public final class HistoryClock {
           .collect(Comparators.greatest(2, Long::compare));
     }
 
+    /** It is 0 if a member is silent. */
+    long earliestWall() {
+      return answers.size() < members
+          ? 0
+          : answers.stream().mapToLong(ClockReading::getWallMillis).min().orElse(0);
+    }
+
     /**
      * The time by which history of that period expires. A host may have started with a fast clock,
      * so that counts only once all that came before the start is older than the period.
@@ -84,9 +91,18 @@ public final class HistoryClock {
     provenMillis = advanced(provenMillis, elapsedMillis);
   }
 
-  /** A time that two of the members have reached, or the only one. It is 0 if too few answer. */
-  public CompletableFuture<Long> agreedMillis(List<String> members) {
-    return ask(members).thenApply(it -> it.latest(ClockReading::getMillis).getLast());
+  /**
+   * A time that two of the members have reached, or the only one. It is 0 if too few answer. A jump
+   * that all of their wall clocks have made, as after a sleep, counts at once, up to {@code
+   * longestJump}.
+   */
+  public CompletableFuture<Long> agreedMillis(List<String> members, Duration longestJump) {
+    return ask(members)
+        .thenApply(it -> {
+          long slow = it.latest(ClockReading::getMillis).getLast();
+          long wall = it.earliestWall();
+          return wall > slow && wall - slow <= longestJump.toMillis() ? wall : slow;
+        });
   }
 
   CompletableFuture<Readings> ask(List<String> members) {

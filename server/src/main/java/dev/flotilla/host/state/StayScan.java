@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Answers one query from a data shard's {@link Stays}. Make it on the loop, and run it off it. */
 public final class StayScan {
@@ -35,6 +36,7 @@ public final class StayScan {
   private final Map<Long, ObjectRecord> unstored;
 
   private final Map<Long, Long> unloggedReads;
+  private final Set<String> apart;
   private final Ranking ranking;
   private final List<DatabaseUsage> moved = new ArrayList<>();
 
@@ -46,6 +48,7 @@ public final class StayScan {
     this.hour = state.summary().getHour();
     this.unstored = state.records.changed(period.getAccount(), query.getName());
     this.unloggedReads = unloggedReads;
+    this.apart = Set.copyOf(query.getApartList());
     this.ranking = new Ranking(query);
     this.snapshot = store.snapshot();
     this.stored = new StoredRecords(snapshot, query.getShard());
@@ -63,12 +66,13 @@ public final class StayScan {
             .or(() -> stored.get(sequence))
             .filter(record -> !record.hasArrival())
             .filter(record -> !ObjectRecords.isFrozen(record) || reachesPeriod(Stays.of(record)))
-            .ifPresent(record -> add(Stays.of(record), unlogged(record), marks));
+            .ifPresent(record ->
+                add(Stays.of(record), ObjectRecords.isFrozen(record), unlogged(record), marks));
       }
       while (ended.next()) {
         Stay stay = Records.parse(Stay.parser(), ended.value());
         if (reachesPeriod(stay)) {
-          add(stay, 0, marks);
+          add(stay, !stay.getDatabase().getDeleted(), 0, marks);
         }
       }
       if (query.getName().isEmpty() && query.getGroup().isEmpty()) {
@@ -102,7 +106,7 @@ public final class StayScan {
     return stay.getLastHour() >= Math.max(period.getFromHour(), hour - Hours.KEPT_HOURS);
   }
 
-  private void add(Stay stay, long unlogged, View.Scan marks) {
+  private void add(Stay stay, boolean hasLeft, long unlogged, View.Scan marks) {
     DatabaseUsage database = stay.getDatabase();
     boolean inGroup = query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup());
     // A later stay adds nothing to the period, but may know that the database has been deleted.
@@ -119,9 +123,14 @@ public final class StayScan {
     Usage.Builder usage = Usages.withSizes(during, atEnd).toBuilder();
     usage.setRowsRead(usage.getRowsRead() + unlogged);
     DatabaseUsage inPeriod = database.toBuilder().setUsage(usage).build();
-    if (stay.getMoved()) {
+    if (stay.getMoved() || apart.contains(database.getId())) {
       boolean hadBegun = stay.getFirstHour() < period.getToHour();
-      moved.add(inPeriod.toBuilder().setSequence(hadBegun ? stay.getSequence() : 0).build());
+      moved.add(
+          inPeriod.toBuilder()
+              .setSequence(hadBegun ? stay.getSequence() : 0)
+              .setWhole(database.getWhole() || !stay.getMoved())
+              .setMayBeRepeated(hasLeft && stay.getFirstHour() == stay.getLastHour())
+              .build());
     } else {
       ranking.add(inPeriod);
     }

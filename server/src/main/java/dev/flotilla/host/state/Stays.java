@@ -119,7 +119,11 @@ public final class Stays {
                 .setName(database.getName())
                 .setGroup(database.getGroup())
                 .setCreatedAtMillis(database.getCreatedAtMillis())
-                .setUsage(own))
+                .setUsage(own)
+                .setWhole(
+                    ObjectRecords.isFrozen(record)
+                        && !record.hasInherited()
+                        && record.getFirstHour() == 0))
         .setSequence(database.getRoute().getSequence())
         .setFirstHour(firstHour)
         .setLastHour(Math.max(firstHour, record.getLastHour()))

@@ -7,6 +7,7 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.ObjectRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,20 @@ public record StoredRecords(View view, int shard) {
       }
     }
     return sequences;
+  }
+
+  /** One database of each account. */
+  public List<Database> samples() {
+    List<Database> samples = new ArrayList<>();
+    byte[] next = Shard.key(shard, 'n').bytes();
+    try (View.Scan scan = view.scanPrefix(STATE, next)) {
+      while (scan.seek(next)) {
+        Database database = get(Longs.fromByteArray(scan.value())).orElseThrow().getDatabase();
+        samples.add(database);
+        next = Key.after(nameKey(shard, database.getAccount(), ""));
+      }
+    }
+    return samples;
   }
 
   public Optional<ObjectRecord> get(long sequence) {

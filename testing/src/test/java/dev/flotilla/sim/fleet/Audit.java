@@ -19,11 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Questions a fleet whose faults have ended, one call at a time, and demands exact answers. */
 final class Audit {
@@ -95,9 +93,7 @@ final class Audit {
                         && reply.value().getStorageBytes() == storageBytes)
             .value();
     EXACT_USAGE.require(Counts.of(usage).atMost(most), "%s exceeds %s", usage, most);
-    // The ledger may not have heard of a create yet. It gets no such help with a move.
-    Set<Integer> births = live.stream().map(it -> it.firstShard).collect(Collectors.toSet());
-    Usage parts = succeed(() -> management.usageByDatabase(edge(), tenant, births));
+    Usage parts = succeed(() -> management.usageByDatabase(edge(), tenant));
     EXACT_USAGE.require(
         least.atMost(Counts.of(parts))
             && Counts.of(parts).atMost(most)

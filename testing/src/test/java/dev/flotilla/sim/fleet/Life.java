@@ -25,9 +25,6 @@ final class Life {
   /** Null until a caller has been told it. */
   Route route;
 
-  /** Where callers first saw it. */
-  int firstShard;
-
   /** The latest generation of tokens that a caller has been told of. */
   int generation;
 

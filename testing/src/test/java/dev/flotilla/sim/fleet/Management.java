@@ -155,8 +155,7 @@ final class Management {
   }
 
   /** The sum over the tenant's databases, deleted ones included, as the data shards have it. */
-  CompletableFuture<Reply<Usage>> usageByDatabase(
-      Machine edge, Tenant tenant, Set<Integer> alsoAsked) {
+  CompletableFuture<Reply<Usage>> usageByDatabase(Machine edge, Tenant tenant) {
     PeriodQuery.Builder always =
         PeriodQuery.newBuilder()
             .setLedgerShard(tenant.claims.ledgerShard())
@@ -167,7 +166,7 @@ final class Management {
         edge,
         "usage by database of " + tenant.slug(),
         OTHER_DEADLINE,
-        it -> it.management().bills().breakdown(query, alsoAsked).thenApply(Breakdown::getSum));
+        it -> it.management().bills().breakdown(query).thenApply(Breakdown::getSum));
   }
 
   CompletableFuture<Reply<Usage>> usage(Machine edge, Tenant tenant) {

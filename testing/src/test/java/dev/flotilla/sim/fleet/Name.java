@@ -92,9 +92,6 @@ final class Name {
   /** A database whose route has been told to a caller, who can then hold a token for it. */
   Life life(Database database) {
     Life life = life(database.getRoute().getId());
-    if (life.route == null) {
-      life.firstShard = database.getRoute().getShard();
-    }
     // Half of the databases' callers keep their first token, however often it moves.
     if (life.route == null || life.id.hashCode() % 2 == 0) {
       life.route = database.getRoute();

@@ -19,7 +19,6 @@ import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +158,35 @@ class OverrideTest {
     create(HOME, freed, "more");
   }
 
+  @Test
+  void anOverriddenLedgerShardNeverGivesOutWhatItsOldCopyHad() {
+    Claims.Api account = accountWithLedgerOn("site-7-a", OptionalLong.of(1));
+    write(create(HOME, account, "app"), 1);
+    world.runFor(ofSeconds(2));
+    stopOneMember();
+    world.await(NewDatabases.delete(edge(HOME), account, "app", ""));
+    Usage before = usage(account);
+    loseDisks(AHEAD);
+
+    world.await(home().fleet().override(account.ledgerShard(), now()));
+
+    for (int i = 0; i < 20; i++) {
+      create(HOME, account, "app-" + i);
+      world.await(NewDatabases.delete(edge(HOME), account, "app-" + i, ""));
+    }
+    assertThat(usage(account)).isEqualTo(before);
+  }
+
+  @Test
+  void usageByDatabaseHasOneThatTheLedgerHasNotHeardOf() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    world.network().dropIf(it -> it.method().name().equals("relay.report"));
+
+    create(HOME, account, "app");
+
+    assertThat(byDatabase(account).getDatabases()).isOne();
+  }
+
   private void stopOneMember() {
     world.runFor(ofSeconds(1));
     world.machine(BEHIND).crash();
@@ -170,6 +198,12 @@ class OverrideTest {
         fleet.reports().get("site-7-a").getReplicasList().stream()
             .map(ReplicaStatus::getShard)
             .toList();
+    loseDisks(lost);
+    shards.forEach(shard -> world.await(home().fleet().override(shard, now())));
+    world.runFor(ofSeconds(3));
+  }
+
+  private void loseDisks(List<String> lost) {
     for (String node : lost) {
       world.machine(node).crash();
       world.machine(node).disk().wipe();
@@ -177,8 +211,6 @@ class OverrideTest {
     AHEAD.forEach(node -> world.machine(node).restart());
     world.machine(BEHIND).restart();
     world.runFor(ofSeconds(10));
-    shards.forEach(shard -> world.await(home().fleet().override(shard, now())));
-    world.runFor(ofSeconds(3));
   }
 
   private Database create(String node, Claims.Api account, String name) {
@@ -215,7 +247,7 @@ class OverrideTest {
             .setAccount(account.account())
             .setToHour(Integer.MAX_VALUE);
     BreakdownQuery query = BreakdownQuery.newBuilder().setPeriod(always).setLimit(1).build();
-    return world.await(home().bills().breakdown(query, Set.of())).getSum();
+    return world.await(home().bills().breakdown(query)).getSum();
   }
 
   private Claims.Api accountWithLedgerOn(String node, OptionalLong limit) {

@@ -1,0 +1,123 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.host.state.StayScan;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.sim.MemoryStore;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.usage.Ranking;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.MoveEnded;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.RowsRead;
+import dev.flotilla.wire.move.Depart;
+import dev.flotilla.wire.move.Departure;
+import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Handover;
+import dev.flotilla.wire.move.Parcel;
+import dev.flotilla.wire.move.Unpack;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.PeriodQuery;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A move that format 1 handed over, when shards had no hours, and a later release ends. */
+class Format1MoveTest {
+  private static final Usage ONCE = Usage.newBuilder().setRowsRead(5).setDatabases(1).build();
+
+  private final MemoryStore store = new MemoryStore();
+  private final List<ShardState> shards = List.of(shard(0), shard(1), shard(2));
+  private long index;
+
+  @Test
+  void theDatabaseCountsOnceAlsoAfterAnotherMove() {
+    write(batch -> shards.get(0).create(index, at(0), batch));
+    apply(
+        0,
+        DataCommand.newBuilder().setRowsRead(RowsRead.newBuilder().putDatabases(sequence(0), 5)));
+    handOver(0, 1);
+    List.of(0, 1, 2).forEach(it -> apply(it, DataCommand.newBuilder().setHour(100)));
+    assertThat(sum()).isEqualTo(ONCE);
+
+    end(0, 1);
+    assertThat(sum()).isEqualTo(ONCE);
+
+    handOver(1, 2);
+    end(1, 2);
+    assertThat(sum()).isEqualTo(ONCE);
+  }
+
+  private void handOver(int from, int to) {
+    Database moving = at(from).toBuilder().setMovingTo(at(to).getRoute()).build();
+    write(batch -> shards.get(to).moves.expect(moving, batch));
+    for (Stage stage : List.of(Stage.COPYING, Stage.FROZEN)) {
+      var departure = Departure.newBuilder().setDestination(moving.getMovingTo()).setStage(stage);
+      var depart = Depart.newBuilder().setSource(moving.getRoute()).setDeparture(departure);
+      apply(from, DataCommand.newBuilder().setDepart(depart));
+    }
+    var handover = Handover.newBuilder().setVolume(Volumes.empty(0)).setRowsRead(5);
+    var parcel = Parcel.newBuilder().setHandover(handover);
+    apply(
+        to,
+        DataCommand.newBuilder()
+            .setUnpack(Unpack.newBuilder().setLayer(sequence(to)).setParcel(parcel)));
+  }
+
+  private void end(int from, int to) {
+    var ended = MoveEnded.newBuilder().setDatabase(at(to)).setVacated(at(from).getRoute());
+    write(batch -> shards.get(from).moves.vacate(index, ended.build(), batch));
+  }
+
+  private Usage sum() {
+    var query =
+        BreakdownQuery.newBuilder()
+            .setPeriod(PeriodQuery.newBuilder().setAccount(1).setToHour(Integer.MAX_VALUE))
+            .setLimit(10);
+    query.addAllApart(Ranking.inDoubt(ask(query)));
+    Breakdown all = Ranking.join(query.build(), ask(query));
+    assertThat(all.getFirstCount()).isOne();
+    return all.getSum();
+  }
+
+  private List<Breakdown> ask(BreakdownQuery.Builder query) {
+    return shards.stream()
+        .map(it ->
+            new StayScan(query.setShard(it.records.shard()).build(), store, it, Map.of()).run())
+        .toList();
+  }
+
+  private ShardState shard(int number) {
+    return new ShardState(store, HostRig.SHARD + number, () -> 10, new ShardState.Listener() {});
+  }
+
+  private static Database at(int shard) {
+    Database.Builder database = Database.newBuilder().setAccount(1).setName("shop");
+    database
+        .getRouteBuilder()
+        .setId("id")
+        .setShard(HostRig.SHARD + shard)
+        .setSequence(sequence(shard));
+    return database.build();
+  }
+
+  private static long sequence(int shard) {
+    return shard + 1L;
+  }
+
+  private void apply(int shard, DataCommand.Builder command) {
+    write(batch -> shards.get(shard).apply(index, command.build(), batch));
+  }
+
+  private void write(Consumer<Batch> entry) {
+    Batch batch = new Batch();
+    index++;
+    entry.accept(batch);
+    store.write(batch);
+  }
+}
