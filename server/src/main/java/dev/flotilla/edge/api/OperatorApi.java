@@ -107,10 +107,7 @@ final class OperatorApi {
   private CompletableFuture<?> override(Call call, Consent body) {
     int shard =
         shardAtRisk(
-            call,
-            body,
-            "an override loses the writes, and undoes the deletes, that only the absent members"
-                + " hold");
+            call, body, "an override loses the writes that only the absent members" + " hold");
     return management
         .fleet()
         .override(shard, call.deadline())
