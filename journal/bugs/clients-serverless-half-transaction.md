@@ -1,7 +1,7 @@
 # A failover committed part of a transaction of @tursodatabase/serverless
 
 - **Promise:** D3, D15, P2
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `TrackedTransactionsTest`; `DeduplicatorTest.onlyATransactionThatIsAskedAboutHasAMarkedBaton`; `e2e/src/api/clients.ts`, "runs no more of a transaction…"
 - **Cost:** that driver's requests inside a transaction leave the edge's shortcut, and a refusal made from a query's headers waits up to 1 s for the start of its body; not measured
 
@@ -25,5 +25,9 @@ stream, which frees the lock. The mark is at the start of the body, so a request
 
 **What no server can mend.** The driver also drops its baton when its connection breaks or its own time-out passes. Its next request
 then looks like any new client's. The manual says so.
+
+**What remains.** A request whose head cannot be read, such as one with over 12 KiB of headers, still gets HTTP 400, and statements that are queued
+behind it then run in autocommit. An independent test saw that once. The edge stops reading at the limit, so it never reaches the baton. No fix was
+tried, and there is no test. It takes headers that differ within one transaction, since the `BEGIN` would otherwise be refused too.
 
 The script failed on 923f892 and passes with the fix. The new tests were written with the fix, and not run without it.
