@@ -304,9 +304,8 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public boolean isOwnDiskAlmostFull() {
-    Store.Room room = services.context().store().room();
-    return room.freeBytes() < room.reserveBytes() / 2;
+  public long diskReserveBytes() {
+    return services.context().store().room().reserveBytes();
   }
 
   @Override

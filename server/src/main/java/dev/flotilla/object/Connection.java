@@ -238,8 +238,8 @@ final class Connection implements Backing {
   }
 
   @Override
-  public boolean isDiskAlmostFull() {
-    return database.shard.isOwnDiskAlmostFull();
+  public long diskReserveBytes() {
+    return database.shard.diskReserveBytes();
   }
 
   @Override

@@ -28,7 +28,7 @@ public interface ShardPort {
   long commitMillis();
 
   /** For any thread. */
-  boolean isOwnDiskAlmostFull();
+  long diskReserveBytes();
 
   /** What this node's disk has free above its reserve. For any thread. */
   long spareDiskBytes();

@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.Row;
+import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.Value;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +20,18 @@ final class Answer {
   /** About what a value takes in JSON besides its content. */
   static final int VALUE_OVERHEAD_BYTES = 24;
 
-  private static final int SHORT_MESSAGE_CHARS = 160;
+  /** An answer may have this much of errors besides its limit, so that a full one can tell them. */
+  private static final int FREE_ERROR_BYTES = 8 << 10;
+
+  /** It is no longer than the result of a statement that succeeds. */
+  private static final String NO_ROOM = "no room to say more";
 
   private final long limitBytes;
   private final Allowance.Pool pool;
   private final Terms terms;
   private Buffer out = new Buffer();
   private long chargedBytes;
+  private int freeErrorBytes;
 
   /** What has been built and not yet charged to the account, even if it was then dropped. */
   private long unrationedBytes;
@@ -47,6 +53,7 @@ final class Answer {
   void start(Buffer buffer) {
     out = buffer;
     chargedBytes = 0;
+    freeErrorBytes = FREE_ERROR_BYTES;
     unrationedBytes = 0;
     grantedBytes = pool.modestBytes();
     released = false;
@@ -109,20 +116,20 @@ final class Answer {
     }
   }
 
-  /** Every request gets its error, but a long one only while there is room. */
+  /** Every request gets its error's code, but its message only while there is room. */
   void writeError(int field, SqlFailure failure) {
-    SqlFailure told = failure;
-    int length = failure.getMessage().length();
-    if (length <= SHORT_MESSAGE_CHARS) {
-      chargedBytes += length;
+    SqlError error = failure.toError();
+    int bytes = error.getSerializedSize();
+    if (bytes <= freeErrorBytes) {
+      freeErrorBytes -= bytes;
     } else {
       try {
-        charge(length);
-      } catch (SqlFailure noRoom) {
-        told = noRoom;
+        charge(bytes);
+      } catch (SqlFailure _) {
+        error = error.toBuilder().setMessage(NO_ROOM).build();
       }
     }
-    WireWriter.message(out, field, told.toError());
+    WireWriter.message(out, field, error);
   }
 
   void writeRow(Statement statement, int columns) {

@@ -89,12 +89,12 @@ public interface Backing {
   /** What keeps the database from growing, or from being written but for deletes; or null. */
   @Nullable Restriction restriction();
 
-  /** Whether the disk that takes temporary files has no room for large ones. */
-  default boolean isDiskAlmostFull() {
-    return false;
+  /** What the disk that takes scratch files and temporary files tries to keep free. */
+  default long diskReserveBytes() {
+    return 0;
   }
 
-  /** What the disk that takes scratch files has free above its reserve. It may be negative. */
+  /** What that disk has free above its reserve. It may be negative. */
   default long spareDiskBytes() {
     return Long.MAX_VALUE;
   }

@@ -144,6 +144,9 @@ final class Compiler {
     Schema schema = freshness.schema();
     planning.beforeCompiling(freshness.isAheadOfSchema() ? Schema.UNKNOWN : schema);
     Traits traits = sandbox.guard().beginCompiling(applySettings, schema);
+    if (freshness.isAheadOfMainSchema() || schema.equals(Schema.UNKNOWN)) {
+      traits.onUnknownSchema();
+    }
     try {
       Statement statement = connection.prepareNext(script, keep);
       if (statement == null) {

@@ -9,6 +9,7 @@ import dev.flotilla.session.Tally.Change;
 import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.RowCounts;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
 import dev.flotilla.wire.hrana.StmtResult;
@@ -25,11 +26,10 @@ final class Execution {
   private final Connection connection;
   private final DatabaseFile file;
   private final Tally tally;
+  private final RowCounts seen;
   private @Nullable Prepared prepared;
   private boolean wantRows;
   private long changesBefore;
-  private long rowsAddedBefore;
-  private long rowsChangedBefore;
   private long lastChanges;
   private boolean counts;
   private boolean waiting;
@@ -39,14 +39,14 @@ final class Execution {
     this.connection = connection;
     this.file = file;
     this.tally = tally;
+    this.seen = connection.rowCounts();
   }
 
   void begin(Prepared statement, boolean rowsWanted) {
     prepared = statement;
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
-    rowsAddedBefore = connection.netRowsAdded();
-    rowsChangedBefore = connection.rowsChanged();
+    seen.clear();
     counts = false;
     lastChanges = statement.writes() ? connection.changes() : 0;
     waiting = false;
@@ -74,17 +74,19 @@ final class Execution {
       checkPatience(terms);
     }
     // Counting costs an upcall for each row, and a restriction may arrive until the commit.
-    counts = prepared().traits().mayInsert() && (restricted || !connection.isAutocommit());
+    counts =
+        connection.hasTemporaryDatabase()
+            || (prepared().traits().mayAddOrUpdate() && (restricted || !connection.isAutocommit()));
     long chargedBytes = terms.answer().chargedBytes();
     boolean finished = false;
     try {
       if (counts) {
-        connection.countRowsAdded(true);
+        connection.countRows(true);
       }
       finished = attempt(terms);
     } finally {
       if (counts) {
-        connection.countRowsAdded(false);
+        connection.countRows(false);
       }
       if (!finished) {
         terms.answer().refundTo(chargedBytes);
@@ -193,7 +195,7 @@ final class Execution {
   /** For a statement that failed. False only if it is certain that none of its work is left. */
   boolean mayHaveLeftRows() {
     return prepared().writes()
-        && (!counts || connection.rowsChanged() > rowsChangedBefore)
+        && (!counts || !seen.isEmpty())
         && !(watched && connection.rollbackDetector().sawUndo());
   }
 
@@ -220,28 +222,41 @@ final class Execution {
     return readsTable ? Math.max(found, current.statement().takeRowsVisited()) : found;
   }
 
+  /**
+   * SQLite's count includes temporary tables, and a full-text table writes its rows during later
+   * statements too. Where temporary rows were replaced, this errs on the low side.
+   */
   private long rowsWritten() {
+    long all = connection.totalChanges() - changesBefore;
+    long certain = Math.min(all, seen.inserted() + seen.updated());
     return prepared().traits().writesOnlyTemporaryTables()
-        ? 0
-        : connection.totalChanges() - changesBefore;
+        ? certain
+        : Math.max(certain, all - seen.temporary());
   }
 
   /** What the statement has done, if none of it is rolled back. */
   Effect effect() {
     Prepared current = prepared();
-    Change change = Change.NONE;
-    if (current.traits().createsTableOrIndex() || connection.netRowsAdded() > rowsAddedBefore) {
-      change = Change.ADDS;
-    } else if (current.writes() && current.traits().doesMoreThanDelete()) {
-      change = Change.WRITES;
-    }
+    Traits traits = current.traits();
     long rows = rowsWritten();
-    if (rows == 0 && change == Change.NONE) {
-      return Effect.NONE;
+    if (!current.writes()
+        || traits.writesOnlyTemporaryTables()
+        || traits.kind().controlsTransaction()) {
+      return rows == 0 ? Effect.NONE : new Effect(rows, Change.NONE, Change.NONE);
     }
-    return current.kind() == Kind.DELETE || current.kind() == Kind.DROP
-        ? new Effect(rows, Change.NONE, change)
+    boolean adds =
+        traits.createsTableOrIndex() || (traits.mayInsert() && seen.inserted() > seen.deleted());
+    Change change = adds ? Change.ADDS : Change.WRITES;
+    return traits.kind() == Kind.DELETE || traits.kind() == Kind.DROP
+        ? new Effect(rows, Change.DELETES, triggersDidMoreThanDelete(traits) ? change : Change.NONE)
         : new Effect(rows, change, Change.NONE);
+  }
+
+  /** A virtual table may keep a new row in memory, where it is not counted. */
+  private boolean triggersDidMoreThanDelete(Traits traits) {
+    boolean unseen = !counts || traits.mayUseVirtualTable();
+    return (traits.triggersMayInsert() && (unseen || seen.inserted() > 0))
+        || (traits.triggersMayUpdate() && (unseen || seen.updated() > 0));
   }
 
   Effect transactionEffect() {

@@ -47,6 +47,7 @@ final class Freshness {
   // What the open transaction has done.
   private boolean wrote;
   private boolean defined;
+  private boolean definedInMain;
 
   Freshness(Connection connection, Sandbox sandbox, StatementCache statements, Bucket bucket) {
     this.connection = connection;
@@ -68,6 +69,11 @@ final class Freshness {
   /** Whether the connection may have other tables and indexes than {@link #schema} describes. */
   boolean isAheadOfSchema() {
     return strayed || defined;
+  }
+
+  /** The same, temporary ones aside. */
+  boolean isAheadOfMainSchema() {
+    return strayed || definedInMain;
   }
 
   void beforeStatement() {
@@ -118,7 +124,7 @@ final class Freshness {
     doubtful |=
         definedWithin || statement.traits().analyzes() || (defines && !bucket.schema.isPlain());
     if (defines) {
-      onDefining();
+      onDefining(/* inMain= */ !statement.traits().writesOnlyTemporaryTables());
     }
     if (statement.kind().rollsBack() || (!succeeded && (defines || connection.isAutocommit()))) {
       onRolledBack();
@@ -127,7 +133,8 @@ final class Freshness {
     }
   }
 
-  void onDefining() {
+  void onDefining(boolean inMain) {
+    definedInMain |= inMain;
     wrote = true;
     defined = true;
     statements.clear();
@@ -151,6 +158,7 @@ final class Freshness {
   void endTransaction() {
     wrote = false;
     defined = false;
+    definedInMain = false;
     if (file.holdsSnapshot()) {
       statements.clear();
       connection.forgetSchema();

@@ -224,7 +224,7 @@ final class Runner {
   void runUnchecked(String sql) {
     beginCompiling();
     try {
-      freshness.onDefining();
+      freshness.onDefining(/* inMain= */ true);
       connection.executeUnchecked(sql);
     } catch (SqliteException e) {
       throw failCompiling(e, /* wasInTransaction= */ true);
@@ -388,6 +388,8 @@ final class Runner {
     boolean mayBeHalfDone = mayStopHalfway && execution.mayHaveLeftRows();
     if (execution.keptChanges()) {
       tally.add(execution.effect());
+    } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {
+      tally.add(Tally.Effect.FAILED);
     }
     endStatement(/* succeeded= */ false);
     settle();

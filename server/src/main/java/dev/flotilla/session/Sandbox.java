@@ -30,6 +30,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private final Allowance temporaryFiles;
   private final DatabaseFile file;
   private final boolean spillsJournals;
+  private final long account;
 
   // Those of the stream that has the connection, or that had it last.
   private Backing backing;
@@ -49,6 +50,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     this.spillsJournals = spillsJournals;
     this.backing = backing;
     this.terms = terms;
+    this.account = backing.account();
     this.memory = new Allowance(shared.memory(), backing.account());
     this.stagedPages = new Allowance(shared.stagedPages(), backing.account());
     this.temporaryFiles = new Allowance(shared.temporaryFiles(), backing.account());
@@ -125,20 +127,14 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     }
   }
 
-  /** A node's temporary files may add up to more than its disk's reserve. */
   private void chargeFile(long bytes) {
-    if (!enforced) {
-      temporaryFiles.add(bytes);
-      return;
+    if (enforced && bytes > 0) {
+      temporaryFiles.require(bytes);
+      // A stream with temporary tables keeps its files for as long as it likes.
+      shared.scratch().checkTemporary(backing, bytes, /* lasting= */ guard.tiesStream());
     }
-    if (bytes > 0
-        && temporaryFiles.usedBytes() + bytes > Sessions.MODEST_TEMPORARY_BYTES
-        && backing.isDiskAlmostFull()) {
-      throw SQLITE_FULL.because(
-          "the host's disk is almost full, so a stream may have only %s of temporary files"
-              .formatted(SqlFailure.size(Sessions.MODEST_TEMPORARY_BYTES)));
-    }
-    temporaryFiles.take(bytes);
+    temporaryFiles.add(bytes);
+    shared.scratch().addTemporary(account, bytes);
   }
 
   @Override
@@ -244,7 +240,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       throw BLOCKED.because(restriction.reason());
     }
     long limitBytes = backing.sizeLimitBytes();
-    if (file.size() > limitBytes && file.bytesInUse() > limitBytes && file.pagesInUseAdded() > 0) {
+    if (file.size() > limitBytes
+        && file.bytesInUse() > limitBytes
+        && effect.grows(file.pagesInUseAdded())) {
       throw BLOCKED.because(
           "the database would grow past its size_limit of " + SqlFailure.size(limitBytes));
     }

@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * Where a node's transactions keep what is too large for memory. An account may hold twice what it
- * leaves free above the disk's reserve, so the transaction that fails is one of the account that
- * has taken the room. Thread-safe.
+ * Where a node's transactions keep what is too large for memory, and what its streams' temporary
+ * files take of the same disk. An account may hold twice what it leaves free above the disk's
+ * reserve, so the statement that fails is one of the account that has taken the room. Thread-safe.
  */
 public final class Scratch {
   /** Makes empty files, which vanish when they are closed or the process ends. */
@@ -28,6 +29,7 @@ public final class Scratch {
   private final Disk disk;
   private final long memoryShareBytes;
   private final Map<Long, Long> heldBytes = new HashMap<>();
+  private final Map<Long, Long> temporaryBytes = new HashMap<>();
 
   /** A transaction keeps up to {@code memoryShareBytes} of changed pages in memory. */
   public Scratch(Disk disk, long memoryShareBytes) {
@@ -41,7 +43,9 @@ public final class Scratch {
 
   /** What all accounts hold. */
   public synchronized long heldBytes() {
-    return heldBytes.values().stream().mapToLong(bytes -> bytes).sum();
+    return Stream.concat(heldBytes.values().stream(), temporaryBytes.values().stream())
+        .mapToLong(bytes -> bytes)
+        .sum();
   }
 
   long memoryShareBytes() {
@@ -60,6 +64,36 @@ public final class Scratch {
               + " disk; change fewer rows at a time");
     }
     heldBytes.put(account, held);
+  }
+
+  /**
+   * Throws unless the disk has room for this much more of an account's temporary files. So that
+   * reads work on a full disk, files that end with their statement may take half of the reserve,
+   * and an account's first few megabytes another quarter.
+   */
+  void checkTemporary(Backing backing, long bytes, boolean lasting) {
+    long held = heldTemporaryBytes(backing.account()) + bytes;
+    long spareBytes = backing.spareDiskBytes();
+    long reserveBytes = backing.diskReserveBytes();
+    if (spareBytes < -reserveBytes / 4 * 3) {
+      throw SQLITE_FULL.because("the host's disk is too full for temporary files");
+    }
+    if (held > Sessions.MODEST_TEMPORARY_BYTES
+        && spareBytes < (lasting ? held / 2 : -reserveBytes / 2)) {
+      throw SQLITE_FULL.because(
+          "the host's disk is almost full, or the account's temporary files have taken their part"
+              + " of it, which is at least "
+              + SqlFailure.size(Sessions.MODEST_TEMPORARY_BYTES));
+    }
+  }
+
+  private synchronized long heldTemporaryBytes(long account) {
+    return temporaryBytes.getOrDefault(account, 0L);
+  }
+
+  /** Records use, or its end if negative. */
+  synchronized void addTemporary(long account, long bytes) {
+    temporaryBytes.merge(account, bytes, (held, more) -> held + more == 0 ? null : held + more);
   }
 
   synchronized void giveBack(long account, long bytes) {

@@ -21,7 +21,7 @@ public final class Sessions implements Session.Factory {
   /** All transactions' changed pages on the heap. One that finds no room there spills. */
   private static final long STAGED_BYTES = 256 * MIB;
 
-  /** A stream gets this much of temporary files, however little the node has left. */
+  /** A stream gets this much of temporary files whatever others hold, if the disk has room. */
   static final long MODEST_TEMPORARY_BYTES = 16 * MIB;
 
   /** What the sessions of one node have in common. */

@@ -14,11 +14,15 @@ final class Tally {
   /**
    * The effect of some statements.
    *
-   * @param own what they did, DELETE and DROP aside
-   * @param ofDeletes what the triggers and cascades of a DELETE or DROP did
+   * @param own what they did themselves, and the triggers of all but DELETE and DROP
+   * @param ofDeletes what the triggers of a DELETE or DROP did, if more than delete
    */
   record Effect(long rowsWritten, Change own, Change ofDeletes) {
     static final Effect NONE = new Effect(0, Change.NONE, Change.NONE);
+    static final Effect FAILED = new Effect(0, Change.FAILED, Change.NONE);
+
+    /** Enough to split a page at each level of a dozen indexes. */
+    private static final int PAGES_FOR_ANY_DELETE = 64;
 
     Effect plus(Effect other) {
       return new Effect(
@@ -30,13 +34,26 @@ final class Tally {
       Change forbidden =
           restriction.kind() == Restriction.Kind.ONLY_DELETES ? Change.WRITES : Change.ADDS;
       Change judged = pagesAdded < 0 ? own : max(own, ofDeletes);
-      return pagesAdded > 0 || judged.compareTo(forbidden) >= 0;
+      return grows(pagesAdded) || judged.compareTo(forbidden) >= 0;
+    }
+
+    /**
+     * Deleting can take pages: an index's divider may be replaced by a longer one, {@code SET NULL}
+     * moves entries, and a full-text index writes down what is gone. That is not growth.
+     */
+    boolean grows(int pagesAdded) {
+      boolean onlyDeletes = max(own, ofDeletes) == Change.DELETES;
+      return pagesAdded > (onlyDeletes ? PAGES_FOR_ANY_DELETE + rowsWritten : 0);
     }
   }
 
   /** Each is graver than the one before. */
   enum Change {
     NONE,
+    /** Deletes or drops, with all that foreign keys and virtual tables do about it. */
+    DELETES,
+    /** A write failed after changing rows, which SQLite has most likely undone. */
+    FAILED,
     WRITES,
     /** Adds rows, tables or indexes. */
     ADDS

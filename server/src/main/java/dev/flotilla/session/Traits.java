@@ -56,7 +56,13 @@ final class Traits {
   private boolean analyzes;
   private boolean hasTriggeredWrites;
   private boolean mayInsert;
-  private boolean mayUpdate;
+  private boolean inTrigger;
+  private boolean triggersMayInsert;
+  private boolean triggersMayUpdate;
+  private boolean createsTemporary;
+  private boolean editsMainSchema;
+  private boolean editsTemporarySchema;
+  private boolean schemaIsUnknown;
   private boolean namesNewTable;
   private boolean createsTableOrIndex;
   private boolean mayIncludeRtreeSetup;
@@ -66,6 +72,15 @@ final class Traits {
 
   void useVirtualTable() {
     usesVirtualTable = true;
+  }
+
+  /** It is compiled for a schema whose virtual tables nobody has listed. */
+  void onUnknownSchema() {
+    schemaIsUnknown = true;
+  }
+
+  boolean mayUseVirtualTable() {
+    return usesVirtualTable || schemaIsUnknown;
   }
 
   boolean callsCount() {
@@ -110,7 +125,11 @@ final class Traits {
       case UPDATE -> observeWrite(Kind.UPDATE, subject, schema);
       case DELETE -> observeWrite(Kind.DELETE, subject, schema);
       case DROP -> decide(Kind.DROP);
-      case CREATE_TEMPORARY, MAINTAIN -> decide(Kind.DEFINE);
+      case CREATE_TEMPORARY -> {
+        decide(Kind.DEFINE);
+        createsTemporary = true;
+      }
+      case MAINTAIN -> decide(Kind.DEFINE);
       case ANALYZE -> {
         decide(Kind.DEFINE);
         analyzes = true;
@@ -143,7 +162,10 @@ final class Traits {
               default -> Kind.ROLLBACK_TO;
             });
       }
-      case TRIGGERED_WRITE -> hasTriggeredWrites = true;
+      case TRIGGERED_WRITE -> {
+        hasTriggeredWrites = true;
+        inTrigger = true;
+      }
       case FUNCTION -> {
         callsCount |= detail.equals("count");
         callsLike |= detail.equals("like");
@@ -154,7 +176,11 @@ final class Traits {
   }
 
   private void observeWrite(Kind write, String table, String schema) {
+    boolean byTrigger = inTrigger && schema.equals("main");
+    inTrigger = false;
     if (table.equals("sqlite_master") || table.equals("sqlite_temp_master")) {
+      editsMainSchema |= table.equals("sqlite_master");
+      editsTemporarySchema |= table.equals("sqlite_temp_master");
       // CREATE TABLE IF NOT EXISTS goes on to fill in the schema's row only if the table is new.
       createsTableOrIndex |= namesNewTable && write == Kind.UPDATE;
       return;
@@ -162,7 +188,8 @@ final class Traits {
     decide(write);
     // An update of a virtual table, or of a view, can insert too.
     mayInsert |= write == Kind.INSERT || kind == Kind.UPDATE;
-    mayUpdate |= write == Kind.UPDATE;
+    triggersMayInsert |= byTrigger && write == Kind.INSERT;
+    triggersMayUpdate |= byTrigger && write == Kind.UPDATE;
     writesMain |= schema.equals("main");
     writesTemporary |= schema.equals("temp");
     mayIncludeRtreeSetup |= write == Kind.INSERT && table.endsWith("_node");
@@ -215,15 +242,25 @@ final class Traits {
     return mayInsert && kind != Kind.DEFINE;
   }
 
-  /** Whether it may leave anything new in the database, if it writes at all. */
-  boolean doesMoreThanDelete() {
-    return (kind == Kind.DELETE || kind == Kind.DROP)
-        ? (mayInsert || mayUpdate)
-        : (!kind.controlsTransaction() && !writesOnlyTemporaryTables());
+  boolean mayAddOrUpdate() {
+    return mayInsert() || triggersMayUpdate;
+  }
+
+  /** In the main database. What a foreign key does is no trigger's work. */
+  boolean triggersMayInsert() {
+    return triggersMayInsert;
+  }
+
+  boolean triggersMayUpdate() {
+    return triggersMayUpdate;
   }
 
   boolean writesOnlyTemporaryTables() {
-    return kind.changesRows() && writesTemporary && !writesMain;
+    boolean temporary =
+        kind.changesRows()
+            ? writesTemporary
+            : createsTemporary || (editsTemporarySchema && !editsMainSchema);
+    return temporary && !writesMain;
   }
 
   boolean createsTableOrIndex() {

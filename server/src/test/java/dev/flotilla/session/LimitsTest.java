@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -314,5 +315,41 @@ class LimitsTest extends SessionFixture {
     }
     assertThat(pastTheLimit).as("with their last pages in SQLite's cache alone").isGreaterThan(2);
     assertThat(client.query("SELECT count(*) FROM t WHERE a = zeroblob(100000)")).isEqualTo("0");
+  }
+
+  @Test
+  void shortErrorsCountTowardsTheAnswerInBytes() {
+    limits = SMALL;
+    StreamRequest[] failing = new StreamRequest[10_000];
+    Arrays.fill(failing, execute("SELECT * FROM " + "表".repeat(140)));
+    Run run = connect().start(failing);
+    run.advance();
+    List<StreamResult> results = run.results();
+    assertThat(results).allMatch(it -> it.getError().getCode().equals("SQLITE_ERROR"));
+    assertThat(results.stream().mapToInt(StreamResult::getSerializedSize).sum())
+        .isLessThan(SMALL.answerBytes() + 40 * failing.length);
+  }
+
+  @Test
+  void temporaryTablesOfAllAnAccountsStreamsStayOutOfTheDisksReserve() {
+    String temporary = "CREATE TEMP TABLE t (a);" + fill(6) + "; PRAGMA shrink_memory";
+    database.diskReserveBytes = 400L * MIB;
+    database.spareDiskBytes = 0;
+    connect(temporary);
+    connect(temporary);
+    assertThat(connect().error(sequence(temporary))).startsWith("SQLITE_FULL").contains("16 MiB");
+
+    String sort =
+        NUMBERS.formatted(300)
+            + "SELECT length(x) FROM (SELECT randomblob(100000) x FROM n ORDER BY 1 LIMIT 300)";
+    connect().run(sort);
+    database = new MemoryDatabase();
+    database.account = 2;
+    database.diskReserveBytes = 400L * MIB;
+    database.spareDiskBytes = -250L * MIB;
+    assertThat(connect().error(sort)).startsWith("SQLITE_FULL");
+    connect(temporary);
+    database.spareDiskBytes = -350L * MIB;
+    assertThat(connect().error(sequence(temporary))).contains("too full");
   }
 }

@@ -20,6 +20,8 @@ final class MemoryDatabase {
   boolean writesBlocked;
   long sizeLimitBytes = Long.MAX_VALUE;
   long spareDiskBytes = Long.MAX_VALUE;
+  long diskReserveBytes;
+  boolean takesOnlyDeletes;
   boolean unreadable;
 
   /** These may throw, as a brief turn's backing does. */
@@ -196,6 +198,9 @@ final class MemoryDatabase {
 
     @Override
     public Restriction restriction() {
+      if (database.takesOnlyDeletes) {
+        return new Restriction(Restriction.Kind.ONLY_DELETES, "the disk is almost full");
+      }
       return database.overLimit
           ? new Restriction(Restriction.Kind.NO_GROWTH, "the account is over its storage limit")
           : null;
@@ -204,6 +209,11 @@ final class MemoryDatabase {
     @Override
     public long spareDiskBytes() {
       return database.spareDiskBytes;
+    }
+
+    @Override
+    public long diskReserveBytes() {
+      return database.diskReserveBytes;
     }
 
     @Override

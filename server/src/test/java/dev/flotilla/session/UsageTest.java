@@ -252,6 +252,90 @@ class UsageTest extends SessionFixture {
     assertThat(database.commits).hasSize(1);
   }
 
+  @Test
+  void temporaryTablesCountForNothingHoweverTheyAreWritten() {
+    Client client = connect(SCHEMA);
+    client.run("BEGIN IMMEDIATE", "CREATE VIRTUAL TABLE temp.z USING fts5 (a)");
+    client.run("INSERT INTO z VALUES ('a')", "COMMIT");
+    assertThat(database.commits).isEmpty();
+    client.run("BEGIN", "UPDATE k SET a = 1", "INSERT INTO z VALUES ('b')", "COMMIT");
+    client.run(
+        "CREATE TEMP TABLE copies (a)",
+        "CREATE TEMP TRIGGER copied AFTER UPDATE ON t BEGIN INSERT INTO copies VALUES (1); END",
+        "UPDATE t SET a = 1");
+    assertThat(database.commits).containsExactly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE VIRTUAL TABLE t USING fts5 (a); %s INSERT INTO t SELECT concat(i, 'thofmanywords')"
+            + " FROM n | rowid % 3 = 0",
+        "CREATE VIRTUAL TABLE t USING fts4 (a); %s INSERT INTO t SELECT concat(i, 'thofmanywords')"
+            + " FROM n | rowid % 3 = 0",
+        "CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE k (t"
+            + " REFERENCES t ON DELETE SET NULL, a); CREATE INDEX i ON k (t, a); %s INSERT INTO k"
+            + " SELECT 1 + (i & 1), printf('%%060d', i) FROM n; VACUUM | id = 2"
+      },
+      quoteCharacter = '`')
+  void deleteThatTakesPagesWorksUnderEveryRestriction(String schema, String rows) {
+    for (int restriction = 0; restriction < 3; restriction++) {
+      database = new MemoryDatabase();
+      Client client = connect(schema.formatted(NUMBERS.formatted(3000)));
+      database.overLimit = restriction == 0;
+      database.takesOnlyDeletes = restriction == 1;
+      database.sizeLimitBytes = restriction == 2 ? 1 : Long.MAX_VALUE;
+      String pagesInUse =
+          "SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count";
+      int before = Integer.parseInt(client.query(pagesInUse));
+      client.run("DELETE FROM t WHERE " + rows);
+      assertThat(Integer.parseInt(client.query(pagesInUse))).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  void deleteIsNoCoverForGrowth() {
+    Client client =
+        connect(
+            SCHEMA
+                + """
+                CREATE VIRTUAL TABLE f USING fts5 (a, content='', columnsize=0);
+                CREATE VIEW v AS SELECT 1; CREATE TABLE typed (n INT, b BLOB) STRICT;
+                CREATE TRIGGER hidden INSTEAD OF DELETE ON v BEGIN
+                  INSERT INTO f (rowid, a) VALUES (1, hex(randomblob(9000))); END;
+                CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1);
+                CREATE TABLE c (p REFERENCES p ON DELETE SET NULL, a AS (zeroblob(iif(p, 0, 900000))) STORED);
+                INSERT INTO c VALUES (1);
+                """);
+    database.overLimit = true;
+    for (Client each : List.of(client, connect())) {
+      assertThat(each.error("DELETE FROM v")).startsWith("BLOCKED");
+    }
+    assertThat(client.error("DELETE FROM p")).startsWith("BLOCKED");
+    client.run("BEGIN", "DELETE FROM k");
+    // SQLite keeps the first row.
+    client.error("INSERT OR IGNORE INTO typed VALUES (5, ?), ('text', NULL)", new byte[20_000]);
+    assertThat(client.error("COMMIT")).startsWith("BLOCKED");
+  }
+
+  @Test
+  void fullDiskJudgesADeleteByWhatItDid() {
+    Client client =
+        connect(
+            """
+            CREATE TABLE jobs (failed); CREATE TABLE failures (n); INSERT INTO jobs VALUES (0), (1);
+            CREATE TRIGGER a AFTER DELETE ON jobs WHEN old.failed BEGIN INSERT INTO failures VALUES (1); END;
+            """);
+    client.session.reset();
+    database.takesOnlyDeletes = true;
+    client.run("BEGIN IMMEDIATE", "CREATE TEMP TABLE done AS SELECT 0 AS failed");
+    client.run("DELETE FROM jobs WHERE failed IN done", "DROP TABLE done", "COMMIT");
+    assertThat(client.error("DELETE FROM jobs")).startsWith("BLOCKED");
+    assertThat(client.error("UPDATE jobs SET failed = 0")).startsWith("BLOCKED");
+    assertThat(client.query("SELECT * FROM jobs")).isEqualTo("1");
+  }
+
   private Client connectWithInsertTrigger(String body) {
     return connect(SCHEMA + "CREATE TRIGGER early BEFORE INSERT ON t BEGIN " + body + " END");
   }

@@ -88,6 +88,7 @@ public final class Connection implements AutoCloseable {
   private final Api api;
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
+  private final RowCounts rowCounts = new RowCounts();
   private final CostlyFunctions costlyFunctions;
   private final RollbackDetector rollbackDetector;
   private long handle;
@@ -97,8 +98,6 @@ public final class Connection implements AutoCloseable {
   private long forgottenChanges;
   private History inherited = History.NONE;
   private long inheritedChanges;
-  private long netRowsAdded;
-  private long rowsChanged;
   private boolean brief;
   private volatile boolean refusesPatterns;
 
@@ -368,19 +367,13 @@ public final class Connection implements AutoCloseable {
     return api.dbFilename.callLeaf(handle, TEMP) != NULL;
   }
 
-  /** Starts or stops counting {@link #netRowsAdded}, which costs an upcall for each row. */
-  public void countRowsAdded(boolean on) {
+  /** Starts or stops adding to {@link #rowCounts}, which costs an upcall for each row. */
+  public void countRows(boolean on) {
     api.preupdateHook.call(handle, on ? Hooks.ROW_CHANGING : NULL, NULL);
   }
 
-  /** Rows inserted into the main database less rows deleted from it, while they were counted. */
-  public long netRowsAdded() {
-    return netRowsAdded;
-  }
-
-  /** Rows of any database that were inserted, updated or deleted while rows were counted. */
-  public long rowsChanged() {
-    return rowsChanged;
+  public RowCounts rowCounts() {
+    return rowCounts;
   }
 
   /** The error of a step that has just given {@link Statement.Step#BUSY}. */
@@ -469,13 +462,6 @@ public final class Connection implements AutoCloseable {
       supervisor.checkProgress();
     }
     supervisor.checkAllocation(bytes);
-  }
-
-  void onRowChanging(Action action, boolean inMain) {
-    rowsChanged++;
-    if (inMain && action != Action.UPDATE) {
-      netRowsAdded += action == Action.INSERT ? 1 : -1;
-    }
   }
 
   Api api() {

@@ -59,7 +59,7 @@ final class Hooks {
 
   static void rowChanging(long context, long database, int code, long schema) {
     boolean inMain = Memory.getByte(schema) == 'm';
-    CallingThread.caller().onRowChanging(Action.of(code), inMain);
+    CallingThread.caller().rowCounts().add(Action.of(code), inMain);
   }
 
   static void changes(long result) {
