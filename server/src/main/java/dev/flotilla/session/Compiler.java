@@ -117,6 +117,16 @@ final class Compiler {
 
   private @Nullable Prepared next(Script script, boolean applySettings, boolean keep) {
     Prepared prepared = compile(script, applySettings, keep);
+    if (prepared != null
+        && prepared.traits().checksIntegrity()
+        && freshness.mayHaveVirtualTables()) {
+      // FTS5 checks its index against the structure that it last read, which may be out of date.
+      prepared.release();
+      sandbox.beforeLongWork();
+      freshness.reconnectVirtualTables();
+      script.stepBack();
+      prepared = compile(script, applySettings, keep);
+    }
     if (prepared != null && prepared.traits().mayIncludeRtreeSetup()) {
       prepared.release();
       script.stepBack();

@@ -41,7 +41,7 @@ final class Freshness {
   /** Whether what it remembers besides a plain schema may be wrong. */
   private boolean doubtful;
 
-  /** Whether a change of the schema has been undone since the schema was loaded. */
+  /** Whether the schema must be loaded again, as after a change of it was undone. */
   private boolean misled;
 
   // What the open transaction has done.
@@ -99,6 +99,18 @@ final class Freshness {
       connection.checkSchema();
       strayed = true;
     }
+  }
+
+  boolean mayHaveVirtualTables() {
+    return !bucket.schema.isPlain() || isAheadOfMainSchema();
+  }
+
+  /** No statement may be in use. */
+  void reconnectVirtualTables() {
+    // One that is connected after a write, and only reads, is not told when that is undone.
+    defined |= wrote;
+    misled = true;
+    beforeStatement();
   }
 
   private void reloadIfNeeded() {

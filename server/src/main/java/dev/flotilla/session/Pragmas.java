@@ -66,6 +66,10 @@ final class Pragmas {
     return RULES.getOrDefault(name, Rule.UNKNOWN);
   }
 
+  static boolean checksIntegrity(String name) {
+    return name.equals("integrity_check") || name.equals("quick_check");
+  }
+
   /** Whether it sets a number in its database's header. */
   static boolean isInHeader(String name) {
     return name.equals("user_version") || name.equals("application_id");

@@ -45,6 +45,8 @@ final class Runner {
   /** Whether the statement that compiles is in a transaction that has yet to read or write. */
   private boolean compilesUnpinned;
 
+  private long changesBeforeCompiling;
+
   private Runner(Sessions.Shared shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
     this.limits = shared.limits();
@@ -239,19 +241,32 @@ final class Runner {
     if (!inTransaction) {
       freshness.endTransaction();
     }
+    changesBeforeCompiling = inTransaction ? connection.totalChanges() : 0;
     compilesUnpinned = inTransaction && !file.holdsSnapshot() && !freshness.hasWritten();
     connection.setBrief(sandbox.terms().isBrief());
     sandbox.enforce(null);
     return inTransaction;
   }
 
+  private void endCompiling() {
+    sandbox.relax();
+    if (connection.isAutocommit()) {
+      return;
+    }
+    // Before a reload, full-text tables store their new rows. Temporary ones must not count.
+    long stored = connection.totalChanges() - changesBeforeCompiling;
+    if (stored > 0 && !sandbox.guard().tiesStream()) {
+      tally.add(new Tally.Effect(stored, Tally.Change.NONE, Tally.Change.NONE));
+    }
+    unpinSnapshot();
+  }
+
   /**
    * Connecting a virtual table reads the database, and SQLite keeps that snapshot for the rest of
    * the transaction. The client has read nothing, so its transaction starts anew without it.
    */
-  private void endCompiling() {
-    sandbox.relax();
-    if (compilesUnpinned && file.holdsSnapshot() && !connection.isAutocommit()) {
+  private void unpinSnapshot() {
+    if (compilesUnpinned && file.holdsSnapshot()) {
       boolean defers = sandbox.guard().tiesStream() && connection.defersForeignKeys();
       connection.execute("COMMIT");
       tally.openingStatements().forEach(connection::execute);

@@ -44,6 +44,7 @@ final class Traits {
   private String savepoint = "";
   private boolean hasPragma;
   private boolean inspects;
+  private boolean checksIntegrity;
   private boolean hasDataVersionPragma;
   private boolean readsDataVersionTable;
   private boolean readsTable;
@@ -106,6 +107,10 @@ final class Traits {
     return inspects;
   }
 
+  boolean checksIntegrity() {
+    return checksIntegrity;
+  }
+
   boolean hasDataVersionPragma() {
     return hasDataVersionPragma;
   }
@@ -118,8 +123,12 @@ final class Traits {
     switch (action) {
       case READ -> {
         readsTable = true;
-        inspects |= Ascii.toLowerCase(subject).startsWith("pragma_");
-        readsDataVersionTable |= Ascii.equalsIgnoreCase(subject, "pragma_data_version");
+        String table = Ascii.toLowerCase(subject);
+        if (table.startsWith("pragma_")) {
+          inspects = true;
+          checksIntegrity |= Pragmas.checksIntegrity(table.substring("pragma_".length()));
+          readsDataVersionTable |= table.equals("pragma_data_version");
+        }
       }
       case INSERT -> observeWrite(Kind.INSERT, subject, schema);
       case UPDATE -> observeWrite(Kind.UPDATE, subject, schema);
@@ -146,6 +155,7 @@ final class Traits {
         // Full-text tables read pragmas of their own while a statement on them compiles.
         hasPragma = true;
         inspects |= Pragmas.rule(Ascii.toLowerCase(subject)) == Pragmas.Rule.OPEN;
+        checksIntegrity |= Pragmas.checksIntegrity(Ascii.toLowerCase(subject));
         hasDataVersionPragma |= Ascii.equalsIgnoreCase(subject, "data_version");
         makesLikeExact |= Ascii.equalsIgnoreCase(subject, "case_sensitive_like");
         if (!detail.isEmpty()) {
@@ -281,6 +291,10 @@ final class Traits {
 
   /** Whether these traits stay true when SQLite compiles the statement for a later schema. */
   boolean areLasting() {
-    return !hasPragma && !writesTemporary && kind != Kind.DEFINE && kind != Kind.DROP;
+    return !hasPragma
+        && !checksIntegrity
+        && !writesTemporary
+        && kind != Kind.DEFINE
+        && kind != Kind.DROP;
   }
 }

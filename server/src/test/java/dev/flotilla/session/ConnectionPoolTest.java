@@ -102,4 +102,42 @@ class ConnectionPoolTest extends SessionFixture {
     twin.session.reset();
     assertThat(twin.query("SELECT * FROM v")).isEqualTo("1");
   }
+
+  @Test
+  void integrityCheckSeesNoIndexThatAFullTextTableRemembers() {
+    Client writer = connect("CREATE TABLE t (a); CREATE VIRTUAL TABLE f USING fts5 (a)");
+    String search = "SELECT count(*) FROM f('x')";
+    String insert = "INSERT INTO f VALUES ('x')";
+    Client client = connect();
+    for (String check : List.of("PRAGMA integrity_check", "SELECT * FROM pragma_quick_check")) {
+      for (String meanwhile : List.of("", "", "end", "BEGIN; INSERT INTO t VALUES (1)")) {
+        client.run(search);
+        writer.run(insert);
+        if (meanwhile.equals("end")) {
+          client.session.reset();
+        } else {
+          client.send(Requests.sequence(meanwhile));
+        }
+        assertThat(client.query(check)).as(meanwhile).isEqualTo("ok");
+      }
+      String found = client.query(search);
+      client.run("SAVEPOINT s", insert, check, search, "ROLLBACK TO s");
+      assertThat(client.query(search)).isEqualTo(found);
+      client.run(insert, check, insert, "COMMIT");
+      assertThat(connect().query(check)).isEqualTo("ok");
+    }
+    assertThat(client.query(search)).isEqualTo("12");
+  }
+
+  @Test
+  void checkInATransactionHidesNoRowsFromTheCount() {
+    for (String between : List.of("SELECT 1", "PRAGMA integrity_check")) {
+      database = new MemoryDatabase();
+      Client client = connect("CREATE VIRTUAL TABLE f USING fts5 (a)");
+      long before = Long.parseLong(client.query("SELECT total_changes()"));
+      client.run("BEGIN", "INSERT INTO f VALUES ('x')", between, "COMMIT");
+      assertThat(database.commits)
+          .containsExactly(Long.parseLong(client.query("SELECT total_changes()")) - before);
+    }
+  }
 }

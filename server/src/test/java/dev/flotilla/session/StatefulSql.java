@@ -89,6 +89,7 @@ final class StatefulSql {
         "SELECT rowid FROM f('x') ORDER BY rank, rowid LIMIT 3",
         "SELECT rowid FROM f('x') ORDER BY rank LIMIT 1",
         "SELECT count(*) FROM g WHERE g MATCH 'y'",
+        "PRAGMA quick_check",
         "SELECT count(*) FROM r WHERE x0 < 4");
   }
 
