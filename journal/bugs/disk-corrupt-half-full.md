@@ -2,7 +2,7 @@
 
 - **Promise:** O22, F3, O20
 - **State:** fixed
-- **Test:** `RecoveryTest.storeThatWasSetAsideCanBeDropped` covers the deletion alone; the script covers the whole
+- **Test:** `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped`
 - **Cost:** On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking
 
 An independent test of disks found it. The store that was set aside kept its room, and the refill took the rest.

@@ -34,6 +34,10 @@ public final class Disk {
   private Image visible = Image.EMPTY;
   private Image synced = Image.EMPTY;
   private Consumer<Batch> observer = _ -> {};
+
+  /** See {@link Store#isCrowdedByCorruptCopy}. */
+  public boolean isCrowdedByCorruptCopy;
+
   private Store.Room room = new Store.Room(1L << 40, 1L << 40);
   private long syncNanos = 400_000;
   private long syncs;

@@ -157,6 +157,16 @@ public final class MemoryStore extends LoggedStore {
   @Override
   public void reclaim() {}
 
+  @Override
+  public boolean isCrowdedByCorruptCopy() {
+    return disk.isCrowdedByCorruptCopy;
+  }
+
+  @Override
+  public void dropCorruptCopy() {
+    disk.isCrowdedByCorruptCopy = false;
+  }
+
   /** Brings the state that is kept in memory into view. */
   void stageState() {
     while (owner != null && isRunning() && !owner.stageSomeState()) {}
