@@ -1,0 +1,19 @@
+# A database that was moving at the upgrade was counted twice
+
+- **Promise:** U9, B11, O17
+- **State:** partly fixed
+- **Test:** Format1MoveTest
+- **Cost:** A call that meets such a database asks the shards twice. Not measured.
+
+An independent test of the fleet's operations found it: the list had the database twice, with twice its writes and bytes.
+
+**Cause.** A handover of format 1 gave the target all counts, with no sign of a move. The source ended the move under format 2, and kept its counts too.
+
+**Fix.** It is in the reading, so stays that 923f892 stored are mended too. If a database's last known stay has left its shard, the edge asks again with that id apart,
+and a stay that has all counts replaces the earlier ones. The script failed on 923f892 and holds after the fix.
+
+**Set aside, by reasoning.** Storing no stay at the source mends nothing that is stored, and loses the counts if the target took the database after the upgrade.
+
+**What is left.** If 923f892 has already moved such a database a second time, its stored stays look like those of two ordinary moves, and the early counts are still doubled.
+
+Each test named above was seen to fail with the fix switched off.
