@@ -2,8 +2,8 @@
 
 - **Promise:** S9, S10
 - **State:** fixed
-- **Test:** `StaleRoutingTest.aHeartbeatFromBeforeAPauseMakesNoReplicaCurrent`, `norDoesASequencerThatHasBeenReplaced`, `anEdgeThatFindsItsPeersAMomentLateDoesNotGoByAnOldAnswer`
-- **Cost:** each replica calls the sequencer about once a second, and history expires up to 2.5 s later. Not measured.
+- **Test:** `StaleRoutingTest.aHeartbeatFromBeforeAPauseMakesNoReplicaCurrent`, `aSequencerThatHasBeenReplacedMakesNoReplicaCurrent`, `anEdgeThatFindsItsPeersAMomentLateDoesNotGoByAnOldAnswer`
+- **Cost:** a few bytes in the feed's messages, and history expires about a second later. Not measured.
 
 **Found by** an independent test of routing.
 
@@ -11,8 +11,9 @@
 
 **Cause.** A replica counted as current for a second after it had *read* an append. One from before the pause was still in its socket.
 
-**Fix.** The age counts from a question of the replica's own (`Freshness`). The sequencer answers where the published log ended, once a write quorum has confirmed that it leads; a round serves without it. The edge's cache had the same flaw, as it dated an answer by its arrival. It now dates it by the question, asks again if it stood still meanwhile, and gives its links 1.5 s to return before it falls back on old knowledge of a group.
+**Fix.** The age counts from a time of the replica's own (`Freshness`). It dates its replies to the feed, and the sequencer gives a date back once a write quorum has answered later messages; a round serves without it. The edge's cache had the same flaw, as it dated an answer by its arrival. It now dates it by the question, asks again if it stood still meanwhile, and gives its links 1.5 s to return before it falls back on old knowledge of a group.
 
 **Considered and dropped.**
-- The sequencer echoes the replica's last reply. A sequencer that was paused and replaced would still vouch for an old log.
+- Each replica asks the sequencer once a second. That was right, but the end-to-end test that an idle or cold fleet makes no call to the centre failed.
+- The sequencer echoes the replica's last reply at once. A sequencer that was paused and replaced would still vouch for an old log.
 - Rounds alone. They need 70 of 80 replicas, and their cost grows with the square of the fleet.

@@ -19,18 +19,13 @@ import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
 import dev.flotilla.protocol.OrderReceiver.Validity;
-import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.Horizon;
-import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.status.NodeStatus;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** What a node runs while it is the active sequencer. */
 final class ActiveSequencer {
-  /** Confirmations that come no faster than the feed's heartbeats take their place. */
-  private static final Duration CONFIRMATION_PAUSE = Duration.ofMillis(250);
 
   final Admission admission;
   final SequencerHandover handover;
@@ -44,7 +39,6 @@ final class ActiveSequencer {
   final Sequencer sequencer;
 
   private final StoreScrubber scrubber;
-  private final SharedRun<Void> confirmations;
 
   /** The sequencer must have opened its epoch. */
   ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {
@@ -64,8 +58,7 @@ final class ActiveSequencer {
     this.placer =
         new Placer(epoch, sequencer, hostReports, policy, pins, chooser, moves::move, handover);
     this.refounding = new Refounding(epoch, sequencer);
-    this.confirmations =
-        new SharedRun<>(epoch.context.loop(), CONFIRMATION_PAUSE, sequencer::confirmLeadership);
+
     this.scrubber = new StoreScrubber(epoch);
   }
 
@@ -75,11 +68,6 @@ final class ActiveSequencer {
     scrubber.start();
     new Expiries(epoch, sequencer.checkpoints(), admission, databases).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
-  }
-
-  CompletableFuture<Position> confirmPublished() {
-    Position published = epoch.log.published();
-    return confirmations.join().thenApply(_ -> published);
   }
 
   CompletableFuture<Empty> refound(OverrideSafety order, Validity validity) {

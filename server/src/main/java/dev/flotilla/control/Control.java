@@ -136,7 +136,7 @@ public final class Control {
     context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));
     context.network().serve(FeedCalls.RENEW, (_, inquiry) -> renew(inquiry.getFence()));
     context.network().serve(FeedCalls.SUCCEED, (predecessor, _) -> succeed(predecessor));
-    context.network().serve(FeedCalls.CONFIRM, (_, _) -> active().confirmPublished());
+
     trimmer.start();
     standBy();
   }

@@ -33,11 +33,11 @@ public final class OrderReceiver {
 
   private final NodeContext context;
 
-  /** Tells this process's clock from any other. It is drawn when the first order comes. */
-  private long clock;
+  private final OwnClock clock;
 
   public OrderReceiver(NodeContext context) {
     this.context = context;
+    this.clock = new OwnClock(context);
   }
 
   public <Q extends MessageLite, A extends MessageLite> void serve(
@@ -50,7 +50,7 @@ public final class OrderReceiver {
                 handle(method, handler, order)
                     .thenApply(answer -> Receipt.newBuilder().setAnswer(answer.toByteString()))
                     .exceptionallyCompose(thrown -> withoutAnswer(Failure.of(thrown)))
-                    .thenApply(receipt -> receipt.setNow(now()).build()));
+                    .thenApply(receipt -> receipt.setNow(clock.now()).build()));
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> handle(
@@ -64,8 +64,7 @@ public final class OrderReceiver {
   }
 
   private void check(Moment expiry) {
-    Moment now = now();
-    if (expiry.getClock() != now.getClock() || now.getNanos() - expiry.getNanos() >= 0) {
+    if (!clock.owns(expiry) || context.loop().nanoTime() - expiry.getNanos() >= 0) {
       throw expired;
     }
   }
@@ -76,12 +75,5 @@ public final class OrderReceiver {
       return completedFuture(Receipt.newBuilder().setUnknown(failure.getMessage()));
     }
     return failure == expired ? completedFuture(Receipt.newBuilder()) : failedFuture(failure);
-  }
-
-  private Moment now() {
-    if (clock == 0) {
-      clock = context.random().nextLong() | 1;
-    }
-    return Moment.newBuilder().setClock(clock).setNanos(context.loop().nanoTime()).build();
   }
 }

@@ -105,7 +105,7 @@ public final class RoutingReplica {
     FeedSource source = new FeedSource(context, log, trimmer);
     Network network = context.network();
     network.serve(FeedCalls.INQUIRE, voter::inquire);
-    network.serve(FeedCalls.APPEND, voter::append);
+    network.serve(FeedCalls.APPEND, freshness::append);
     network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
     network.serve(FeedCalls.READ, (_, read) -> source.readWithTail(read));
     CatalogRepairer repairer = new CatalogRepairer(context, Space.ROUTING, log);

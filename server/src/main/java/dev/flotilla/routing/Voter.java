@@ -67,11 +67,6 @@ final class Voter {
     return isRecent(acceptedNanos);
   }
 
-  /** The one that it has heard from just now, or empty. */
-  String sequencer() {
-    return isRecent(heardNanos) ? sequencer : "";
-  }
-
   /** The replica promised nothing above {@code epoch}, and is to count again from {@code floor}. */
   void recover(long epoch, Position floor) {
     log.raiseFloor(floor);
@@ -149,7 +144,7 @@ final class Voter {
   }
 
   private void passOn(Append append) {
-    Append onward = append.toBuilder().clearPassOnTo().build();
+    Append onward = append.toBuilder().clearPassOnTo().clearVoucher().build();
     for (String peer : append.getPassOnToList()) {
       context.network().send(peer, FeedCalls.PASS_ON, onward);
     }
@@ -172,7 +167,7 @@ final class Voter {
         .setPromised(promised())
         .setWhole(log.isWhole())
         .setCounts(counts())
-        .setSequencer(sequencer());
+        .setSequencer(isRecent(heardNanos) ? sequencer : "");
   }
 
   /** An entry that came from a peer shows that its epoch has begun, as a fence would have. */

@@ -51,7 +51,16 @@ class StaleRoutingTest {
   }
 
   @Test
-  void norDoesASequencerThatHasBeenReplaced() {
+  void aReplicaThatIsFedStaysCurrentWithoutItsPeers() {
+    FAR.forEach(replica -> world.network().cut(NEAR, replica));
+    for (int i = 0; i < 40; i++) {
+      world.runFor(Duration.ofMillis(270));
+      assertThat(ageMillis()).isLessThan(i < 5 ? Long.MAX_VALUE : 1_500);
+    }
+  }
+
+  @Test
+  void aSequencerThatHasBeenReplacedMakesNoReplicaCurrent() {
     rig.runSeconds(3);
     String old = rig.sequencer();
     world.machine(old).pause();

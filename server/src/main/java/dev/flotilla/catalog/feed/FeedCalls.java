@@ -7,13 +7,12 @@ import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
-import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Sample;
 import dev.flotilla.wire.feed.Segment;
 import java.time.Duration;
 
-/** The calls that spread the catalog's log. Routing replicas serve all but the last four. */
+/** The calls that spread the catalog's log. Routing replicas serve all but the last three. */
 public final class FeedCalls {
   /** How long a sequencer is given to {@link #RENEW} its term. */
   public static final Duration RENEWAL = Duration.ofSeconds(2);
@@ -47,12 +46,6 @@ public final class FeedCalls {
   /** Tells a standby that the caller has ended its term, and that it is to begin the next. */
   public static final Method<Empty, Empty> SUCCEED =
       new Method<>(152, "feed.succeed", Lane.URGENT, Empty.parser(), Empty.parser());
-
-  /**
-   * Where the published log ended when the call arrived, once the sequencer is sure that it led.
-   */
-  public static final Method<Empty, Position> CONFIRM =
-      new Method<>(153, "feed.confirm", Lane.URGENT, Empty.parser(), Position.parser());
 
   private FeedCalls() {}
 }

@@ -9,11 +9,14 @@ import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Position;
+import dev.flotilla.wire.feed.Voucher;
+import dev.flotilla.wire.order.Moment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The sequencer's pipeline of entries to one routing replica. */
 final class FeedStream {
@@ -62,6 +65,15 @@ final class FeedStream {
   private long held;
   private long knownPublished;
   private long confirmedRound;
+
+  /** When the last message left that the replica answered while it counted. */
+  private long followedAtNanos = Long.MIN_VALUE;
+
+  /** The reply that is next to be vouched for, and when it came. */
+  private @Nullable Moment reply;
+
+  private long replyNanos;
+  private @Nullable Voucher voucher;
 
   /** Counts rewinds, so that refusals of what was sent before one do not cause another. */
   private int generation;
@@ -124,6 +136,19 @@ final class FeedStream {
 
   long confirmedRound() {
     return confirmedRound;
+  }
+
+  long followedAtNanos() {
+    return followedAtNanos;
+  }
+
+  /** No later epoch had published anything by {@code nanos}. The next message says so. */
+  void onLedAt(long nanos) {
+    if (reply != null && nanos > replyNanos) {
+      voucher =
+          Voucher.newBuilder().setReply(reply).setPublished(log.published().getSequence()).build();
+      reply = null;
+    }
   }
 
   boolean isAnswering() {
@@ -191,10 +216,14 @@ final class FeedStream {
 
   private void call(Append.Builder append) {
     append.setAnnouncing(isAnnouncing.getAsBoolean());
+    if (voucher != null) {
+      append.setVoucher(voucher);
+      voucher = null;
+    }
     sentRound = round;
     sentNanos = epoch.nanoTime();
     inFlight.add(sentNanos);
-    Sent message = new Sent(round, generation, feeding != Feeding.BY_PEER);
+    Sent message = new Sent(sentNanos, round, generation, feeding != Feeding.BY_PEER);
     epoch.after(
         epoch
             .context
@@ -204,7 +233,7 @@ final class FeedStream {
         _ -> onSilence());
   }
 
-  private record Sent(long round, int generation, boolean feeds) {}
+  private record Sent(long nanos, long round, int generation, boolean feeds) {}
 
   private void onAnswer(Sent message, Appended appended) {
     long tookNanos = epoch.nanoTime() - inFlight.remove();
@@ -214,6 +243,10 @@ final class FeedStream {
     if (status.getPromised() > epoch.number) {
       epoch.end(Code.NOT_LEADER.because(replica + " has promised a later epoch"));
       return;
+    }
+    if (reply == null) {
+      reply = appended.getNow();
+      replyNanos = epoch.nanoTime();
     }
     answering = status.getCounts();
     copying = !status.getWhole();
@@ -232,6 +265,7 @@ final class FeedStream {
               held, last.getEpoch() == epoch.number && status.getWhole() ? last.getSequence() : 0);
       knownPublished = status.getPublished();
       confirmedRound = Math.max(confirmedRound, message.round());
+      followedAtNanos = Math.max(followedAtNanos, message.nanos());
       onProgress.run();
     }
     pump();

@@ -138,11 +138,27 @@ public final class Publisher {
     FeedTree.arrange(streams.values(), quorums(), epoch.context.topology());
     // A stream that has changed its place may be behind.
     sendBatch();
+    vouch();
     streams.values().forEach(FeedStream::heartbeat);
     if (hasQuorum()) {
       quorumSeenNanos = epoch.nanoTime();
     } else if (epoch.nanoTime() - quorumSeenNanos > PATIENCE.toNanos()) {
       epoch.end(Code.UNAVAILABLE.because("too few routing replicas are within reach"));
+    }
+  }
+
+  /**
+   * Lets the replicas know how current they are. Earlier epochs' entries come before the opening.
+   */
+  private void vouch() {
+    if (epoch.log.published().getSequence() >= opening) {
+      long ledAtNanos =
+          quorums()
+              .written(replica -> {
+                FeedStream stream = streams.get(replica);
+                return stream == null ? Long.MIN_VALUE : stream.followedAtNanos();
+              });
+      streams.values().forEach(stream -> stream.onLedAt(ledAtNanos));
     }
   }
 

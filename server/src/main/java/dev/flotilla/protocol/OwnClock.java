@@ -1,0 +1,28 @@
+package dev.flotilla.protocol;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.order.Moment;
+
+/** This process's monotonic clock, for times that go to another node and come back. */
+public final class OwnClock {
+  private final NodeContext context;
+
+  /** Tells this clock from any other. It is drawn at its first use. */
+  private long id;
+
+  public OwnClock(NodeContext context) {
+    this.context = context;
+  }
+
+  public Moment now() {
+    if (id == 0) {
+      id = context.random().nextLong() | 1;
+    }
+    return Moment.newBuilder().setClock(id).setNanos(context.loop().nanoTime()).build();
+  }
+
+  /** False for a moment of another node, or from before a restart. */
+  public boolean owns(Moment moment) {
+    return id != 0 && moment.getClock() == id;
+  }
+}
