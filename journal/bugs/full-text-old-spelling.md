@@ -1,12 +1,13 @@
 # A full-text index kept the tokens of SQLite 3.40's spelling of reals
 
 - **Promise:** O19, D4
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`
 - **Cost:** not measured
 
 The journal had admitted it: a search for a real's present spelling missed its row. `FullTextIndexes` now rebuilds an index whose text has a real that
 15 digits spell differently, if the index also fails its own check.
 
-Rebuilding every full-text index would be slow, and would change those that an app fills with only some rows, or with other text than its table's. One over only
-some rows is left alone, and one with no content has nothing to be rebuilt from. Both keep what the app gave them.
+An index with `content=` is left to the app, and can still miss such a number. The first fix rebuilt those too, if they had as many rows as their table. An independent
+test of that change showed searches that then gave unpublished drafts, or lost words that the app had split itself: such an index may differ from its table on purpose,
+and its check cannot tell that from an old spelling. See [sql2-upgrade-rebuilds-app-fts](sql2-upgrade-rebuilds-app-fts.md).

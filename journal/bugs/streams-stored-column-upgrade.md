@@ -1,7 +1,7 @@
 # An UPDATE corrupted an index on a stored column from an older SQLite
 
 - **Promise:** D4, D1
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`
 - **Cost:** not measured
 
@@ -14,5 +14,7 @@
 **Fix.** The upgrade and the upload update each row of such a table once, with no triggers, and rebuild what then fails the check. A table that fails
 `quick_check` is not updated, since that would convert values that [ALTER COLUMN left](clients-retyped-index-corrupt.md).
 [Databases that were already upgraded](fleet-stale-partial-index.md) get it too.
+
+**Left.** A stored column that a foreign key, trigger or virtual table names is [not computed again](sql2-stored-column-orphans.md), so an `UPDATE` can still part it from its index.
 
 The script failed on 923f892 and holds now.

@@ -73,7 +73,20 @@ final class IndexUpgrade {
           "The indexes of a database of account {} were left as they are: {}",
           terms.account(),
           failure.toError().getCode());
+      return giveUp();
+    }
+  }
+
+  /**
+   * With no mark, as in a database that is full, it is tried again when the database next wakes.
+   */
+  private boolean giveUp() {
+    try {
       return commit(() -> {});
+    } catch (SqlFailure _) {
+      runner.rollBack();
+      runner.schema().onNoIndexToUpgrade();
+      return true;
     }
   }
 

@@ -3,7 +3,10 @@ package dev.flotilla.session;
 import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,7 +62,7 @@ class IndexUpgradeTest extends SessionFixture {
 
     assertThat(client.query("SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67"))
         .isEqualTo("pad");
-    for (String table : List.of("own", "old", "external")) {
+    for (String table : List.of("own", "old")) {
       assertThat(
               client.query(
                   "SELECT rowid FROM %s WHERE %<s MATCH '30000000000000003 OR 3000000000000003'"
@@ -69,6 +72,9 @@ class IndexUpgradeTest extends SessionFixture {
     }
     assertThat(client.query("SELECT count(*) FROM some('other')")).isEqualTo("0");
     assertThat(client.query("SELECT docid FROM bare WHERE bare MATCH 'kept'")).isEqualTo("1");
+    assertThat(client.query("SELECT rowid FROM external('prepared')")).isEqualTo("1");
+    assertThat(client.query("SELECT c, words FROM referring JOIN referred ON c = code, searched"))
+        .isEqualTo("3.3|3.3");
     client.run("UPDATE stock SET count = 4");
     assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
     client.run("CREATE TABLE later (x)");
@@ -86,6 +92,20 @@ class IndexUpgradeTest extends SessionFixture {
     assertThat(database.commits).containsExactly(Backing.UPKEEP);
     nanosPerClockReading = 0;
     assertThat(connect().query("SELECT label FROM stock WHERE net = 3")).isEqualTo("3.3 EUR");
+  }
+
+  @Test
+  void databaseThatWasInUseOpensEvenIfNothingCanBeCommitted() throws IOException {
+    load("sqlite-3.40-more.db", Sqlite.load().versionNumber());
+    Limits usual = limits;
+    limits =
+        new ObjectMapper()
+            .convertValue(
+                new ObjectMapper().<ObjectNode>valueToTree(usual).put("transactionBytes", 1),
+                Limits.class);
+
+    assertThat(connect().query("SELECT count(*) FROM item")).isEqualTo("3");
+    assertThat(database.commits).isEmpty();
   }
 
   @Test

@@ -483,6 +483,23 @@ class ConversionTest {
   }
 
   @Test
+  void storingColumnsAnewHarmsNothingElse() throws Exception {
+    byte[] file =
+        create(
+            """
+            CREATE TABLE t (nanos INT, name, low AS (lower(name)) STORED UNIQUE);
+            CREATE INDEX by_time ON t (nanos);
+            CREATE TABLE u (name, low AS (upper(name)) STORED UNIQUE);
+            INSERT INTO t VALUES (1799303293123456789, 'A'); INSERT INTO u VALUES ('a');
+            PRAGMA writable_schema = ON;
+            UPDATE sqlite_schema SET sql = replace(replace(sql, 'INT', 'REAL'), 'upper', 'slug');
+            """);
+
+    assertThat(read(load(file), List.of("PRAGMA integrity_check(t)", "SELECT low FROM u")))
+        .containsExactly("String ok", "String A");
+  }
+
+  @Test
   void bareInfinityIsAReal() throws Exception {
     String dump =
         """

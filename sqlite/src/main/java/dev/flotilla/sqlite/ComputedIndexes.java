@@ -38,8 +38,15 @@ public final class ComputedIndexes {
   public void rebuildStale() {
     for (String table : tables()) {
       rebuildStale(table);
-      if (storeAnew(table)) {
+      if (!storeAnew(table)) {
+        continue;
+      }
+      if (passes("integrity_check", table)) {
         rebuildStale(table);
+      } else {
+        // Any index may have suffered, since the UPDATE also rounds a large integer in a REAL
+        // column.
+        var _ = sql.apply("REINDEX main." + table);
       }
     }
   }
@@ -73,12 +80,38 @@ public final class ComputedIndexes {
             LIMIT 1
             """
                 .formatted(table));
-    if (column.isEmpty() || !passes("quick_check", table)) {
+    if (column.isEmpty() || mayBeCopied(table) || !passes("quick_check", table)) {
       return false;
     }
-    unchecked.accept(
-        "UPDATE OR IGNORE main.%s SET %s = %1$s.%2$s".formatted(table, column.getFirst()));
+    String update =
+        "UPDATE OR IGNORE main.%s SET %s = %1$s.%2$s".formatted(table, column.getFirst());
+    try {
+      var _ = sql.apply("EXPLAIN " + update);
+    } catch (RuntimeException e) {
+      // It needs a function of the app's, so nobody can update the table here.
+      return false;
+    }
+    unchecked.accept(update);
     return true;
+  }
+
+  /** Whether a foreign key, trigger or virtual table may rest on a stored column's old values. */
+  private boolean mayBeCopied(String table) {
+    return !sql.apply(
+            """
+            SELECT '' FROM temp.pragma_table_xinfo(%1$s, 'main') c, main.sqlite_schema s
+            WHERE c.hidden = 3 AND CASE
+              WHEN s.type = 'trigger' THEN instr(lower(s.sql), lower(c.name))
+              WHEN s.type != 'table' THEN 0
+              WHEN s.rootpage = 0 THEN
+                instr(lower(s.sql), lower(c.name)) OR instr(lower(s.sql), lower(%1$s))
+              ELSE EXISTS (SELECT 1 FROM temp.pragma_foreign_key_list(s.name, 'main') f
+                WHERE (s.name = %1$s AND lower(f."from") = lower(c.name))
+                  OR (lower(f."table") = lower(%1$s) AND lower(f."to") = lower(c.name))) END
+            LIMIT 1
+            """
+                .formatted(table))
+        .isEmpty();
   }
 
   /** As literals, which SQLite also takes for names. */

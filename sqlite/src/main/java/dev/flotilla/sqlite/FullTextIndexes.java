@@ -7,11 +7,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** A full-text index holds a real number as SQLite spelled it, which once was with 15 digits. */
+/**
+ * A full-text index holds a real number as SQLite spelled it, which once was with 15 digits. Only
+ * one that keeps its own text is rebuilt: an app may give any other some rows only, or other words
+ * than its table has.
+ */
 public final class FullTextIndexes {
   private static final Pattern MODULE = Pattern.compile("(?i)\\busing\\W+fts([345])\\b");
   private static final Pattern CONTENT_OPTION = Pattern.compile("(?i)\\bcontent\\s*=");
-  private static final Pattern NO_TEXT = Pattern.compile("no such |SQL logic error");
 
   /**
    * One full-text table.
@@ -54,16 +57,8 @@ public final class FullTextIndexes {
   }
 
   private boolean isStale(Table table) {
-    try {
-      if (!hasLongReals(table) || !indexesEveryRow(table)) {
-        return false;
-      }
-    } catch (RuntimeException e) {
-      // It has no text to read, and so none to be rebuilt from.
-      if (NO_TEXT.matcher(String.valueOf(e.getMessage())).lookingAt()) {
-        return false;
-      }
-      throw e;
+    if (!table.keepsContent() || !hasLongReals(table)) {
+      return false;
     }
     try {
       unchecked.accept(
@@ -92,18 +87,6 @@ public final class FullTextIndexes {
             "SELECT '' FROM main.%s WHERE 1 IN (%s) LIMIT 1"
                 .formatted(Quote.name(table.name()), anyIs))
         .isEmpty();
-  }
-
-  /** An app may index only some rows of its own table, and a rebuild would add the rest. */
-  private boolean indexesEveryRow(Table table) {
-    String sizes = table.name() + "_docsize";
-    return table.keepsContent()
-        || sql.apply("SELECT name FROM main.sqlite_schema WHERE name = " + Quote.text(sizes))
-            .isEmpty()
-        || !sql.apply(
-                "SELECT '' WHERE (SELECT count(*) FROM main.%s) = (SELECT count(*) FROM main.%s)"
-                    .formatted(Quote.name(table.name()), Quote.name(sizes)))
-            .isEmpty();
   }
 
   private static String command(Table table, String moreColumns, String values) {
