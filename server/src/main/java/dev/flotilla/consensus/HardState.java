@@ -10,6 +10,8 @@ final class HardState {
   /** An operator's override moves the term into a new era, far above any that was reached. */
   private static final int ERA_SHIFT = 32;
 
+  final Lives lives;
+
   private long incarnation;
   private long term;
   private String vote;
@@ -17,6 +19,7 @@ final class HardState {
   private boolean unsaved;
 
   HardState(ReplicaRecord record) {
+    this.lives = new Lives(record.getLivesMap());
     this.incarnation = record.getIncarnation();
     this.term = record.getTerm();
     this.vote = record.getVote();
@@ -76,8 +79,14 @@ final class HardState {
     restore(0, term, vote, Positions.NONE);
   }
 
+  /** No run of the node is to take this record for all that the replica has promised. */
+  void distrust() {
+    restore(~incarnation | 1, term, vote, floor);
+  }
+
+  /** Nobody counts on the answers of a blank replica, so lives alone give it no record. */
   boolean isUnsaved() {
-    return unsaved;
+    return unsaved || (lives.isUnsaved() && !isBlank());
   }
 
   /** The caller stores the record. */
@@ -87,6 +96,7 @@ final class HardState {
         .setIncarnation(incarnation)
         .setTerm(term)
         .setVote(vote)
-        .setFloor(floor);
+        .setFloor(floor)
+        .putAllLives(lives.save());
   }
 }

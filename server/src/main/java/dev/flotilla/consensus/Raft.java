@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -19,6 +20,7 @@ import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -32,13 +34,13 @@ import org.slf4j.LoggerFactory;
  * what outlives a {@link Role}, and the rules about terms and votes that all roles share.
  */
 final class Raft {
-  /** What all the cores of a node have in common. {@code hosts} names the fleet's, as known now. */
+  /** What all the cores of a node have in common. See {@link FleetHosts} for {@code hosts}. */
   record Node(
       String name,
       long incarnation,
       Tuning tuning,
       RandomGenerator random,
-      Supplier<List<String>> hosts,
+      Supplier<Optional<List<String>>> hosts,
       BiPredicate<String, String> sharesSite) {}
 
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
@@ -108,12 +110,15 @@ final class Raft {
       LOG.error("Shard {} has grown since this disk was copied. Its copy here is given up", shard);
       NonMember.retire(this, Membership.getDefaultInstance());
     }
+    noteLives(from, message);
     if (!takesPart()) {
       role.receive(from, message);
     } else if (message.hasProbe()) {
       answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasStatus()) {
-      leaveIfRemoved(message.getStatus());
+      onStatus(from, message.getStatus());
+    } else if (message.getLife() < hardState.lives.of(from)) {
+      pointToMembers(from);
     } else if (message.hasVoteRequest()) {
       onVoteRequest(from, message.getTerm(), message.getVoteRequest());
     } else if (message.getTerm() >= term()) {
@@ -248,6 +253,10 @@ final class Raft {
     return hardState.term();
   }
 
+  long life() {
+    return hardState.lives.of(node.name());
+  }
+
   boolean wantsToLead() {
     return !leaving && reluctantTicks == 0;
   }
@@ -333,7 +342,7 @@ final class Raft {
   }
 
   RaftMessage.Builder message() {
-    return RaftMessage.newBuilder().setShard(shard).setTerm(term());
+    return RaftMessage.newBuilder().setShard(shard).setTerm(term()).setLife(life());
   }
 
   void send(String to, RaftMessage.Builder message) {
@@ -382,7 +391,7 @@ final class Raft {
     return true;
   }
 
-  /** Tells a node that may have been removed who the members are. */
+  /** Tells a node that may have been removed, or be on an old disk, who the members are. */
   void pointToMembers(String to) {
     send(to, message().setStatus(committedStatus()));
   }
@@ -390,7 +399,8 @@ final class Raft {
   private MemberStatus.Builder committedStatus() {
     return MemberStatus.newBuilder()
         .setCommit(log.positionAt(log.commit()))
-        .setCommitted(log.committedMembership());
+        .setCommitted(log.committedMembership())
+        .putAllLives(hardState.lives.all());
   }
 
   /**
@@ -420,12 +430,27 @@ final class Raft {
     return Positions.later(log.last(), hardState.floor());
   }
 
+  /** This replica's own life changes only by a recovery. */
+  private void noteLives(String from, RaftMessage message) {
+    hardState.lives.note(from, message.getLife());
+    if (message.hasStatus()) {
+      Maps.filterKeys(message.getStatus().getLivesMap(), other -> !other.equals(node.name()))
+          .forEach(hardState.lives::note);
+    }
+  }
+
   /** A replica that reaches further than the sender's commit may have been added again since. */
-  private void leaveIfRemoved(MemberStatus status) {
+  private void onStatus(String from, MemberStatus status) {
     if (!Memberships.includes(status.getCommitted(), node.name())
         && Positions.isBefore(
             reach(), Positions.later(status.getCommit(), status.getCommitted().getPosition()))) {
       NonMember.retire(this, status.getCommitted());
+    } else if (status.getLivesOrDefault(node.name(), 0) > life()
+        && (Memberships.includes(log.membership(), from)
+            || Memberships.isNewer(status.getCommitted(), log.committedMembership()))) {
+      LOG.warn("{} knows that this node has had shard {} on a later disk", from, shard);
+      hardState.distrust();
+      role = new Recovering(this);
     }
   }
 

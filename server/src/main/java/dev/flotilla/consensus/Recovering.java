@@ -20,12 +20,13 @@ import java.util.stream.Stream;
  *
  * <p>Whatever it promised, it promised to one of them. So their highest term covers its votes, and
  * their best log covers its acknowledgements. It takes that term as already voted in, and that log
- * position as its floor: it will support no candidate below it. Nothing is stored before then, so a
- * second restart starts over.
+ * position as its floor: it will support no candidate below it. Neither is stored before then, so a
+ * second restart starts over. Only answers count whose sender has stored its new {@linkplain Lives
+ * life}.
  *
  * <p>A lone voter has no other voters, but its disk may date from before the shard grew. So it asks
- * every host of the fleet. Its fleet file may be as old, so it also gives the hosts that it does
- * not know the time to call.
+ * every host of the fleet. Its fleet file may be as old, so it has the sequencer name them. The
+ * sequencer may share its disk, so it also gives the hosts that it does not know the time to call.
  */
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;
@@ -54,6 +55,7 @@ final class Recovering implements Role {
     this.nonce = raft.node.random().nextLong() | 1;
     this.committed = raft.log.committedMembership();
     this.highestTerm = raft.term();
+    beginLifeAfter(raft.life());
   }
 
   /** The operator accepts the loss of whatever only the unreachable members hold. */
@@ -70,9 +72,7 @@ final class Recovering implements Role {
   @Override
   public void tick() {
     if (ticks++ % PROBE_TICKS == 0) {
-      Set<String> asked = recoveryPeers();
-      asked.addAll(informants);
-      asked.forEach(this::probe);
+      probeAll();
     }
     if (overriding && ticks >= OVERRIDE_TICKS) {
       finishByOverride();
@@ -104,7 +104,9 @@ final class Recovering implements Role {
     return Optional.of(
         "waits to hear from %s, because this node's disk %s"
             .formatted(
-                String.join(" and ", committed.hasPosition() ? awaited() : informants),
+                awaitsSequencer()
+                    ? "the sequencer"
+                    : String.join(" and ", committed.hasPosition() ? awaited() : informants),
                 raft.hardState.isBlank() ? "holds nothing of it" : "may have lost writes"));
   }
 
@@ -126,6 +128,17 @@ final class Recovering implements Role {
     }
   }
 
+  private void beginLifeAfter(long life) {
+    raft.hardState.lives.note(raft.node.name(), Lives.after(life, nonce));
+    answers.clear();
+  }
+
+  private void probeAll() {
+    Set<String> asked = recoveryPeers();
+    asked.addAll(informants);
+    asked.forEach(this::probe);
+  }
+
   private void probe(String node) {
     Probe.Builder probe = Probe.newBuilder().setNonce(nonce).setCommitted(committed);
     raft.send(node, raft.message().setProbe(probe));
@@ -133,7 +146,12 @@ final class Recovering implements Role {
 
   private void onStatus(String from, long term, MemberStatus status) {
     learn(status.getCommitted());
-    if (status.getNonce() != nonce) {
+    long life = status.getLivesOrDefault(raft.node.name(), 0);
+    if (life > raft.life()) {
+      beginLifeAfter(life);
+      probeAll();
+    }
+    if (status.getNonce() != nonce || life != raft.life()) {
       return;
     }
     if (!status.hasLast()) {
@@ -153,7 +171,7 @@ final class Recovering implements Role {
   }
 
   private void finishIfAllAnswered() {
-    boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
+    boolean isListening = awaitsSequencer() || (isAlone() && ticks < Timing.LONE_TICKS);
     if (!overriding && !isListening && committed.hasPosition() && awaited().isEmpty()) {
       finish(highestTerm, bestReach());
     }
@@ -224,11 +242,15 @@ final class Recovering implements Role {
     memberships()
         .forEach(each -> recoveryPeers.addAll(Memberships.recoveryPeers(each, raft.node.name())));
     if (isAlone()) {
-      raft.node.hosts().get().stream()
+      raft.node.hosts().get().orElse(List.of()).stream()
           .filter(host -> !host.equals(raft.node.name()) && !strangers.contains(host))
           .forEach(recoveryPeers::add);
     }
     return recoveryPeers;
+  }
+
+  private boolean awaitsSequencer() {
+    return isAlone() && raft.node.hosts().get().isEmpty();
   }
 
   private boolean isAlone() {

@@ -1,12 +1,10 @@
 package dev.flotilla.consensus;
 
-import static dev.flotilla.fleet.Role.HOST;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.OrderReceiver;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.protocol.ReplicaCalls;
@@ -81,7 +79,7 @@ public final class Replicas {
             context.store().incarnation(),
             tuning,
             context.random(),
-            () -> context.topology().with(HOST).stream().map(Topology.Node::name).toList(),
+            new FleetHosts(context),
             (one, other) -> context.topology().sharesSite(one, other));
     this.cache = new Entries.Budget(tuning.cacheBytes());
     this.driver = new RaftDriver(context, tuning);

@@ -40,6 +40,7 @@ import dev.flotilla.wire.control.Drift;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.placer.FleetNodes;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
@@ -131,6 +132,7 @@ public final class Control {
         ControlCalls.REVOKE_API_TOKEN,
         ApiTokenName::getAccount,
         active -> active.accounts::revokeToken);
+    context.network().serve(FleetCalls.NODES, (_, _) -> nodes());
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(context, log, trimmer);
     context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));
@@ -266,6 +268,13 @@ public final class Control {
   private CompletableFuture<Empty> repair(Drift drift) {
     active().repairs.mend(drift);
     return completedFuture(Empty.getDefaultInstance());
+  }
+
+  /** A standby's roster may be behind. */
+  private CompletableFuture<FleetNodes> nodes() {
+    var _ = active();
+    return CompletableFuture.completedFuture(
+        FleetNodes.newBuilder().addAllNodes(context.topology().records()).build());
   }
 
   private ActiveSequencer active() {

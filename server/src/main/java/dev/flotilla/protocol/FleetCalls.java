@@ -6,6 +6,7 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.placer.ClockReading;
 import dev.flotilla.wire.placer.DiskReport;
+import dev.flotilla.wire.placer.FleetNodes;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.SiteSummary;
@@ -35,6 +36,10 @@ public final class FleetCalls {
    */
   public static final OrderMethod<OverrideSafety, Empty> REFOUND =
       new OrderMethod<>(142, "control.refound", OverrideSafety.parser(), Empty.parser());
+
+  /** The sequencer names the fleet's nodes, with no call to the central store. */
+  public static final Method<Empty, FleetNodes> NODES =
+      new Method<>(143, "control.nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
 
   /** One-way, from a host whose disk is short of room, or has just stopped being so. */
   public static final Method<DiskReport, Empty> DISK =

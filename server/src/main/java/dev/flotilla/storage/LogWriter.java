@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gathers records into a frame, and has one frame at a time written by the sync thread. All who ask
@@ -13,6 +14,9 @@ import java.util.concurrent.Executor;
  * <p>A frame's sync point goes to the {@link Mark} after the frame is durable, and before anyone is
  * told so. So wherever the process dies, a log that has reached the mark holds everything that was
  * ever reported durable.
+ *
+ * <p>The mark does not outlast a reboot, and a damaged last frame then passes for a torn one. Peers
+ * make up for that. An only copy instead writes an empty frame after each, before anyone is told.
  */
 final class LogWriter {
   private final Loop loop;
@@ -33,6 +37,7 @@ final class LogWriter {
   private List<CompletableFuture<Void>> waiting = new ArrayList<>();
   private boolean busy;
   private boolean held;
+  private BooleanSupplier isOnlyCopy = () -> false;
 
   /** Writes an empty frame at {@code position}, on this thread. The mark is left to the caller. */
   LogWriter(
@@ -76,6 +81,10 @@ final class LogWriter {
     return synced;
   }
 
+  void watch(BooleanSupplier isOnlyCopy) {
+    this.isOnlyCopy = isOnlyCopy;
+  }
+
   /** While it is held no sync begins, so all who write wait. */
   void setHeld(boolean held) {
     this.held = held;
@@ -117,12 +126,18 @@ final class LogWriter {
     point = next;
     lastFrame = start;
     position += sizes.wholeBlocks(frame.length());
+    long end = position;
+    boolean isFollowed = isOnlyCopy.getAsBoolean();
+    position += isFollowed ? sizes.blockBytes() : 0;
     open = other;
     other = frame;
     return () -> {
       segments.write(start, frame.seal(logId, start, next));
-      mark.write(next);
       frame.clear();
+      if (isFollowed) {
+        segments.write(end, frame.seal(logId, end, next));
+      }
+      mark.write(next);
     };
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -196,6 +197,11 @@ public abstract class LoggedStore implements Store, EntryLog {
   /** Starts to make all staged changes durable, so that a restart has nothing to apply again. */
   public final void flushSoon() {
     checkpointer.flushSoon();
+  }
+
+  /** Tells the log when no peer could refill this store. */
+  protected final void watch(BooleanSupplier isOnlyCopy) {
+    log.watch(isOnlyCopy);
   }
 
   /** The recovered tails, until {@link #open} gives them away. */

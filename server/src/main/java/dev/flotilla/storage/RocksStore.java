@@ -174,6 +174,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     this.resources = resources;
     this.locks = locks;
     this.reserve = resources.reserve;
+    watch(resources.folder::isOnlyCopy);
     long period = SWEEP_PERIOD.toSeconds();
     resources.sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, SECONDS);
     gauge(metrics, "flotilla.store.table.bytes", "rocksdb.total-sst-files-size");

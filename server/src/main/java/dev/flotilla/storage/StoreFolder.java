@@ -68,6 +68,10 @@ final class StoreFolder {
     PrivateFiles.write(copiesNote, Boolean.toString(isOnlyCopy).getBytes(UTF_8));
   }
 
+  boolean isOnlyCopy() {
+    return onlyCopy;
+  }
+
   Path dataDir() {
     return path.resolveSibling("");
   }

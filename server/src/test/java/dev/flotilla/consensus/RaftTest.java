@@ -22,6 +22,7 @@ import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,7 +165,7 @@ final class RaftTest {
             incarnation,
             Tuning.DEFAULT,
             new SplittableRandom(1),
-            () -> VOTERS,
+            () -> Optional.of(VOTERS),
             String::equals);
     raft = new Raft(1, node, record, log, now);
   }
@@ -208,7 +209,9 @@ final class RaftTest {
   }
 
   private void answer(String from, long nonce, long term, Position last) {
-    step(from, message(term).setStatus(MemberStatus.newBuilder().setNonce(nonce).setLast(last)));
+    MemberStatus.Builder status =
+        MemberStatus.newBuilder().setNonce(nonce).setLast(last).putLives("a", raft.life());
+    step(from, message(term).setStatus(status));
   }
 
   /** Returns the stream of the appends to b. */

@@ -32,7 +32,16 @@ final class RandomFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void staysSafeAndHeals(long seed) {
-    Run run = new Run(seed);
+    play(new Run(seed, /* movesNodes= */ false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft(long seed) {
+    play(new Run(seed, /* movesNodes= */ true));
+  }
+
+  private static void play(Run run) {
     try {
       run.play();
     } catch (AssertionError failure) {
@@ -42,7 +51,7 @@ final class RandomFaultsTest {
 
   @Test
   void aSeedReplaysExactly() {
-    assertThat(new Run(7).play()).isEqualTo(new Run(7).play());
+    assertThat(new Run(7, true).play()).isEqualTo(new Run(7, true).play());
   }
 
   private static final class Run {
@@ -54,6 +63,8 @@ final class RandomFaultsTest {
     private final World world;
     private final RandomGenerator random;
     private final Map<String, Image> backups = new HashMap<>();
+    private final boolean movesNodes;
+    private final Map<String, Runnable> movesBack = new HashMap<>();
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -66,7 +77,8 @@ final class RandomFaultsTest {
      */
     private boolean mayNeedOverride;
 
-    Run(long seed) {
+    Run(long seed, boolean movesNodes) {
+      this.movesNodes = movesNodes;
       nodes = List.of("a", "b", "c", "d", "e").subList(0, seed % 2 == 0 ? 3 : 5);
       rig = new Rig(seed, Rig.small(Duration.ofSeconds(5)), nodes.toArray(String[]::new));
       world = rig.world;
@@ -121,7 +133,15 @@ final class RandomFaultsTest {
 
     private void strike(Machine machine) {
       String other = nodes.get(random.nextInt(nodes.size()));
-      switch (random.nextInt(21)) {
+      int fault = random.nextInt(21);
+      if (movesNodes && fault == 18) {
+        machine.crash();
+        movesBack.put(machine.name(), machine.disk().moveElsewhere());
+        rebootedSinceWhole = true;
+        machine.restart();
+        return;
+      }
+      switch (fault) {
         case 0 -> machine.crash();
         case 1 -> machine.restart();
         case 2 -> reboot(machine.name());
@@ -188,7 +208,11 @@ final class RandomFaultsTest {
       }
       mayLoseData = false;
       mayNeedOverride = rebootedSinceWhole;
-      if (random.nextInt(4) == 0 && machine.isUp() && !machine.isPaused()) {
+      if (movesBack.containsKey(machine.name())) {
+        machine.crash();
+        movesBack.remove(machine.name()).run();
+        machine.restart();
+      } else if (random.nextInt(4) == 0 && machine.isUp() && !machine.isPaused()) {
         SHARDS.forEach(rig.driver(machine.name())::rebuild);
       } else if (backups.containsKey(machine.name()) && random.nextInt(3) > 0) {
         machine.crash();

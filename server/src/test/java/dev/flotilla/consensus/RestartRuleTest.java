@@ -4,10 +4,12 @@ import static dev.flotilla.consensus.Rig.SHARD;
 import static dev.flotilla.consensus.Rig.carries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.placer.FleetNodes;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.shard.Found;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RestartRuleTest {
@@ -52,6 +55,73 @@ final class RestartRuleTest {
     assertThat(rig.leader()).isEmpty();
     rig.machine("a").restart();
     assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt(
+      boolean leftEmpty, boolean witnessRebooted) {
+    Runnable moveBack = moveElsewhere("b", leftEmpty);
+    if (witnessRebooted) {
+      rig.reboot("c");
+      rig.runSeconds(2);
+    }
+    rig.loseMessagesOf("c");
+    rig.write(5);
+    List.of("a", "b", "c").forEach(node -> rig.machine(node).crash());
+    rig.loseNoMessages();
+    moveBack.run();
+    rig.machine("c").restart();
+    for (int start = 0; start < 2; start++) {
+      rig.machine("b").restart();
+      rig.runSeconds(10);
+      assertThat(rig.leader()).isEmpty();
+      assertThat(rig.status("b").getStuck(0)).contains("waits to hear from a");
+    }
+    rig.machine("a").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(8);
+    rig.awaitAgreement("a", "b", "c");
+  }
+
+  @Test
+  void aDiskThatWasLeftServesAgainOnceItHasRecovered() {
+    Runnable moveBack = moveElsewhere("b", false);
+    rig.machine("b").crash();
+    moveBack.run();
+    rig.machine("b").restart();
+    rig.write(2);
+    rig.awaitAgreement("a", "b", "c");
+
+    rig.machine("a").crash();
+    rig.machine("b").restart();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(5);
+  }
+
+  @Test
+  void aMemberThatMissedARebootDoesNotTakeItForAnOldDisk() {
+    rig.machine("c").crash();
+    rig.runSeconds(20);
+    rig.reboot("b");
+    rig.write(2);
+    rig.machine("c").restart();
+    rig.world.runUntil(() ->
+        rig.replica("c").getMembersCount() == 3 && rig.replica("c").getRole().equals("follower"));
+    rig.runSeconds(2);
+
+    rig.machine(rig.awaitLeader()).crash();
+    assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(5);
+  }
+
+  private Runnable moveElsewhere(String node, boolean empty) {
+    rig.machine(node).crash();
+    Runnable moveBack = rig.machine(node).disk().moveElsewhere();
+    if (empty) {
+      rig.machine(node).disk().wipe();
+    }
+    rig.machine(node).restart();
+    rig.runSeconds(2);
+    rig.awaitAgreement("a", "b", "c");
+    return moveBack;
   }
 
   @ParameterizedTest
@@ -231,6 +301,39 @@ final class RestartRuleTest {
     assertThat(grown.replica("a").getRole()).isNotEqualTo("leader");
     grown.awaitAgreement("a", "b", "c");
     assertThat(grown.tally("a").count()).isEqualTo(8);
+  }
+
+  @Test
+  void norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts() {
+    String first = "site-1-a";
+    List<String> all = List.of(first, "site-2-a", "site-3-a");
+    Rig grown = new Rig(1, Rig.SMALL, Topologies.fleet(3, 1, 1));
+    grown.found(SHARD, first);
+    grown.write(3);
+    Image old = grown.machine(first).disk().copy();
+    grown.moveTo(SHARD, all);
+    grown.write(3);
+    all.forEach(host -> grown.machine(host).crash());
+    grown.machine(first).disk().restore(old);
+    grown.machine(first).setFleetFile(Topologies.fleet(1, 1, 1));
+    grown.machine(first).restart();
+    grown.runSeconds(10);
+    assertThat(grown.status(first).getStuck(0)).contains("waits to hear from the sequencer");
+
+    FleetNodes nodes =
+        FleetNodes.newBuilder().addAllNodes(grown.world.topology().records()).build();
+    grown
+        .world
+        .context("central-a")
+        .network()
+        .serve(FleetCalls.NODES, (_, _) -> CompletableFuture.completedFuture(nodes));
+    grown.runSeconds(10);
+    assertThat(grown.status(first).getStuck(0))
+        .contains("waits to hear from site-2-a and site-3-a");
+
+    all.subList(1, 3).forEach(host -> grown.machine(host).restart());
+    grown.awaitAgreement(SHARD, all);
+    assertThat(grown.tally(first).count()).isEqualTo(6);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -55,7 +56,11 @@ final class Rig {
   private int commands;
 
   Rig(long seed, Tuning tuning, String... nodes) {
-    world = new World(seed, Topologies.of(nodes));
+    this(seed, tuning, Topologies.of(nodes));
+  }
+
+  Rig(long seed, Tuning tuning, Topology topology) {
+    world = new World(seed, topology);
     world.boot(context -> boot(context, tuning));
     world.checkAlways(this::noteLeaders);
   }

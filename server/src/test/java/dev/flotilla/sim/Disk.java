@@ -81,6 +81,20 @@ public final class Disk {
     swapped = true;
   }
 
+  /**
+   * The node, which is down, moves to another machine with a copy of this disk. The result brings
+   * it back to the first machine, which has kept its disk and its mark.
+   */
+  public Runnable moveElsewhere() {
+    Image left = synced();
+    SyncPoint markLeft = mark;
+    forgetIncarnation();
+    return () -> {
+      restore(left);
+      mark = markLeft;
+    };
+  }
+
   public void wipe() {
     restore(Image.EMPTY.backedBy(Platter.Contents.EMPTY));
   }

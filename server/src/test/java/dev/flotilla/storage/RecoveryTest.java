@@ -130,12 +130,29 @@ class RecoveryTest {
     writeAndSync(WRITES);
     rig.stop();
     flip(log(), 2 * BLOCK + WRITES * FRAME + 5_000);
+    // The empty frame that follows is written only once this one is whole.
+    byte[] torn = Files.readAllBytes(log());
+    Arrays.fill(torn, 2 * BLOCK + (WRITES + 1) * FRAME, torn.length, (byte) 0);
+    Files.write(log(), torn);
     Files.write(mark(), mark);
     if (afterReboot) {
       reboot();
     }
 
     assertOpens("disk", /* sameIncarnation= */ !afterReboot, WRITES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 5_000})
+  void onlyCopyTakesNoSyncedFrameForATornTailAfterAReboot(int offset) throws IOException {
+    onlyCopy = true;
+    rig.stop();
+    open("disk");
+    writeAndSync(WRITES);
+    reboot();
+    flip(log(), 2 * BLOCK + WRITES * FRAME + offset);
+
+    assertRefused("is corrupt", "goes on further down");
   }
 
   /** Every field of the header, and then the records. */

@@ -1,0 +1,52 @@
+package dev.flotilla.consensus;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The latest life that a replica knows of each member, itself included. A member begins a higher
+ * life whenever it {@linkplain Recovering recovers}, and every other voter stores that before it
+ * answers. So all of them can tell a disk that the member has left behind, even if the disk's
+ * machine still vouches for it.
+ */
+final class Lives {
+  /** A life is a count, above random bits that keep two copies of one disk apart. */
+  private static final int COUNT_SHIFT = 32;
+
+  private final Map<String, Long> latest;
+  private boolean unsaved;
+
+  Lives(Map<String, Long> stored) {
+    this.latest = new TreeMap<>(stored);
+  }
+
+  static long after(long life, long random) {
+    return ((life >>> COUNT_SHIFT) + 1) << COUNT_SHIFT | random >>> COUNT_SHIFT;
+  }
+
+  long of(String node) {
+    return latest.getOrDefault(node, 0L);
+  }
+
+  void note(String node, long life) {
+    if (life > of(node)) {
+      latest.put(node, life);
+      unsaved = true;
+    }
+  }
+
+  Map<String, Long> all() {
+    return Collections.unmodifiableMap(latest);
+  }
+
+  boolean isUnsaved() {
+    return unsaved;
+  }
+
+  /** The caller stores them. */
+  Map<String, Long> save() {
+    unsaved = false;
+    return all();
+  }
+}
