@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
@@ -11,6 +12,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Redirect.Advice;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.shard.Detours;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.LeaderSearch;
@@ -18,10 +21,12 @@ import dev.flotilla.shard.QueryCodec;
 import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt whose outcome is unknown is never just repeated. The shard's leader is asked to
  * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
  * first answer comes back. If it did not, it never will, and a new attempt is safe. Even so, none
- * follows an attempt that was heavy: it may be what killed the leader, and would kill the next.
+ * follows an attempt that was heavy if its leader fell silent: it may be what killed that one, and
+ * would kill the next.
  */
 final class Delivery extends QueryCall implements Call {
   /** Whoever the pipeline is sent for. */
@@ -194,8 +200,17 @@ final class Delivery extends QueryCall implements Call {
   public void succeed(Buffer answer) {
     if (takeBack()) {
       search.onAnswered();
+      if (!sender.isAwaited() && idempotencyKey.isEmpty() && leavesWriteLock(answer)) {
+        // Nobody will get the baton, not even from a repeat. Settling ends the stream that it left.
+        var _ = callSettle();
+      }
       sender.onDelivered(answer);
     }
+  }
+
+  private static boolean leavesWriteLock(Buffer answer) {
+    WireReader fields = new WireReader().open(answer);
+    return fields.next(Answer.BATON_FIELD_NUMBER) && fields.string().contains(BatonMarks.WRITING);
   }
 
   /** It goes on in a task, because that may call the host, which may be what has called this. */
@@ -222,6 +237,7 @@ final class Delivery extends QueryCall implements Call {
 
   private void onAttemptFailed(Failure failure) {
     long now = loop.nanoTime();
+    heavy &= failure.redirect() != Advice.LEADER_LIVES;
     if (failure.code() == Code.OUTCOME_UNKNOWN && mayCall(now)) {
       settle(failure);
     } else if (failure.code() == Code.FENCED && mayCall(now)) {
@@ -235,13 +251,9 @@ final class Delivery extends QueryCall implements Call {
 
   private void settle(Failure unknown) {
     calls++;
-    deliveries.settlements.increment();
-    Settle settle =
-        Settle.newBuilder().setRoute(route).setAttempt(toAttempt()).setBaton(baton).build();
-    Duration left = Duration.ofNanos(deadlineNanos - loop.nanoTime());
     Futures.on(
         loop,
-        deliveries.shards.call(route.getShard(), ShardCalls.SETTLE, settle, left),
+        callSettle(),
         settlement -> onSettled(settlement, unknown),
         failure -> {
           if (failure.code() == Code.OUTCOME_UNKNOWN) {
@@ -250,6 +262,14 @@ final class Delivery extends QueryCall implements Call {
             sender.onUndelivered(unknown);
           }
         });
+  }
+
+  private CompletableFuture<Settlement> callSettle() {
+    deliveries.settlements.increment();
+    Settle settle =
+        Settle.newBuilder().setRoute(route).setAttempt(toAttempt()).setBaton(baton).build();
+    Duration left = Duration.ofNanos(deadlineNanos - loop.nanoTime());
+    return deliveries.shards.call(route.getShard(), ShardCalls.SETTLE, settle, left);
   }
 
   private void onSettled(Settlement settlement, Failure unknown) {

@@ -79,12 +79,13 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   /** Keeps the leader's idle streams for the moment that it takes to hand over. */
   void expect(HandedStreams offered) {
-    handed = offered;
+    HandedStreams all = handed.toBuilder().mergeFrom(offered).build();
+    handed = all;
     context
         .loop()
         .schedule(
             StreamHandoff.HAND_OVER.multipliedBy(2),
-            () -> handed = handed.equals(offered) ? HandedStreams.getDefaultInstance() : handed);
+            () -> handed = handed.equals(all) ? HandedStreams.getDefaultInstance() : handed);
   }
 
   CompletableFuture<ObjectPage> listObjects(long after) {

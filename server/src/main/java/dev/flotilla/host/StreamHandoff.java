@@ -1,17 +1,21 @@
 package dev.flotilla.host;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.placer.HandedStreams;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +43,7 @@ final class StreamHandoff {
   static final Duration HAND_OVER = Duration.ofSeconds(1);
 
   private static final Duration POLL = Duration.ofMillis(5);
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
-  private static final int MAX_BEQUEST_BYTES = 8 << 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** The gate's one gate, for all the shard's databases. */
   private static final long SHARD = 0;
@@ -122,18 +125,24 @@ final class StreamHandoff {
         && awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
   }
 
+  /** The smallest go first, in case there is no time for all. */
   private CompletableFuture<?> sendStreams(String successor) {
-    HandedStreams.Builder handed = HandedStreams.newBuilder().setShard(shard);
-    long bytes = 0;
+    List<HandedStreams.Streams> streams = new ArrayList<>();
     for (DatabaseObject object : awake.values()) {
-      List<IdleStream> streams = object.packPortableStreams();
-      bytes += streams.stream().mapToLong(IdleStream::getSerializedSize).sum();
-      if (!streams.isEmpty() && bytes <= MAX_BEQUEST_BYTES) {
-        handed.addDatabasesBuilder().setRoute(object.database().getRoute()).addAllStreams(streams);
+      Route route = object.database().getRoute();
+      for (IdleStream stream : object.packPortableStreams()) {
+        streams.add(HandedStreams.Streams.newBuilder().setRoute(route).addStreams(stream).build());
       }
     }
-    return handed.getDatabasesCount() == 0
-        ? completedFuture(null)
-        : context.network().call(successor, FleetCalls.HAND_OFF_STREAMS, handed.build(), TIMEOUT);
+    streams.sort(comparingInt(HandedStreams.Streams::getSerializedSize));
+    CompletableFuture<?> sent = completedFuture(null);
+    for (List<HandedStreams.Streams> part : StreamParts.of(streams)) {
+      HandedStreams handed =
+          HandedStreams.newBuilder().setShard(shard).addAllDatabases(part).build();
+      sent =
+          sent.thenCompose(
+              _ -> context.network().call(successor, FleetCalls.HAND_OFF_STREAMS, handed, TIMEOUT));
+    }
+    return sent;
   }
 }

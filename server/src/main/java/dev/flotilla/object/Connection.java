@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It runs in <em>turns</em>, and belongs to the thread that has the turn. A turn sees one
  * version, under its own commits. Nobody else sees those until the loop publishes them, so a turn
- * can be thrown away whole.
+ * that has {@link #takeCommits handed none over} can be thrown away whole.
  */
 final class Connection implements Backing {
   static final long NO_SNAPSHOT = Long.MAX_VALUE;
@@ -51,6 +51,7 @@ final class Connection implements Backing {
   private Workers.Pace pace = Workers.Pace.FREE;
   private boolean mayWait;
   private boolean mayWrite;
+  private boolean hasWritten;
   private boolean isAwaited;
   private boolean wasKeptWaiting;
   private long seenVersion;
@@ -74,6 +75,7 @@ final class Connection implements Backing {
 
   void beginTurn(Version version, boolean mayWrite) {
     this.mayWrite = mayWrite;
+    hasWritten = writing;
     base = version;
     latest = version;
     seenVersion = 0;
@@ -97,13 +99,35 @@ final class Connection implements Backing {
     published = true;
   }
 
-  /** Lets go of the turn's commits, whether or not they have been published. */
-  void endTurn() {
-    for (int i = 0; i < commits.size() && !published; i++) {
-      Spill spill = commits.get(i).version().spill;
+  /** Whether the turn has the write lock only for writes that have ended. */
+  boolean hasDoneWithLock() {
+    return hasWritten && !writing && damage == null;
+  }
+
+  /** Hands over what the turn has committed so far. It goes on from there, without the lock. */
+  List<Commit> takeCommits() {
+    List<Commit> taken = List.copyOf(commits);
+    commits.clear();
+    base = latest;
+    committedBytes = 0;
+    hasWritten = false;
+    return taken;
+  }
+
+  /** Frees the files of commits that will never be published. For any thread. */
+  void discard(List<Commit> unpublished) {
+    for (int i = 0; i < unpublished.size(); i++) {
+      Spill spill = unpublished.get(i).version().spill;
       if (spill != null) {
         background.execute(spill::close);
       }
+    }
+  }
+
+  /** Lets go of the turn's commits, whether or not they have been published. */
+  void endTurn() {
+    if (!published) {
+      discard(commits);
     }
     published = false;
     commits.clear();
@@ -187,6 +211,7 @@ final class Connection implements Backing {
     }
     writing =
         mayWrite && database.lock.hasRoomAfter(committedBytes) && database.lock.tryTake(this, base);
+    hasWritten |= writing;
     return writing ? Lock.GRANTED : Lock.BUSY;
   }
 

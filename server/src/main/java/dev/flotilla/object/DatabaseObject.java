@@ -14,6 +14,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
@@ -51,6 +52,7 @@ public final class DatabaseObject {
   /** A larger answer is not kept, and a repeat learns only that the request was applied. */
   public static final int REPEATED_ANSWER_BYTES = 64 << 10;
 
+  /** Besides those that wait for the write lock. */
   private static final int MAX_REQUESTS = 1_024;
 
   /** Left for replicating a commit, and for the answer's way back. */
@@ -82,7 +84,7 @@ public final class DatabaseObject {
     this.onGone = onGone;
     this.database =
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
-    this.engine = new Engine(node.resources, database, events);
+    this.engine = new Engine(node.resources, node.requests, database, events);
     this.gate = new OutputGate(node.resources.context, database, events);
   }
 
@@ -227,12 +229,12 @@ public final class DatabaseObject {
     return idleStreams != null && idleStreams.isInTransaction(baton);
   }
 
-  /** The idle streams, to go on in another shard's object. Empty if one of them cannot. */
+  /** What another shard's object needs for the idle streams. Empty if one cannot go on there. */
   public Optional<List<IdleStream>> packStreams() {
     return idleStreams == null ? Optional.of(List.of()) : idleStreams.pack();
   }
 
-  /** Those of the idle streams that can go on under another leader. */
+  /** The idle streams that can go on under another leader only if they are sent there. */
   public List<IdleStream> packPortableStreams() {
     return idleStreams == null ? List.of() : idleStreams.packPortable();
   }
@@ -296,7 +298,7 @@ public final class DatabaseObject {
       return node.requests.refusal(
           database.account, open.holdsLock ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS);
     }
-    if (requestCount >= MAX_REQUESTS) {
+    if (requestCount - engine.waitingWriters() >= MAX_REQUESTS) {
       return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
     }
     return node.requests.refusal(database.account, FairShare.HALF);
@@ -473,7 +475,9 @@ public final class DatabaseObject {
   }
 
   private static Failure unknown(Failure cause) {
-    return Code.OUTCOME_UNKNOWN.because("a write may have been applied: " + cause.getMessage());
+    return Code.OUTCOME_UNKNOWN.because(
+        "a write may have been applied: " + cause.getMessage(),
+        cause.code() == Code.NOT_LEADER ? Advice.LEADER_LIVES : Advice.NONE);
   }
 
   private final class Events implements Engine.Listener, OutputGate.Listener {
@@ -483,8 +487,14 @@ public final class DatabaseObject {
         issueBaton(request, request.stream);
       }
       if (!request.connection.commits.isEmpty()) {
-        gate.submit(request);
+        request.connection.onPublished();
+        gate.submit(request, request.connection.commits);
       }
+    }
+
+    @Override
+    public void onCommitted(Request request, List<Commit> commits) {
+      gate.submit(request, commits);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Buffer;
@@ -19,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that can be run afresh is first tried on the loop, where nearly all finish. If it
  * takes long, misses a page or finds the lock taken, that turn is thrown away, and it starts again
  * on a worker or when it has the lock. Workers run beside each other and beside the loop, and none
- * ever waits for the lock.
+ * ever waits for the lock, or keeps it for long from others while it only reads.
  */
 final class Engine {
   /** What becomes of a turn. */
   interface Listener {
     /** The turn stands, so its commits are to be published. */
     void onTurnKept(Request request);
+
+    /** These commits of a turn that is still running are to be published. */
+    void onCommitted(Request request, List<Commit> commits);
 
     /** The request has its answer, or has been dropped. */
     void onOutcome(Request request);
@@ -34,8 +38,8 @@ final class Engine {
     void onBroken(Throwable cause);
   }
 
-  /** Well under the object's limit on requests, so that readers are let in while writers wait. */
-  private static final int MAX_PARKED = 512;
+  /** This many writers may always wait. More may while their account has room on the host. */
+  private static final int ASSURED_PARKED = 512;
 
   /** A longer pipeline is not tried on the loop. */
   private static final int MAX_BRIEF_BYTES = 16 << 10;
@@ -50,6 +54,7 @@ final class Engine {
   private final OpenDatabase database;
   private final WorkingCopy pages;
   private final WriteLock lock;
+  private final RequestShares shares;
   private final Listener listener;
   private final LockQueue parked = new LockQueue();
 
@@ -59,7 +64,8 @@ final class Engine {
   private boolean grantsDue;
   private boolean stopped;
 
-  Engine(Resources node, OpenDatabase database, Listener listener) {
+  Engine(Resources node, RequestShares shares, OpenDatabase database, Listener listener) {
+    this.shares = shares;
     this.node = node;
     this.database = database;
     this.pages = database.pages;
@@ -78,7 +84,7 @@ final class Engine {
 
   /** Gives a request its next turn. */
   void run(Request request) {
-    if (request.restartable && mayBeBrief(request.requests, pages)) {
+    if (request.restartable && !request.started && mayBeBrief(request.requests, pages)) {
       runOnLoop(request);
     } else {
       runOnWorker(request);
@@ -121,7 +127,7 @@ final class Engine {
   /** Lets a parked request fail in time, with the error of the statement that wanted the lock. */
   void checkDeadline(Request request, long nowNanos) {
     long leftNanos = request.deadlineNanos - nowNanos;
-    if (leftNanos <= (request.restartable ? LAST_RUN_NANOS : 0) && parked.remove(request)) {
+    if (leftNanos <= (request.started ? 0 : LAST_RUN_NANOS) && parked.remove(request)) {
       request.onUnparked(nowNanos);
       request.restartable = false;
       runOnWorker(request);
@@ -133,6 +139,10 @@ final class Engine {
     if (parked.size() > 0 && lock.isFree() && lock.tryTake(this, pages.head())) {
       unlock(this);
     }
+  }
+
+  int waitingWriters() {
+    return parked.size();
   }
 
   /** From now on the lock is given to nobody. */
@@ -176,11 +186,12 @@ final class Engine {
     node.workers.of(database.account).execute(() -> work(request));
   }
 
-  /** The one method here that runs on a worker. */
+  /** This and {@link #offerLock} are the methods here that run on a worker. */
   private void work(Request request) {
     request.worker = Thread.currentThread();
     Runnable report;
-    try (Workers.Pace pace = node.workers.pace()) {
+    try (Workers.Pace pace =
+        new WorkerTurn(node.workers.pace(), node.loop, request, () -> offerLock(request))) {
       request.connection.runUnder(pace, /* mayWait= */ true);
       Progress progress = advance(request, SqlThread.current(), /* brief= */ false);
       report = () -> onWorkerDone(request, progress, null);
@@ -190,6 +201,28 @@ final class Engine {
     request.connection.runUnder(Workers.Pace.FREE, /* mayWait= */ true);
     request.worker = null;
     node.loop.execute(report);
+  }
+
+  /** Has the loop publish a running turn's commits and pass the lock on, if anyone waits. */
+  private void offerLock(Request request) {
+    if (parked.size() == 0) {
+      return;
+    }
+    List<Commit> commits = request.connection.takeCommits();
+    // So that the turn cannot write again before the head has moved.
+    Object keeper = new Object();
+    lock.passTo(keeper);
+    node.loop.execute(() -> {
+      if (request.dropped == null) {
+        request.restartable = false;
+        request.granted = false;
+        listener.onCommitted(request, commits);
+        failStaleWriters();
+      } else {
+        request.connection.discard(commits);
+      }
+      unlock(keeper);
+    });
   }
 
   /** If the lock passes on, the next writer does not wait behind the loop's other tasks again. */
@@ -219,6 +252,7 @@ final class Engine {
     Version version = pages.head();
     if (version != pages.stored()
         && request.restartable
+        && !request.started
         && !request.granted
         && (request.readOnly || node.peek.looksLikeRead(request.requests))) {
       version = pages.stored();
@@ -244,11 +278,11 @@ final class Engine {
       drop(request, Failure.of(bug));
     } else if (progress == Progress.FINISHED) {
       finish(request);
-    } else if (request.restartable && connection.commits.isEmpty()) {
+    } else if (request.shouldWaitAfresh(node.loop.nanoTime())) {
       request.rewind();
       park(request);
     } else {
-      request.restartable = false;
+      request.restartable &= connection.commits.isEmpty();
       request.granted &= connection.commits.isEmpty();
       request.dependOn(connection.seenVersion());
       listener.onTurnKept(request);
@@ -289,21 +323,41 @@ final class Engine {
   private void endTurn(Connection connection) {
     boolean committed = !connection.commits.isEmpty();
     connection.endTurn();
-    if (committed && parked.size() > 0) {
-      // A write from a snapshot that is no longer the head can only fail, so it does so now.
-      long head = pages.head().number;
-      List<Request> stale = parked.removeAll(it -> it.connection.heldVersion() < head);
-      stale.forEach(this::runOnWorker);
+    if (committed) {
+      failStaleWriters();
     }
     if (!connection.isWriting()) {
       unlock(connection);
     }
   }
 
+  /** A write from a snapshot that is no longer the head can only fail, so it does so now. */
+  private void failStaleWriters() {
+    if (parked.size() > 0) {
+      long head = pages.head().number;
+      parked.removeAll(it -> it.connection.heldVersion() < head).forEach(this::runOnWorker);
+    }
+  }
+
+  /**
+   * Those that may keep the lock are refused first, and then those that pass them, while readers
+   * still have room. One that is half done is never refused.
+   */
+  private @Nullable Failure refusalToPark(Request request) {
+    if (parked.size() < ASSURED_PARKED || request.firstCommit != Request.NO_COMMIT) {
+      return null;
+    }
+    FairShare share = request.closesStream() ? FairShare.TWO_FIFTHS : FairShare.THIRD;
+    return shares.hasRoom(database.account, share)
+        ? null
+        : Code.OVERLOADED.because("the database has " + parked.size() + " writes waiting");
+  }
+
   private void park(Request request) {
     unlock(request.connection);
-    if (parked.size() >= MAX_PARKED) {
-      drop(request, Code.OVERLOADED.because("the database has " + MAX_PARKED + " writes waiting"));
+    Failure refusal = refusalToPark(request);
+    if (refusal != null) {
+      drop(request, refusal);
       return;
     }
     request.state = State.PARKED;

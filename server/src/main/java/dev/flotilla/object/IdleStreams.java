@@ -6,7 +6,6 @@ import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One object's streams between their requests, by baton. */
 final class IdleStreams {
-  private static final int MAX_PACKED_BYTES = 1 << 20;
-
   private final NodeContext context;
   private final long account;
   private final StreamShares shares;
@@ -95,20 +92,17 @@ final class IdleStreams {
 
   /** Empty if one that is not in a transaction cannot go on elsewhere. */
   Optional<List<IdleStream>> pack() {
-    long wanted = streams.values().stream().filter(stream -> !stream.inTransaction).count();
-    return Optional.of(packPortable()).filter(packed -> packed.size() == wanted);
+    return streams.values().stream().anyMatch(it -> it.connection != null && !it.inTransaction)
+        ? Optional.empty()
+        : Optional.of(packPortable());
   }
 
+  /** Those with stored SQL. Any leader makes the plainer ones anew from their batons. */
   List<IdleStream> packPortable() {
-    List<IdleStream> packed = new ArrayList<>();
-    long bytes = 0;
-    for (Stream stream : streams.values()) {
-      if (stream.connection == null && bytes <= MAX_PACKED_BYTES) {
-        packed.add(IdleStream.newBuilder().setBaton(stream.baton).setState(stream.state).build());
-        bytes += packed.getLast().getSerializedSize();
-      }
-    }
-    return packed;
+    return streams.values().stream()
+        .filter(it -> it.connection == null && !it.fitsInBaton())
+        .map(it -> IdleStream.newBuilder().setBaton(it.baton).setState(it.state).build())
+        .toList();
   }
 
   @Nullable Stream find(String baton) {

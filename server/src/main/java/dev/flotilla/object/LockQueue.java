@@ -20,8 +20,11 @@ final class LockQueue {
   /** Has let others pass, and so is not passed again. */
   private @Nullable Request passed;
 
+  private volatile int size;
+
+  /** For any thread. */
   int size() {
-    return requests.size();
+    return size;
   }
 
   /** A request whose turn with the lock came to nothing goes {@code first}. */
@@ -31,15 +34,19 @@ final class LockQueue {
     } else {
       requests.addLast(request);
     }
+    size = requests.size();
   }
 
   boolean remove(Request request) {
-    return requests.remove(request);
+    boolean removed = requests.remove(request);
+    size = requests.size();
+    return removed;
   }
 
   List<Request> removeAll(Predicate<Request> which) {
     List<Request> removed = requests.stream().filter(which).toList();
     requests.removeIf(which);
+    size = requests.size();
     return removed;
   }
 
@@ -52,6 +59,8 @@ final class LockQueue {
     if (requests.getFirst().equals(passed)) {
       passed = null;
     }
-    return requests.removeFirst();
+    Request next = requests.removeFirst();
+    size = requests.size();
+    return next;
   }
 }

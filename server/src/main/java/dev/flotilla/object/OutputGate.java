@@ -65,9 +65,7 @@ final class OutputGate {
    * Publishes the commits of a request's turn. Each has a receipt, so that the shard can tell from
    * its log alone whether the request wrote.
    */
-  void submit(Request request) {
-    List<Commit> commits = request.connection.commits;
-    request.connection.onPublished();
+  void submit(Request request, List<Commit> commits) {
     for (int i = 0; i < commits.size(); i++) {
       Version version = commits.get(i).version();
       database.pages.publish(version);

@@ -8,12 +8,16 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.move.StreamState;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One pipeline, from its admission to its reply. It belongs to the loop, but for its turns. */
 final class Request {
   static final long NO_COMMIT = Long.MAX_VALUE;
+
+  /** Reads that took longer are not run again under the write lock. */
+  private static final long MAX_RERUN_NANOS = Duration.ofMillis(200).toNanos();
 
   enum State {
     /** The loop has it in hand, or will in a moment. */
@@ -55,6 +59,9 @@ final class Request {
   /** Whether it has been given the lock, and has committed nothing under it. */
   boolean granted;
 
+  /** How long it has run on workers since it last started afresh. */
+  long workedNanos;
+
   /** When it last began to wait for the lock. */
   long parkedNanos;
 
@@ -85,6 +92,7 @@ final class Request {
   volatile @Nullable Thread worker;
 
   private @Nullable CompletableFuture<ByteString> outcome;
+  private @Nullable Boolean closesStream;
 
   Request(QueryCall call, Connection connection, long deadlineNanos) {
     this.call = call;
@@ -118,6 +126,18 @@ final class Request {
     wasKeptWaiting |= nowNanos - parkedNanos > deadlineNanos - nowNanos;
   }
 
+  /**
+   * Whether it should wait for the lock with nothing done, and start again once it has it. That
+   * frees its SQLite connection, and spares a transaction that has read from failing as stale.
+   */
+  boolean shouldWaitAfresh(long nowNanos) {
+    boolean hasSnapshot = connection.heldVersion() != Connection.NO_SNAPSHOT;
+    return restartable
+        && connection.commits.isEmpty()
+        && (workedNanos < MAX_RERUN_NANOS
+            || (hasSnapshot && workedNanos < deadlineNanos - nowNanos));
+  }
+
   /** Throws away all that it has done. */
   void rewind() {
     checkState(restartable, "the request has left a trace");
@@ -126,6 +146,7 @@ final class Request {
     connection.answer.clear();
     connection.endTurn();
     started = false;
+    workedNanos = 0;
   }
 
   /** Whether its stream needs the connection for its next request. */
@@ -144,7 +165,10 @@ final class Request {
 
   /** If so, it cannot keep the write lock past its turn. */
   boolean closesStream() {
-    return new PipelinePeek().closesStream(requests);
+    if (closesStream == null) {
+      closesStream = new PipelinePeek().closesStream(requests);
+    }
+    return closesStream;
   }
 
   /** Its encoded answer, for whoever else wants it. */

@@ -47,9 +47,13 @@ public final class RequestShares {
     });
   }
 
+  boolean hasRoom(long account, FairShare share) {
+    return pool.hasRoomFor(account, share);
+  }
+
   /** Null if the account is within that share. */
   @Nullable Failure refusal(long account, FairShare share) {
-    return pool.hasRoomFor(account, share)
+    return hasRoom(account, share)
         ? null
         : Code.OVERLOADED.because("the account has its share of requests on the database's host");
   }

@@ -4,8 +4,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A database's one writer. Any thread may take it. It is held until the holder's turn has ended and
- * the loop has published its commits, so the head moves only under it.
+ * A database's one writer. Any thread may take it. It is held until the loop has published the
+ * holder's commits, so the head moves only under it.
  *
  * <p>It is also the brake on writers: nobody gets it while the log is far behind.
  */

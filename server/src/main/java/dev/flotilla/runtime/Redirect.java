@@ -25,6 +25,8 @@ public sealed interface Redirect {
     /**
      * With {@code UNAVAILABLE}: the shard has lost the database, and will never serve that route.
      */
-    LOST
+    LOST,
+    /** With {@code OUTCOME_UNKNOWN}: the node no longer leads, but has outlived the request. */
+    LEADER_LIVES
   }
 }

@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A routing replica, a host and a sequencer whose knowledge a test sets by hand. */
 public final class FakePeers {
@@ -97,6 +98,7 @@ public final class FakePeers {
   public Duration queryTime = Duration.ZERO;
   public Optional<Failure> createRefusal = Optional.empty();
   public Optional<Failure> queryFailure = Optional.empty();
+  public Consumer<Query> onQuery = _ -> {};
 
   private final World world;
   private final Map<String, Database> byKey = new HashMap<>();
@@ -241,6 +243,7 @@ public final class FakePeers {
     }
     held(query.getRoute());
     queries.add(query);
+    onQuery.accept(query);
     if (queryFailure.isPresent()) {
       throw queryFailure.get();
     }

@@ -194,7 +194,7 @@ class ObjectTest extends OneDatabase {
   void readersAreLetInWhileTheQueueOfWritersIsFull() {
     rig.run(rig.open(database, "BEGIN IMMEDIATE"));
     CompletableFuture<Answer> last = new CompletableFuture<>();
-    for (int i = 0; i < 1100; i++) {
+    for (int i = 0; i < 3400; i++) {
       last = rig.send(rig.query(database, INSERT));
       world.runFor(Duration.ofMillis(2));
     }

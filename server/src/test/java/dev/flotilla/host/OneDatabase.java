@@ -1,8 +1,11 @@
 package dev.flotilla.host;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Members;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,10 +21,14 @@ abstract class OneDatabase {
 
   @BeforeEach
   void start(@TempDir Path temporary) {
-    rig = new HostRig(temporary, 1 << 20, limits());
+    rig = new HostRig(temporary, objectMemoryBytes(), limits());
     world = rig.world;
     database = rig.create();
     rig.run(database, "CREATE TABLE t(v)");
+  }
+
+  long objectMemoryBytes() {
+    return 1 << 20;
   }
 
   Limits limits() {
@@ -32,6 +39,17 @@ abstract class OneDatabase {
   static String fill(int rows) {
     return "INSERT INTO t WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) SELECT printf('%%.*c', 4000, 'x') FROM n"
         .formatted(rows);
+  }
+
+  Members preferLeader(String leader, long version) {
+    ChangeMembers change =
+        ChangeMembers.newBuilder()
+            .setShard(HostRig.SHARD)
+            .addAllMembers(HostRig.HOSTS)
+            .setPreferredLeader(leader)
+            .setVersion(version)
+            .build();
+    return world.await(rig.call(HostRig.SHARD, ReplicaCalls.CHANGE_MEMBERS, change));
   }
 
   /** The leader keeps hearing the test, but reaches no follower. */

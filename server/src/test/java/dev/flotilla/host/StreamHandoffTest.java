@@ -2,10 +2,9 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.raft.ChangeMembers;
-import dev.flotilla.wire.raft.Members;
+import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
@@ -120,26 +119,25 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void aLeaderThatStepsDownWithAWriteInDoubtSaysThatItLives() {
+    cutLeaderFromFollowers();
+
+    Failure unknown = world.awaitFailure(rig.sendTo("a", rig.query(database, INSERT)));
+
+    assertThat(unknown.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(unknown.redirect()).isEqualTo(Advice.LEADER_LIVES);
+  }
+
+  @Test
   void anOlderWishDoesNotUndoTheMove() {
     moveLeader();
-    assertThat(wish("c", 1).getSettled()).isFalse();
+    assertThat(preferLeader("c", 1).getSettled()).isFalse();
 
     world.runFor(Duration.ofSeconds(20));
     assertThat(rig.describe(database).getLeader()).isEqualTo("b");
   }
 
   private void moveLeader() {
-    wish("b", 2);
-  }
-
-  private Members wish(String leader, long version) {
-    ChangeMembers change =
-        ChangeMembers.newBuilder()
-            .setShard(HostRig.SHARD)
-            .addAllMembers(HostRig.HOSTS)
-            .setPreferredLeader(leader)
-            .setVersion(version)
-            .build();
-    return world.await(rig.call(HostRig.SHARD, ReplicaCalls.CHANGE_MEMBERS, change));
+    preferLeader("b", 2);
   }
 }

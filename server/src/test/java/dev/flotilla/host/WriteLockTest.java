@@ -2,7 +2,10 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +15,74 @@ import org.junit.jupiter.api.Test;
 
 /** How long each writer keeps the others from a database's write lock. */
 class WriteLockTest extends OneDatabase {
+  private static final String LONG_READ =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 5000000)"
+          + " SELECT count(*) FROM n";
+
+  @Test
+  void aLongReadAfterAWriteLetsTheNextWriterIn() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var both = queue(rig.query(database, INSERT, LONG_READ, "INSERT INTO t VALUES (3)"));
+    queue(rig.query(database, "INSERT INTO t VALUES (2)"));
+
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+
+    assertThat(world.await(both).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(rig.number(database, "SELECT 0 + group_concat(v, '') FROM t")).isEqualTo(123);
+  }
+
+  @Test
+  void aKeyedRequestThatGaveUpTheLockEarlyIsAnsweredAgainAndAppliedOnce() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var first = queue(rig.query(database, INSERT, LONG_READ).setIdempotencyKey("key"));
+    queue(rig.query(database, INSERT));
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+    Answer answer = world.await(first);
+
+    assertThat(rig.run(rig.query(database, INSERT, LONG_READ).setIdempotencyKey("key")))
+        .isEqualTo(answer);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void aLongReadBeforeAWriteIsNotRunAgainUnderTheLock() {
+    String holder = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    var both = queue(rig.query(database, COUNT, LONG_READ, INSERT));
+
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+
+    assertThat(HostRig.number(world.await(both))).as("the count from before the wait").isZero();
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void aWholeTransactionThatHasReadForLongStillStartsAgainRatherThanFail() {
+    String holder = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    var batch = queue(rig.query(database, "BEGIN", COUNT, LONG_READ, INSERT, "COMMIT"));
+
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+
+    assertThat(world.await(batch).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void transactionsWaitInTheirThousandsAndNeverTakeTheRoomOfBriefWrites() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    List<CompletableFuture<Answer>> transactions = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      transactions.add(rig.send(rig.open(database, "BEGIN IMMEDIATE")));
+      world.runFor(Duration.ofNanos(300_000));
+    }
+    assertThat(transactions.subList(0, 2_700)).noneMatch(CompletableFuture::isDone);
+    assertThat(world.awaitFailure(transactions.getLast()).code()).isEqualTo(Code.OVERLOADED);
+
+    var write = queue(rig.query(database, INSERT));
+    assertThat(rig.number(database, COUNT)).isZero();
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+    assertThat(world.await(write).getResults(0).hasOk()).isTrue();
+  }
+
   @Test
   void aLoneBeginIsAnsweredBeforeTheLastCommitIsStoredButNothingThatShowsIt() {
     CompletableFuture<Answer> write = sendWriteThatIsStoredLate();
@@ -76,6 +147,12 @@ class WriteLockTest extends OneDatabase {
     writes.forEach(world::await);
     assertThat(overruns("b") + overruns("c")).isLessThan(10);
     assertThat(rig.number(database, COUNT + " WHERE v GLOB 'X*'")).isEqualTo(60);
+  }
+
+  private CompletableFuture<Answer> queue(Query.Builder query) {
+    CompletableFuture<Answer> answer = rig.send(query);
+    world.runFor(Duration.ofMillis(10));
+    return answer;
   }
 
   private double overruns(String host) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.LayerCopy;
@@ -50,7 +51,7 @@ final class CutOver {
 
   private CompletableFuture<String> attempt = completedFuture("");
   private long restsUntilNanos;
-  private List<IdleStream> streams = List.of();
+  private List<List<IdleStream>> streams = List.of();
 
   CutOver(NodeContext context, ShardLeader leader, CutOverGate gate) {
     this.loop = context.loop();
@@ -93,8 +94,8 @@ final class CutOver {
     return attempt;
   }
 
-  /** The streams that were open when this leader froze the database. */
-  List<IdleStream> streams() {
+  /** The streams that were open when this leader froze the database, in parts. */
+  List<List<IdleStream>> streams() {
     return streams;
   }
 
@@ -126,7 +127,7 @@ final class CutOver {
   }
 
   private void retire(ObjectRecord frozen, List<IdleStream> idle) {
-    streams = idle;
+    streams = StreamParts.of(idle);
     leader
         .awake(ObjectRecords.sequenceOf(frozen))
         .ifPresent(object ->

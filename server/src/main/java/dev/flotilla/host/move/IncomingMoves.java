@@ -17,6 +17,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.EndMove;
+import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.Parcel;
 import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
@@ -24,6 +25,7 @@ import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.move.Unpack;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -109,6 +111,7 @@ public final class IncomingMoves {
     private final long sequence;
     private final Database database;
     private final Route source;
+    private final List<List<IdleStream>> streamParts = new ArrayList<>();
 
     private Progress progress;
     private boolean started;
@@ -161,6 +164,7 @@ public final class IncomingMoves {
               .setSource(source)
               .setDestination(database.getRoute())
               .setProgress(progress)
+              .setStreamParts(streamParts.size())
               .build();
       // A new round may freeze the source, so this shard first shows that it can still commit.
       CompletableFuture<Void> ready =
@@ -183,6 +187,13 @@ public final class IncomingMoves {
       if (!progress.hasAfter()) {
         extendDeadline();
       }
+      if (pulled.getStreamsCount() > 0) {
+        streamParts.add(pulled.getStreamsList());
+      }
+      if (pulled.getMoreStreams()) {
+        pull();
+        return;
+      }
       Parcel parcel = pulled.getParcel();
       progress = parcel.getNext();
       stored =
@@ -190,7 +201,7 @@ public final class IncomingMoves {
               DataCommand.newBuilder()
                   .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel)));
       if (parcel.hasHandover()) {
-        stored.thenRun(() -> context.loop().execute(() -> onArrived(pulled)));
+        stored.thenRun(() -> context.loop().execute(this::onArrived));
       } else if (pulled.getObstacle().isEmpty()) {
         pull();
       } else {
@@ -198,14 +209,13 @@ public final class IncomingMoves {
       }
     }
 
-    private void onArrived(Pulled last) {
+    private void onArrived() {
       if (!isCurrent()) {
         return;
       }
       arrived = true;
-      if (last.getStreamsCount() > 0) {
-        leader.objectAt(database.getRoute()).adoptStreams(last.getStreamsList());
-      }
+      streamParts.forEach(part -> leader.objectAt(database.getRoute()).adoptStreams(part));
+      streamParts.clear();
       gate.open(sequence);
       report();
       startCopies();

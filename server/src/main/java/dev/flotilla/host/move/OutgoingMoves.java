@@ -20,6 +20,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Depart;
 import dev.flotilla.wire.move.Departure;
 import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
@@ -27,6 +28,7 @@ import dev.flotilla.wire.move.Pulled;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -168,7 +170,7 @@ public final class OutgoingMoves {
             _ -> new Leaving(new Backlog(record.getVolume()), new CutOver(context, leader, gate)));
     Progress progress = pull.getProgress();
     if (progress.getPart() != Part.BETWEEN_ROUNDS) {
-      return pack(depart, database, progress, "");
+      return pack(depart, database, progress, pull.getStreamParts(), "");
     }
     CompletableFuture<String> obstacle =
         isFrozen(record)
@@ -181,13 +183,13 @@ public final class OutgoingMoves {
               .setPart(Part.PAGES)
               .build();
       database.backlog().onRound(round);
-      return pack(depart, database, round, found);
+      return pack(depart, database, round, pull.getStreamParts(), found);
     });
   }
 
   /** What is committed reads the same on any replica, so this needs no proof of leadership. */
   private CompletableFuture<Pulled> pack(
-      Depart depart, Leaving database, Progress from, String obstacle) {
+      Depart depart, Leaving database, Progress from, int streamPart, String obstacle) {
     ObjectRecord record = leavingRecordOf(depart);
     long head = record.getVolume().getHead().getVersion();
     if (head < Math.max(from.getAfter().getVersion(), from.getThrough().getVersion())) {
@@ -198,8 +200,11 @@ public final class OutgoingMoves {
         .readPages(packer::pack, () -> leavingRecordOf(depart))
         .thenApply(parcel -> {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
-          if (parcel.hasHandover()) {
-            pulled.addAllStreams(database.cutOver().streams());
+          List<List<IdleStream>> streams = database.cutOver().streams();
+          if (parcel.hasHandover() && streamPart < streams.size()) {
+            pulled
+                .addAllStreams(streams.get(streamPart))
+                .setMoreStreams(streamPart + 1 < streams.size());
           }
           return pulled.build();
         });

@@ -1,0 +1,72 @@
+package dev.flotilla.object;
+
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+
+/**
+ * Times one turn on a worker, and sees to it that what the turn does after its writes keeps no
+ * other writer waiting. It belongs to that worker.
+ */
+final class WorkerTurn implements Workers.Pace {
+  /** A turn that ends sooner is left whole, so that its answer is stored with its last commit. */
+  private static final long MAX_UNUSED_LOCK_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The work between two reports of progress counts as this much, whatever the clock says. */
+  private static final long LEAST_STEP_NANOS = 4_000;
+
+  private final Workers.Pace pace;
+  private final Loop clock;
+  private final Request request;
+  private final Runnable offerLock;
+
+  private long lastNanos;
+  private long unusedLockNanos;
+  private boolean lockWasUnused;
+
+  /** {@code offerLock} is run at each step, once the turn has had the lock in vain for long. */
+  WorkerTurn(Workers.Pace pace, Loop clock, Request request, Runnable offerLock) {
+    this.pace = pace;
+    this.clock = clock;
+    this.request = request;
+    this.offerLock = offerLock;
+    this.lastNanos = clock.nanoTime();
+  }
+
+  @Override
+  public void onProgress() {
+    step();
+    pace.onProgress();
+  }
+
+  @Override
+  public boolean takeRation(long answerBytes) {
+    step();
+    return pace.takeRation(answerBytes);
+  }
+
+  @Override
+  public boolean tryOnSpareCore(Runnable task) {
+    return pace.tryOnSpareCore(task);
+  }
+
+  @Override
+  public void close() {
+    pace.close();
+  }
+
+  private void step() {
+    long nowNanos = clock.nanoTime();
+    long nanos = Math.max(nowNanos - lastNanos, LEAST_STEP_NANOS);
+    lastNanos = nowNanos;
+    request.workedNanos += nanos;
+    boolean lockIsUnused = request.connection.hasDoneWithLock();
+    unusedLockNanos += lockWasUnused && lockIsUnused ? nanos : 0;
+    lockWasUnused = lockIsUnused;
+    if (lockIsUnused && unusedLockNanos >= MAX_UNUSED_LOCK_NANOS) {
+      offerLock.run();
+      if (!request.connection.hasDoneWithLock()) {
+        unusedLockNanos = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.flotilla.edge;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect.Advice;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Attempts;
+import dev.flotilla.wire.shard.Settlement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an edge does about an attempt whose answer does not reach its client. */
+class DeliveryTest {
+  private final EdgeRig rig = new EdgeRig();
+  private final FakePeers peers = rig.peers;
+  private final Network host = rig.world.context("host").network();
+  private final String token = rig.token(peers.create("app", 1000));
+  private final List<Attempt> settled = new ArrayList<>();
+
+  @BeforeEach
+  void settleAllAsNotApplied() {
+    peers.queryTime = Duration.ofMillis(100);
+    host.serve(
+        ShardCalls.SETTLE,
+        (_, settle) -> {
+          settled.add(settle.getAttempt());
+          peers.queryFailure = Optional.empty();
+          return completedFuture(
+              Settlement.newBuilder().setNotAppliedWithinNanos(Long.MAX_VALUE).build());
+        });
+  }
+
+  @Test
+  void aHeavyRequestIsSentAgainIfItsLeaderOutlivedIt() {
+    assertThat(statusOfHeavyRequest(Advice.LEADER_LIVES)).isEqualTo(200);
+    assertThat(peers.queries).hasSize(2);
+  }
+
+  @Test
+  void butNotIfItsLeaderMayHaveDiedOfIt() {
+    assertThat(statusOfHeavyRequest(Advice.NONE)).isEqualTo(503);
+    assertThat(peers.queries).hasSize(1);
+  }
+
+  @Test
+  void aTransactionWhoseClientLeftAsItGotTheLockIsEnded() {
+    peers.batonMark = BatonMarks.WRITING;
+    assertThat(send().receive().status()).isEqualTo(200);
+    assertThat(settled).isEmpty();
+
+    hangUpBeforeTheAnswer();
+    assertThat(settled).containsExactly(peers.queries.getLast().getAttempt());
+  }
+
+  @Test
+  void aStreamWithoutTheLockIsLeftToExpire() {
+    hangUpBeforeTheAnswer();
+    assertThat(settled).isEmpty();
+  }
+
+  private void hangUpBeforeTheAnswer() {
+    int before = peers.queries.size();
+    Wire wire = send();
+    while (peers.queries.size() == before) {
+      wire.runFor(Duration.ofMillis(1));
+    }
+    rig.hangUp(wire);
+  }
+
+  private int statusOfHeavyRequest(Advice advice) {
+    peers.queryFailure = Optional.of(Code.OUTCOME_UNKNOWN.because("deposed", advice));
+    peers.onQuery =
+        query ->
+            host.send(
+                "edge",
+                EdgeCalls.HEAVY,
+                Attempts.newBuilder().addAttempts(query.getAttempt()).build());
+    return send().receive().status();
+  }
+
+  private Wire send() {
+    String body = "{'requests':[{'type':'execute','stmt':{'sql':'BEGIN IMMEDIATE'}}]}";
+    Wire wire = rig.connect();
+    wire.send(Wire.request("POST", "/db/acme/app/v3/pipeline", token, body.replace('\'', '"')));
+    return wire;
+  }
+}
