@@ -16,7 +16,7 @@ The override itself still succeeds without the centre. The script failed on 923f
 **Set aside, by reasoning.**
 - Asking a routing replica: it may be behind.
 - Marking every missed create as lost, as a restore does: an override that loses nothing would ruin creates that were only waiting. The sequencer says which the shard had once committed.
-  One that has just taken over knows that only as of its last checkpoint, so a create of the last moments can still come back empty.
+  One that has just taken over knew that only as of its last checkpoint, which was [a further bug](ops3-override-serves-empty.md).
 - Removing every object that the catalog does not know: if the shard has missed no entry it is kept, as C33 says.
 
 Writes that only the absent members held are still lost. No copy of them is within reach, and the operator has accepted that.

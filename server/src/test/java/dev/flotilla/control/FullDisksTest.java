@@ -41,6 +41,23 @@ class FullDisksTest {
   }
 
   @Test
+  void aDrainWaitsForRoomRatherThanPutTwoMembersInOneSite() {
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 2, 1), List.of());
+    FakeShards shards = fleet.rig.shards;
+    shards.spareBytes.put("site-3-b", 50L << 20);
+    shards.load = shard -> ShardLoad.newBuilder().setShard(shard).setBytes(100 << 20).build();
+    fleet.rig.runSeconds(5);
+    fleet.put("site-3-a", State.DRAINING);
+    fleet.rig.runSeconds(60);
+
+    assertThat(shards.shards.tailMap(1_000).values())
+        .isNotEmpty()
+        .allMatch(shard -> shard.members.stream().anyMatch(it -> it.startsWith("site-3-")));
+    shards.spareBytes.clear();
+    fleet.drain(List.of("site-3-a"));
+  }
+
+  @Test
   void aDrainWaitsForAHostThatHasTheRoom() {
     Node spare = ElasticRig.site("new-1", "region-1");
     ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -33,10 +34,13 @@ final class Balancer {
 
   /**
    * Replaces the first member that must go. It puts two members in one site only if none of the
-   * {@code expected} hosts, which are silent, would avoid that.
+   * hosts that are worth waiting for, in that member's place, would avoid that.
    */
   Optional<List<Node>> repair(
-      List<Node> members, String home, Predicate<Node> mustGo, List<Node> expected) {
+      List<Node> members,
+      String home,
+      Predicate<Node> mustGo,
+      Function<Node, List<Node>> worthWaitingFor) {
     Node leaver = members.stream().filter(mustGo).findFirst().orElse(null);
     if (leaver == null) {
       return Optional.empty();
@@ -47,7 +51,9 @@ final class Balancer {
     List<Node> rest = without(members, leaver);
     List<Node> staying = rest.stream().filter(mustGo.negate()).toList();
     String region = (staying.isEmpty() ? leaver : staying.getFirst()).region();
-    boolean mayShareSite = expected.stream().noneMatch(it -> Spread.cost(region, staying, it) == 0);
+    boolean mayShareSite =
+        worthWaitingFor.apply(leaver).stream()
+            .noneMatch(it -> Spread.cost(region, staying, it) == 0);
     Optional<Node> follower =
         spread.follower(region, staying).filter(it -> mayShareSite || addsSite(staying, it));
     if (!leaver.equals(members.getFirst())) {

@@ -87,7 +87,7 @@ public final class Refounding {
         .confirmLeadership()
         .thenCompose(_ -> {
           long last = epoch.log.tallies().of(query.getShard()).getLast();
-          long committed = sequencer.shardFeeder().committed(query.getShard());
+          long committed = sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
           CatalogSnapshot snapshot = epoch.log.snapshot();
           return epoch.context.offload(() -> {
             try (snapshot) {

@@ -222,11 +222,21 @@ final class ReplicaRebalancer {
           topology.active(Role.HOST).stream()
               .filter(host -> hostReports.isExpectedBack(host.name()))
               .toList();
+      // A leaver that still holds its copy can also wait for a host that lacks the room.
+      List<Node> expectedOrPresent =
+          topology.active(Role.HOST).stream()
+              .filter(
+                  it -> hostReports.isExpectedBack(it.name()) || hostReports.isPresent(it.name()))
+              .toList();
       for (Placement placement : placements) {
         String home = placement.getHomeSite();
         spread.require(host -> fits(placement, host.name()));
         balancer
-            .repair(members(placement), home, node -> leaving.contains(node.name()), expected)
+            .repair(
+                members(placement),
+                home,
+                node -> leaving.contains(node.name()),
+                leaver -> hostReports.isPresent(leaver.name()) ? expectedOrPresent : expected)
             .ifPresent(next ->
                 begin(
                     placement, next, homes.contains(home) ? home : next.getFirst().site(), spread));

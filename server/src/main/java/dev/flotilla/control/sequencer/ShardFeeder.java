@@ -39,6 +39,9 @@ public final class ShardFeeder {
   private @Nullable Consumer<Database> onUnborn;
   private int lastProbed;
 
+  /** The last entry that an earlier sequencer can have delivered. */
+  private long inherited;
+
   ShardFeeder(Epoch epoch) {
     this.epoch = epoch;
     this.map = epoch.log.map();
@@ -54,6 +57,7 @@ public final class ShardFeeder {
    */
   public void start(Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
+    this.inherited = epoch.log.last().getSequence();
     epoch.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
     epoch.every(PROBE_PERIOD, this::probe);
   }
@@ -92,9 +96,10 @@ public final class ShardFeeder {
         ShardDelivery::committed);
   }
 
-  /** The shard is known to have committed its entries up to this one. */
-  public long committed(int shard) {
-    return delivery(shard).committed();
+  /** No entry of the shard after this one has been acknowledged, by any sequencer. */
+  public long acknowledgedAtMost(int shard) {
+    ShardDelivery delivery = delivery(shard);
+    return Math.max(delivery.committed(), delivery.hasAnswered() ? 0 : inherited);
   }
 
   public boolean isSlow(int shard) {

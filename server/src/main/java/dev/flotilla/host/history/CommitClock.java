@@ -16,8 +16,12 @@ public final class CommitClock {
 
   /** A time that had been reached by that reading of the monotonic clock. */
   private record Reached(long millis, long nanos) {
+    long expectedAt(long nowNanos) {
+      return millis + (nowNanos - nanos) / 1_000_000;
+    }
+
     /** The monotonic clock may run a fifth fast. */
-    long by(long nowNanos) {
+    long leastAt(long nowNanos) {
       return millis + (nowNanos - nanos) / 1_250_000;
     }
   }
@@ -35,8 +39,9 @@ public final class CommitClock {
 
   public long millis() {
     long own = loop.wallMillis() - aheadMillis;
-    long least = reached.by(loop.nanoTime());
-    return VolumeState.isBehind(own, least) ? least : own;
+    long now = loop.nanoTime();
+    Reached agreed = reached;
+    return VolumeState.isBehind(own, agreed.leastAt(now)) ? agreed.expectedAt(now) : own;
   }
 
   /** Call it about once a second, with the members of one of the host's shards. */
@@ -59,7 +64,9 @@ public final class CommitClock {
     List<Long> latest = readings.latest(ClockReading::getMillis);
     long now = loop.nanoTime();
     if (latest.getLast() > 0) {
-      reached = new Reached(Math.clamp(reached.by(now), latest.getLast(), latest.getFirst()), now);
+      reached =
+          new Reached(
+              Math.clamp(reached.expectedAt(now), latest.getLast(), latest.getFirst()), now);
     }
   }
 }

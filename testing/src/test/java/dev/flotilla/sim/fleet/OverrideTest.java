@@ -69,6 +69,24 @@ class OverrideTest {
   }
 
   @Test
+  void aLostCreateThatOnlyAnEarlierSequencerAcknowledgedIsNotMadeAgainEmpty() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    stopOneMember();
+    Database lost = create("site-7-a", account, "lost");
+    write(lost, 1);
+    Stream.concat(CENTRE.stream(), AHEAD.stream()).forEach(node -> world.machine(node).crash());
+    AHEAD.forEach(node -> world.machine(node).disk().wipe());
+    Stream.concat(CENTRE.stream(), AHEAD.stream()).forEach(node -> world.machine(node).restart());
+    world.machine(BEHIND).restart();
+    world.runFor(ofSeconds(15));
+
+    world.await(home().fleet().override(lost.getRoute().getShard(), now()));
+    world.runFor(ofSeconds(5));
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), lost))).hasMessageContaining("lost");
+  }
+
+  @Test
   void writesBeforeAndAfterAnOverrideAreEachCountedOnce() {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
     Database database = create("site-7-a", account, "app");
