@@ -7,7 +7,10 @@ import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.DatabaseLoad;
 import dev.flotilla.wire.move.ShardLoad;
@@ -27,12 +30,17 @@ final class LoadMeter {
 
   private static final int LISTED_DISTANT = 32;
 
+  /** A smaller shard fits anywhere, so its tables are not measured. */
+  private static final long MEASURED_FROM_BYTES = 64 << 20;
+
   final Origins origins;
+  private final NodeContext context;
   private final Loop clock;
   private final ShardState state;
 
   private long windowStartNanos;
   private long requests;
+  private long tableBytes;
 
   /** By sequence number. */
   private final Map<Long, Long> byDatabase = new HashMap<>();
@@ -42,6 +50,7 @@ final class LoadMeter {
 
   LoadMeter(NodeContext context, ShardState state) {
     this.origins = new Origins(context);
+    this.context = context;
     this.clock = context.loop();
     this.state = state;
     this.windowStartNanos = clock.nanoTime();
@@ -67,6 +76,7 @@ final class LoadMeter {
     return lastWindow.toBuilder()
         .setShard(state.records.shard())
         .setBytes(state.summary().getBytes())
+        .setTableBytes(tableBytes)
         .build();
   }
 
@@ -101,6 +111,19 @@ final class LoadMeter {
     windowStartNanos += elapsedNanos;
     requests = 0;
     byDatabase.clear();
+    measureTables();
+  }
+
+  private void measureTables() {
+    if (state.summary().getBytes() < MEASURED_FROM_BYTES) {
+      tableBytes = 0;
+      return;
+    }
+    byte[] prefix = new Key().int32(state.records.shard()).bytes();
+    Futures.on(
+        clock,
+        context.offload(() -> context.store().tableBytes(Space.STATE, prefix)),
+        bytes -> tableBytes = bytes);
   }
 
   private List<ObjectRecord> movable(Stream<Long> sequences) {

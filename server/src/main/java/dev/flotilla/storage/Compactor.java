@@ -185,7 +185,7 @@ final class Compactor {
     return true;
   }
 
-  private long size(Space space, byte[] from, byte[] until) {
+  long size(Space space, byte[] from, byte[] until) {
     try (Slice start = new Slice(from);
         Slice limit = new Slice(until)) {
       List<Range> ranges = List.of(new Range(start, limit));

@@ -202,6 +202,11 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   @Override
+  public long tableBytes(Space space, byte[] prefix) {
+    return resources.compactor.size(space, prefix, Key.after(prefix));
+  }
+
+  @Override
   public void reclaim() {
     if (reclaiming.compareAndSet(false, true)) {
       resources.sweepThread.execute(() -> {

@@ -51,6 +51,11 @@ public interface Store extends View {
    */
   default void noteOnlyCopy(boolean isOnlyCopy) {}
 
+  /** About what these keys take on disk, without the last seconds' writes, or 0. It may block. */
+  default long tableBytes(Space space, byte[] prefix) {
+    return 0;
+  }
+
   /** Whether room is getting short, and a corrupt store that was set aside takes some. */
   default boolean isCrowdedByCorruptCopy() {
     return false;

@@ -58,6 +58,25 @@ class FullDisksTest {
   }
 
   @Test
+  void pagesThatBranchesShareNeedRoomOnlyOnce() {
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 2, 1), List.of());
+    FakeShards shards = fleet.rig.shards;
+    shards.spareBytes.put("site-3-b", 1L << 30);
+    shards.load =
+        shard ->
+            ShardLoad.newBuilder()
+                .setShard(shard)
+                .setBytes(2L << 30)
+                .setTableBytes(50 << 20)
+                .build();
+    fleet.rig.runSeconds(5);
+
+    fleet.drain(List.of("site-3-a"));
+
+    assertThat(shards.shards.values()).isNotEmpty().allMatch(it -> it.members.contains("site-3-b"));
+  }
+
+  @Test
   void aDrainWaitsForAHostThatHasTheRoom() {
     Node spare = ElasticRig.site("new-1", "region-1");
     ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));

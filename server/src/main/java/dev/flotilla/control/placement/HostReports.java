@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the sequencer has heard of the hosts and their shards, from one host poll a site. */
 public final class HostReports {
+  private static final long UNMEASURED_BYTES = 128 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** Since when a host has answered every host poll, or missed every one. */
@@ -74,9 +75,14 @@ public final class HostReports {
     return summary != null && (!summary.hasSpareBytes() || bytes <= summary.getSpareBytes());
   }
 
-  /** What a new replica of the shard would put on a disk. */
+  /**
+   * What a new replica of the shard would put on a disk. Its databases' sizes count shared pages
+   * once for each branch, and the measure of its tables is rough and lags.
+   */
   long copyBytes(int shard) {
-    return bytes(shard) + load(shard).getHistoryBytes();
+    long sizes = bytes(shard) + load(shard).getHistoryBytes();
+    long tables = load(shard).getTableBytes();
+    return tables == 0 ? sizes : Math.min(sizes, tables + tables / 4 + UNMEASURED_BYTES);
   }
 
   boolean isLost(String host) {
