@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { describe, it, type TestContext } from "node:test";
 import { Database } from "./support/account.js";
 import { Cluster } from "./support/cluster.js";
+import type { Stream } from "./support/hrana.js";
 import { assertError, ok } from "./support/http.js";
-import { eventually, sleep, times } from "./support/wait.js";
+import { eventually, isWaiting, sleep, times } from "./support/wait.js";
 import { LOG_TABLE, Writers } from "./support/writers.js";
 
 const cluster = await Cluster.start("failover");
@@ -24,6 +25,38 @@ async function assertAllKeptAndCounted(database: Database, writers: Writers): Pr
   await database.account.assertUsage({ writes: rows + 1, rows_written: rows });
 }
 
+/**
+ * Restarts a leader, and returns while its shard is being handed back to it. An open transaction
+ * draws that out to a second, in which other streams wait. A starved test may miss that second.
+ */
+async function catchHandBack(database: Database) {
+  for (let attempt = 0; attempt < 3; attempt++) {
+    await cluster.settled();
+    const taker = await cluster.leaderOf(database);
+    await taker.kill();
+    const edge = cluster.edgeAt(taker) + 1;
+    await eventually(() => database.column("SELECT 1", edge));
+    const giver = await cluster.leaderOf(database, edge);
+    await taker.start();
+    const [open, other] = [database.stream(edge), database.stream(edge)];
+    await open.run("BEGIN");
+    while (await isOpen(open)) {
+      const first = other.run("SELECT 1");
+      if ((await isWaiting(first)) && (await isOpen(open))) {
+        return { giver, taker };
+      }
+      await Promise.allSettled([first, sleep(50)]);
+    }
+  }
+  assert.fail("no hand-back was seen");
+}
+
+const isOpen = (transaction: Stream) =>
+  transaction.run("SELECT count(*) FROM log").then(
+    () => true,
+    () => false,
+  );
+
 describe("kill -9", () => {
   it("of one leader after another loses no acknowledged write, and usage stays exact", async (test) => {
     const database = await cluster.newDatabase(LOG_TABLE);
@@ -38,6 +71,19 @@ describe("kill -9", () => {
     }
     await assertAllKeptAndCounted(database, writers);
   });
+
+  for (const victim of ["giver", "taker"] as const) {
+    it(`of the ${victim} during a hand-back loses no acknowledged write, and usage stays exact`, async (test) => {
+      const database = await cluster.newDatabase(LOG_TABLE);
+      const writers = await startWriting(test, database);
+      const node = (await catchHandBack(database))[victim];
+      await node.kill();
+      await writers.assertNoneLost(cluster.edgeAt(node) + 1);
+      await writers.progress();
+      await node.start();
+      await assertAllKeptAndCounted(database, writers);
+    });
+  }
 
   it("of every node at once loses no acknowledged write, create or delete", async (test) => {
     const database = await cluster.newDatabase(LOG_TABLE, 1);

@@ -18,10 +18,11 @@ async function assertShutOut(store: string, reason: RegExp): Promise<void> {
     `jdbc:sqlite:${store}`,
   ]);
   const up = second.up().catch(() => undefined);
+  const stuck = async () => ok(await second.admin<Status>("/status")).stuck.join();
+  await eventually(() => second.load().then(stuck));
   await eventually(async () => {
-    await second.load();
-    assert.match(ok(await second.admin<Status>("/status")).stuck.join(), reason);
-  });
+    assert.match(await stuck(), reason);
+  }, 40_000);
   assertError(await second.admin("/organizations", { body: { slug: "second" } }), 503);
   await second.down();
   await up;

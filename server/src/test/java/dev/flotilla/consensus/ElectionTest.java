@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -208,6 +209,38 @@ final class ElectionTest {
       led = now;
     }
     assertThat(led).isEqualTo(shards.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"giver", "taker", "third"})
+  void aCrashAtAnyStepOfAHandBackLosesNothingAndLeavesALeader(String victim) {
+    for (int seed = 0; seed < 40; seed++) {
+      Rig run = Rig.ofThree(seed, Rig.SMALL);
+      run.machine("a").crash();
+      String giver = run.awaitLeaderOtherThan("a");
+      run.machine("a").restart();
+      run.runSeconds(9);
+      CompletableFuture<Void> stop = new CompletableFuture<>();
+      List<CompletableFuture<Void>> writes = run.keepWriting(Duration.ofMillis(5), stop);
+      Tally giving = run.tally(giver);
+      run.world.runUntil(() -> !giving.isLeading() || giving.member.leader().isHandingOver());
+      run.world.runFor(Duration.ofNanos(seed * 250_000L));
+
+      String dead =
+          switch (victim) {
+            case "giver" -> giver;
+            case "taker" -> "a";
+            default -> giver.equals("b") ? "c" : "b";
+          };
+      run.machine(dead).crash();
+      writes.clear();
+      run.runSeconds(2);
+      assertThat(writes).anyMatch(write -> write.state() == Future.State.SUCCESS);
+
+      stop.complete(null);
+      run.machine(dead).restart();
+      run.awaitAgreement("a", "b", "c");
+    }
   }
 
   @Test

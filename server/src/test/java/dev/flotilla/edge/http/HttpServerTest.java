@@ -193,12 +193,13 @@ class HttpServerTest {
 
   @Test
   void largeRequestsCannotCrowdOutSmallOnes() {
-    List<Wire> slow = Stream.generate(rig::connect).limit(8).toList();
-    for (Wire other : slow) {
-      other.send(head("Content-Length: " + LIMIT));
-      other.send(new byte[LIMIT - 1]);
+    List<Wire> slow = Stream.generate(rig::connect).limit(16).toList();
+    for (int i = 0; i < slow.size(); i++) {
+      int bytes = i < 8 ? LIMIT : 1 << 20; // The later ones take what the largest leave.
+      slow.get(i).send(head("Content-Length: " + bytes));
+      slow.get(i).send(new byte[bytes - 1]);
     }
-    wire.send(query("x".repeat(6 << 20)));
+    wire.send(query("x".repeat(1 << 20)));
     Wire.Received refusal = wire.receive();
     assertThat(refusal.status()).isEqualTo(429);
     assertThat(refusal.head()).contains("retry-after: 1");

@@ -64,8 +64,8 @@ final class FeedInvariants {
       switch (entry.getChangeCase()) {
         case DATABASE_CREATED -> created.add(entry.getDatabaseCreated().getRoute());
         case DATABASE_DELETED -> deleted.add(entry.getDatabaseDeleted().getRoute());
-        case OBJECT_RESTORED, OBJECT_REMOVED ->
-            NO_FALSE_ALARM.require(entry.getRepeat(), "a repair: %s", entry);
+        case OBJECT_RESTORED -> NO_FALSE_ALARM.require(false, "a repair: %s", entry);
+        case OBJECT_REMOVED -> NO_FALSE_ALARM.require(entry.getRepeat(), "a repair: %s", entry);
         default -> {}
       }
     }

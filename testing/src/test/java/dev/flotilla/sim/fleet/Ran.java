@@ -17,6 +17,9 @@ import java.util.List;
  * @param life the database that answered, or null if the call failed
  */
 record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
+  /** A request's time, by a clock that runs fast. */
+  private static final long LEAST_TIME_OUT_NANOS = Scenario.LIMITS.requestMillis() * 950_000;
+
   /** Whether {@code statement} is known to have succeeded. */
   boolean did(Stmt statement) {
     return reply.ok() && batch().containsStepResults(statements.indexOf(statement));
@@ -71,6 +74,11 @@ record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
   private BatchResult batch() {
     StreamResult result = Typed.answer(reply.value().answer()).getResults(0);
     if (result.getError().getCode().matches("SQLITE_INTERRUPT|SQLITE_BUSY")) {
+      EXPECTED_ERRORS.require(
+          reply.answeredAt() - reply.sentAt() >= LEAST_TIME_OUT_NANOS,
+          "%s still had time: %s",
+          reply,
+          result.getError());
       return BatchResult.newBuilder().putStepErrors(0, result.getError()).build();
     }
     EXPECTED_ERRORS.require(result.hasOk(), "%s: %s", reply, result.getError());
