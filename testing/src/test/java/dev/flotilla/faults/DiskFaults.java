@@ -88,6 +88,7 @@ final class DiskFaults {
     stage.window(
         "slow the syncs of " + machine + " by " + millis + " ms",
         Scope.NODE,
+        machine,
         () -> {
           set(machine, Switch.SYNC_DELAY_MILLIS, millis);
           stage.linger(3, 10);

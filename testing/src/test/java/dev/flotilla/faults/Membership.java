@@ -50,6 +50,7 @@ final class Membership {
                   stage.window(
                       "lose " + guest + " for good",
                       Scope.SITES,
+                      List.of(guest),
                       () -> {
                         guest.kill();
                         drain(stage, guest);

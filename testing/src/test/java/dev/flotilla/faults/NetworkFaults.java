@@ -18,9 +18,9 @@ final class NetworkFaults {
     List<String> outside = names(stage.fleet().machines(other -> !machines.contains(other)));
     Scope scope = Stage.scopeOf(machines);
     switch (stage.random().nextInt(4)) {
-      case 0 -> cut(stage, "mute " + inside, scope, network.from(inside, outside));
-      case 1 -> cut(stage, "deafen " + inside, scope, network.from(outside, inside));
-      default -> cut(stage, "isolate " + inside, scope, network.between(inside, outside));
+      case 0 -> cut(stage, "mute " + inside, scope, machines, network.from(inside, outside));
+      case 1 -> cut(stage, "deafen " + inside, scope, machines, network.from(outside, inside));
+      default -> cut(stage, "isolate " + inside, scope, machines, network.between(inside, outside));
     }
   }
 
@@ -30,14 +30,14 @@ final class NetworkFaults {
     String site = stage.anyMachine(each -> !each.isCentral() && !one.contains(each)).entry().site();
     List<Machine> other = stage.fleet().machines(each -> each.entry().site().equals(site));
     List<Link> links = stage.fleet().network().between(names(one), names(other));
-    cut(stage, "part " + one + " from " + other, Scope.SITES, links);
+    cut(stage, "part " + one + " from " + other, Scope.SITES, one, links);
   }
 
   /** The site then gets the feed only from other sites. */
   static void partSiteFromCentre(Stage stage) throws IOException, InterruptedException {
     List<Machine> site = stage.anySite();
     List<Link> links = stage.fleet().network().between(names(site), centre(stage));
-    cut(stage, "part " + site + " from the centre", Scope.CENTRE, links);
+    cut(stage, "part " + site + " from the centre", Scope.CENTRE, List.of(), links);
   }
 
   /** A standby takes over, while the old sequencer still hears from the edges. */
@@ -45,17 +45,24 @@ final class NetworkFaults {
     Machine sequencer = stage.sequencer();
     List<Link> links =
         stage.fleet().network().between(List.of(sequencer.name()), List.of(Fleet.STORE));
-    cut(stage, "part " + sequencer + " from the store", Scope.CENTRE, links);
+    cut(stage, "part " + sequencer + " from the store", Scope.CENTRE, List.of(), links);
   }
 
   static void hangStore(Stage stage) throws IOException, InterruptedException {
-    cut(stage, "hang the store", Scope.CENTRE, storeLinks(stage));
+    cut(stage, "hang the store", Scope.CENTRE, List.of(), storeLinks(stage));
   }
 
   static void slowStore(Stage stage) throws IOException, InterruptedException {
     int millis = stage.random().nextInt(50, 1_500);
     String description = "slow the store by " + millis + " ms";
-    degrade(stage, description, Scope.CENTRE, storeLinks(stage), link -> link.delayMillis, millis);
+    degrade(
+        stage,
+        description,
+        Scope.CENTRE,
+        List.of(),
+        storeLinks(stage),
+        link -> link.delayMillis,
+        millis);
   }
 
   static void delay(Stage stage) throws IOException, InterruptedException {
@@ -63,21 +70,30 @@ final class NetworkFaults {
     int millis = stage.random().nextInt(20, 800);
     String description = "delay " + site + " by " + millis + " ms";
     degrade(
-        stage, description, Scope.SITES, allLinks(stage, site), link -> link.delayMillis, millis);
+        stage,
+        description,
+        Scope.SITES,
+        site,
+        allLinks(stage, site),
+        link -> link.delayMillis,
+        millis);
   }
 
   static void loss(Stage stage) throws IOException, InterruptedException {
     List<Machine> site = stage.anySite();
-    degrade(stage, "loss at " + site, Scope.SITES, allLinks(stage, site), link -> link.lossy, 1);
+    degrade(
+        stage, "loss at " + site, Scope.SITES, site, allLinks(stage, site), link -> link.lossy, 1);
   }
 
   /** What was held back is then either lost, or delivered late. */
-  private static void cut(Stage stage, String description, Scope scope, List<Link> links)
+  private static void cut(
+      Stage stage, String description, Scope scope, List<Machine> at, List<Link> links)
       throws IOException, InterruptedException {
     boolean loses = stage.random().nextBoolean();
     stage.window(
         description,
         scope,
+        at,
         () -> {
           links.forEach(link -> link.cuts.incrementAndGet());
           stage.linger(1, 12);
@@ -94,6 +110,7 @@ final class NetworkFaults {
       Stage stage,
       String description,
       Scope scope,
+      List<Machine> at,
       List<Link> links,
       Function<Link, AtomicInteger> dial,
       int amount)
@@ -101,6 +118,7 @@ final class NetworkFaults {
     stage.window(
         description,
         scope,
+        at,
         () -> {
           links.forEach(link -> dial.apply(link).addAndGet(amount));
           stage.linger(3, 12);

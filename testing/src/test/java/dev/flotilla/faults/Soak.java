@@ -89,7 +89,8 @@ final class Soak implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
       long start = Micros.now();
       fleet.found();
-      windows.add(new Fault("first start", Fault.Scope.SITES, start, Micros.now(), List.of()));
+      windows.add(
+          new Fault("first start", Fault.Scope.SITES, start, Micros.now(), List.of(), List.of()));
       Workload.Load load = shortForm ? SHORT_LOAD : new Workload.Load(rate, 24, 6, megabytes);
       try (Workload workload = new Workload(fleet.cluster(), load, history)) {
         CompletableFuture<Boolean> nemesis =

@@ -56,6 +56,12 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
     window(description, scope, List.of(), action);
   }
 
+  /** The same, for one that breaks nothing but the machines' disks or links. */
+  void window(String description, Scope scope, List<Machine> at, Action action)
+      throws IOException, InterruptedException {
+    window(description, scope, at, List.of(), action);
+  }
+
   /** Lets {@code action} stop the machines, and then starts them again. */
   void outage(String description, List<Machine> machines, Action action)
       throws IOException, InterruptedException {
@@ -70,6 +76,7 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
       window(
           description + " " + machines,
           scopeOf(machines),
+          machines,
           machines,
           () -> {
             action.run();
@@ -91,13 +98,12 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
     return machines.size() == 1 ? Scope.NODE : Scope.SITES;
   }
 
-  private void window(String description, Scope scope, List<Machine> stopped, Action action)
+  private void window(
+      String description, Scope scope, List<Machine> at, List<Machine> stopped, Action action)
       throws IOException, InterruptedException {
-    List<String> edges =
-        stopped.stream()
-            .filter(machine -> machine.entry().has(Role.EDGE))
-            .map(machine -> machine.entry().host() + ":" + machine.entry().httpPort())
-            .toList();
+    List<String> edges = stopped.stream().map(Stage::edge).filter(it -> !it.isEmpty()).toList();
+    List<Fault.Node> nodes =
+        at.stream().map(it -> new Fault.Node(it.name(), it.entry().site(), edge(it))).toList();
     long start = Micros.now();
     announce("begin " + description);
     try {
@@ -105,7 +111,13 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
     } finally {
       long end = Micros.now();
       announce("end   " + description);
-      windows.add(new Fault(description, scope, start, end, edges));
+      windows.add(new Fault(description, scope, start, end, edges, nodes));
     }
+  }
+
+  private static String edge(Machine machine) {
+    return machine.entry().has(Role.EDGE)
+        ? machine.entry().host() + ":" + machine.entry().httpPort()
+        : "";
   }
 }

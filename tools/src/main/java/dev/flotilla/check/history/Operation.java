@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** One thing that a client did. A repeat is an operation of its own. */
@@ -175,9 +176,23 @@ public sealed interface Operation {
    * @param clean it was given, and nothing in it was stuck
    * @param shortShards those that it shows with fewer than three members taking part, or than the
    *     fleet has hosts
+   * @param leaders by shard, and empty for one that has none
    */
-  record StatusReading(Exchange exchange, boolean clean, List<Integer> shortShards)
-      implements Call {}
+  record StatusReading(
+      Exchange exchange, boolean clean, List<Integer> shortShards, Map<Integer, String> leaders)
+      implements Call {
+    public StatusReading {
+      leaders = Objects.requireNonNullElse(leaders, Map.of()); // Records of 0.2.0 have none.
+    }
+
+    /** Whether every shard had a leader and all of its members. */
+    public boolean whole() {
+      return !leaders.isEmpty() && !leaders.containsValue("") && shortShards.isEmpty();
+    }
+  }
+
+  /** The shard that an operator was told a database is on. */
+  record Location(Exchange exchange, Name name, int shard) implements Call {}
 
   /** A query in an account that has a storage limit. */
   record LimitProbe(Exchange exchange, Name name, Action action) implements Call {

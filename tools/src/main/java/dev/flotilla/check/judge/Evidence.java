@@ -14,7 +14,10 @@ import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.LimitProbe;
+import dev.flotilla.check.history.Operation.Location;
+import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.Operation.StatusReading;
 import dev.flotilla.check.history.Operation.Transaction;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,6 +31,7 @@ import java.util.stream.Stream;
 final class Evidence {
   private final List<Operation> operations;
   private final Timeline timeline;
+  private final Reach reach;
   private final Lives lives;
   private final Map<String, Log> logs = new LinkedHashMap<>();
   private final ListMultimap<Name, Transaction> uploads = ArrayListMultimap.create();
@@ -37,7 +41,8 @@ final class Evidence {
         history.stream()
             .sorted(Comparator.comparingLong(each -> each.exchanges().getFirst().start()))
             .toList();
-    timeline = new Timeline(faults);
+    timeline = new Timeline(faults, all(StatusReading.class));
+    reach = new Reach(faults, all(StatusReading.class), all(Location.class), all(Move.class));
     lives = new Lives(all(Create.class), all(Delete.class));
     for (Branch branch : all(Branch.class)) {
       Life source = lives.withId(branch.sourceId());
@@ -87,6 +92,10 @@ final class Evidence {
 
   Timeline timeline() {
     return timeline;
+  }
+
+  Reach reach() {
+    return reach;
   }
 
   Lives lives() {

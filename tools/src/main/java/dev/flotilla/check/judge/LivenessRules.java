@@ -45,11 +45,13 @@ final class LivenessRules {
     Timeline timeline = evidence.timeline();
     for (Operation operation : evidence.all(Operation.class)) {
       for (Exchange exchange : operation.exchanges()) {
-        if (timeline.sitesWell(exchange)
+        if (isSpared(operation, exchange, evidence)
             && timeline.centreWell(exchange)
             && (timeline.disksHadRoom(exchange) || !needsRoom(operation))) {
           verdict.expect(
-              served(operation, exchange, evidence), "with nothing broken: %s", operation);
+              served(operation, exchange, evidence),
+              "with nothing broken that it needs: %s",
+              operation);
         }
       }
     }
@@ -71,7 +73,7 @@ final class LivenessRules {
               || operation instanceof View
               || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
       for (Exchange exchange : operation.exchanges()) {
-        if (timeline.sitesWell(exchange) && !timeline.centreWell(exchange)) {
+        if (isSpared(operation, exchange, evidence) && !timeline.centreWell(exchange)) {
           verdict.expect(
               served(operation, exchange, evidence) && !(reads && exchange.micros() > SLOW_READ),
               "with only the centre broken: %s",
@@ -79,6 +81,13 @@ final class LivenessRules {
         }
       }
     }
+  }
+
+  /** Whether no fault of the sites can have touched the call. */
+  private static boolean isSpared(Operation operation, Exchange exchange, Evidence evidence) {
+    return evidence.timeline().sitesWell(exchange)
+        || (operation instanceof Transaction transaction
+            && evidence.reach().spares(transaction.name(), exchange));
   }
 
   /**

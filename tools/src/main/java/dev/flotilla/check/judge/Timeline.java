@@ -15,10 +15,12 @@ import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.check.history.Operation.SettingProbe;
+import dev.flotilla.check.history.Operation.StatusReading;
 import dev.flotilla.check.history.Operation.Transaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** When the fleet had an excuse for being slow or unavailable. */
 final class Timeline {
@@ -28,27 +30,23 @@ final class Timeline {
   private final RangeSet<Long> sitesUnwell = TreeRangeSet.create();
   private final List<Fault> faults;
 
-  /** More than one node of the sites was unwell. */
-  private final RangeSet<Long> severalUnwell = TreeRangeSet.create();
+  /** More than one site was broken, so a shard may have lacked a majority. */
+  private final RangeSet<Long> usagePathCut = TreeRangeSet.create();
+
+  /** By edge, when it was in a site that was broken as a whole. */
+  private final Map<String, RangeSet<Long>> edgesCut = new HashMap<>();
 
   private final RangeSet<Long> centreUnwell = TreeRangeSet.create();
   private final RangeSet<Long> disksFull = TreeRangeSet.create();
   private final RangeSet<Long> clocksWrong = TreeRangeSet.create();
   private final Map<String, RangeSet<Long>> stoppedEdges = new HashMap<>();
 
-  Timeline(List<Fault> faults) {
+  Timeline(List<Fault> faults, List<StatusReading> statuses) {
     this.faults = faults;
     for (Fault fault : faults) {
       Range<Long> unwell = Range.closed(fault.start(), fault.end() + RECOVERY);
       switch (fault.scope()) {
-        case SITES -> {
-          sitesUnwell.add(unwell);
-          severalUnwell.add(unwell);
-        }
-        case NODE -> {
-          severalUnwell.addAll(sitesUnwell.subRangeSet(unwell));
-          sitesUnwell.add(unwell);
-        }
+        case SITES, NODE -> sitesUnwell.add(unwell);
         case CENTRE -> centreUnwell.add(unwell);
         case ROOM -> disksFull.add(unwell);
         case CLOCK -> clocksWrong.add(Range.closed(fault.start(), fault.end()));
@@ -59,6 +57,55 @@ final class Timeline {
             .add(Range.closed(fault.start(), fault.end()));
       }
     }
+    findCuts(statuses);
+  }
+
+  /** A shard has one member in a site, so it takes faults in two to cut the path for all. */
+  private void findCuts(List<StatusReading> statuses) {
+    Map<Fault, Range<Long>> earlier = new HashMap<>();
+    for (Fault fault : faults) {
+      if (!touchesSites(fault)) {
+        continue;
+      }
+      Range<Long> broken = Range.closed(fault.start(), healed(fault, statuses));
+      if (fault.scope() == Fault.Scope.SITES) {
+        if (!areInOneSite(fault, fault)) {
+          usagePathCut.add(broken);
+        }
+        fault
+            .nodes()
+            .forEach(node ->
+                edgesCut.computeIfAbsent(node.edge(), _ -> TreeRangeSet.create()).add(broken));
+      }
+      earlier.forEach((other, its) -> {
+        if (its.isConnected(broken) && !areInOneSite(fault, other)) {
+          usagePathCut.add(its.intersection(broken));
+        }
+      });
+      earlier.put(fault, broken);
+    }
+  }
+
+  /** A node that listens again has yet to take part in its shards. */
+  private static long healed(Fault fault, List<StatusReading> statuses) {
+    return statuses.stream()
+        .filter(status -> status.exchange().start() > fault.end() && status.whole())
+        .mapToLong(status -> status.exchange().end())
+        .reduce(fault.end() + RECOVERY, Math::min);
+  }
+
+  private static boolean areInOneSite(Fault one, Fault other) {
+    return !one.nodes().isEmpty()
+        && !other.nodes().isEmpty()
+        && Stream.concat(one.nodes().stream(), other.nodes().stream())
+                .map(Fault.Node::site)
+                .distinct()
+                .count()
+            == 1;
+  }
+
+  static boolean touchesSites(Fault fault) {
+    return fault.scope() == Fault.Scope.NODE || fault.scope() == Fault.Scope.SITES;
   }
 
   /** Whether the sites were well from {@code before} ahead of the exchange until its end. */
@@ -66,9 +113,11 @@ final class Timeline {
     return !sitesUnwell.intersects(Range.closed(exchange.start() - before, exchange.end()));
   }
 
-  /** As {@link #sitesWell}, but one node at a time may have been unwell. */
+  /** Whether usage could travel, from {@code before} ahead of the exchange until its end. */
   boolean usagePathWell(Exchange exchange, long before) {
-    return !severalUnwell.intersects(Range.closed(exchange.start() - before, exchange.end()));
+    Range<Long> span = Range.closed(exchange.start() - before, exchange.end());
+    RangeSet<Long> edgeCut = edgesCut.get(exchange.edge());
+    return !usagePathCut.intersects(span) && (edgeCut == null || !edgeCut.intersects(span));
   }
 
   List<Fault> nodeFaults() {

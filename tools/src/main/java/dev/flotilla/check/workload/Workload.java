@@ -132,6 +132,7 @@ public final class Workload implements AutoCloseable {
       clients.start(() -> atRate(USAGE_READINGS_PER_SECOND, end, this::readUsage));
       clients.start(() -> limitCycle.run(end));
       clients.start(() -> StatusWatch.run(edges, adminToken, end));
+      clients.start(() -> StatusWatch.locate(edges, adminToken, databases, end));
       clients.start(() -> idleInTransactions(end));
       clients.start(() -> branching.chains(this::anyDatabase, end));
       clients.start(() -> branching.litters(template, end));

@@ -5,6 +5,7 @@ import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.StatusReading;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StatusRulesTest {
@@ -16,7 +17,7 @@ class StatusRulesTest {
   }
 
   private Story withStatus(boolean clean) {
-    return story.add(new StatusReading(Story.ok(9.2), clean, List.of()));
+    return story.add(new StatusReading(Story.ok(9.2), clean, List.of(), Map.of()));
   }
 
   private static Story failing(Story story, double start, String... edges) {
@@ -50,7 +51,7 @@ class StatusRulesTest {
   @Test
   void cleanThoughAMemberIsMissing() {
     story
-        .add(new StatusReading(Story.ok(5), true, List.of(1000)))
+        .add(new StatusReading(Story.ok(5), true, List.of(1000), Map.of()))
         .breaks(Judge.CLEAN_STATUS, "lack a member");
   }
 }

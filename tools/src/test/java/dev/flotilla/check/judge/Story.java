@@ -98,7 +98,13 @@ final class Story {
   }
 
   Story fault(Fault.Scope scope, double start, double end, String... stoppedEdges) {
-    faults.add(new Fault("a fault", scope, micros(start), micros(end), List.of(stoppedEdges)));
+    faults.add(
+        new Fault("a fault", scope, micros(start), micros(end), List.of(stoppedEdges), List.of()));
+    return this;
+  }
+
+  Story faultAt(Fault.Scope scope, double start, double end, Fault.Node... nodes) {
+    faults.add(new Fault("a fault", scope, micros(start), micros(end), List.of(), List.of(nodes)));
     return this;
   }
 
