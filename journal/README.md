@@ -106,6 +106,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Loading a fleet of many machines](many-machines.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
+- [Tests that were changed, and their review](changed-tests.md)
 - [The figures of the first release](first-release-figures.md)
 - [The first run at full load](first-full-load.md)
 - [Names, packages and modules](structure.md)

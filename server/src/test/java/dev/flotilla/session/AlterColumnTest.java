@@ -4,9 +4,17 @@ import static dev.flotilla.session.Requests.execute;
 import static dev.flotilla.session.Requests.sequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.sqlite.Sqlite;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,6 +122,44 @@ class AlterColumnTest extends SessionFixture {
         .startsWith("SQLITE_CONSTRAINT")
         .contains(reason);
     assertThat(client.query(state)).isEqualTo(before);
+  }
+
+  /** Release 0.2.0 replaced a definition and left the rows, which here lack the column b. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          code INTEGER, b TEXT                               | TEXT DEFAULT 'new'                | true
+          code TEXT, b TEXT DEFAULT 'old' CHECK (b <> 'old') | TEXT DEFAULT 'new'                | false
+          code TEXT, b TEXT NOT NULL                         | TEXT DEFAULT 'new'                | false
+          code TEXT, b INTEGER DEFAULT 0 CHECK (b > 0)       | INTEGER DEFAULT 1 CHECK (b > 0)   | true
+          """)
+  void newDefaultChangesNoRowThatAnEarlierReleaseLeftUnfit(
+      String columns, String definition, boolean refused, @TempDir Path folder) throws Exception {
+    Path file = folder.resolve("old.db");
+    try (Connection old = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement statement = old.createStatement()) {
+      statement.executeUpdate(
+          """
+          CREATE TABLE n (code TEXT); INSERT INTO n VALUES ('00501'), ('501');
+          PRAGMA writable_schema = ON;
+          UPDATE sqlite_schema SET sql = 'CREATE TABLE n (%s)';
+          """
+              .formatted(columns.replace("'", "''")));
+    }
+    database = new MemoryDatabase();
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    database.load(bytes.putInt(96, Sqlite.load().versionNumber()).array());
+    Client app = connect();
+    String rows = "SELECT quote(code), quote(b) FROM n";
+    String before = app.query(rows);
+
+    var result = app.send(execute("ALTER TABLE n ALTER COLUMN b TO b " + definition));
+
+    assertThat(result.getError().getCode()).isEqualTo(refused ? "SQLITE_CONSTRAINT" : "");
+    assertThat(connect().query(rows)).isEqualTo(before);
   }
 
   @Test

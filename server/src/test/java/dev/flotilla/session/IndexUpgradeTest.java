@@ -1,6 +1,5 @@
 package dev.flotilla.session;
 
-import static dev.flotilla.session.Backing.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,8 +9,6 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,11 +29,7 @@ class IndexUpgradeTest extends SessionFixture {
     byte[] file = Resources.toByteArray(Resources.getResource("stored/" + name));
     ByteBuffer.wrap(file).putInt(96, writer);
     database = new MemoryDatabase();
-    List<byte[]> pages = new ArrayList<>();
-    for (int at = 0; at < file.length; at += PAGE_BYTES) {
-      pages.add(Arrays.copyOfRange(file, at, at + PAGE_BYTES));
-    }
-    database.load(pages);
+    database.load(file);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -40,6 +41,14 @@ final class MemoryDatabase {
 
   List<byte[]> pages() {
     return head;
+  }
+
+  void load(byte[] file) {
+    List<byte[]> pages = new ArrayList<>();
+    for (int at = 0; at < file.length; at += Backing.PAGE_BYTES) {
+      pages.add(Arrays.copyOfRange(file, at, at + Backing.PAGE_BYTES));
+    }
+    load(pages);
   }
 
   void load(List<byte[]> pages) {

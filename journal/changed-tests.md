@@ -1,0 +1,73 @@
+# Tests that were changed, and their review
+
+A test may be replaced only by one as strict, which someone else checks. Each verdict below is that of a review by a non-author, which read the change
+and the behaviour behind it. *Sound* means that a deliberate change forced it, and that it is as strict. The tests that the review itself added have had no second review.
+
+## Since 0.2.0, up to 42ed942
+
+| Test | Change | Verdict |
+|---|---|---|
+| `HttpServerTest.largeRequestsCannotCrowdOutSmallOnes` | The refused request grew from 1 to 6 MiB (266f7d7) | **Tightened.** An account's share left room, so the test now fills that too, and refuses 1 MiB again. |
+| `warm-read.test.ts` | The 500 bytes hold on one host, not three (5adb15c) | Forced, but **weaker**: a read now asks a quorum, and nothing bounds what that allocates. It guards speed, and no promise. Writes and rotations are checked on both. |
+| `ElectionTest`, `RestartRuleTest` | Reads wait for a quorum, and not a lease (bb8854a) | Sound. A stopped clock is tested too. |
+| The simulator's `Leases`, now `VoteHolds` | Keyed by round (bb8854a) | Sound: the same 212 ms. |
+| Planted bugs | Two on leases became two on rounds; three on usage follow the source | Sound: each still fits its source. |
+| The simulator's `Name` and `Workload` | A refusal may be the kept answer to an earlier attempt (222da4d) | Sound, and stricter: a repeat must give the same refusal, and a delete cannot act after its deadline. |
+| The simulator's `FeedInvariants` | Reads answers out of receipts | Sound. |
+| `DeadlineTest`, `DatabasesTest` | Lose only the sequencer's answer, not all that it sends | Sound: with all lost, the change is never sent. |
+| `ManagementTest`, `FakePeers` | A refusal travels in place of `only_if_repeat` | Sound. |
+| `DeduplicatorTest` | A restarted replica vouches for no time at all | Stricter. |
+| `UploaderTest` | An idle backup is complete as of its last mark, under 4 s ago; a fork leaves a marker | Sound: it claimed a time that the store could not show. |
+| `backup.test.ts` | A restore from a missing folder must fail first | Stricter. |
+| `BackupAudit` | Past times, shards and a fleet are restored | Stricter; every earlier check remains. |
+| `DifferentialTest` | The reference compiles a statement again after a wait (5d1b74b) | Sound: rows and errors are still compared exactly. |
+| `RequestsTest.resettingLeavesNoTrace` | The pragma is reset apart, as its connection is no longer pooled | Sound: the same assertions. |
+| `StatefulSql` | 6 of 33 writes became changes of the schema | Sound, though a seed now means another run. |
+| `RecoveryTest.newerFormatIsRefused` | Format 4 for 3 | Sound. |
+| `ObjectTest.readersAreLetInWhileTheQueueOfWritersIsFull` | 3,400 writes for 1,100 (42ed942) | Sound: the queue is longer, and must still fill. |
+| `RandomFaultsTest` | A second form moves nodes between machines | Stricter; the first keeps its seeds. |
+| All others | New signatures, helpers or cases | No expectation changed. |
+
+### Testers' scripts that were replaced
+
+The replacements were not kept, so the project's tests were compared with the originals.
+
+| Script | Why it cannot pass | Verdict |
+|---|---|---|
+| `clients-alter-changes-values`, `sql-alter-changes-old-values` | They demand that `quote(v)` stays the same under a new type, and `3.0` now becomes `'3.0'` | Sound as a test: `AlterColumnPropertyTest` demands exactly what SQLite's own copy gives, or a refusal with nothing changed. But it is a **change of a promise**: 0.2.0 said that rows are neither checked nor converted, which is what corrupted indexes. |
+| Those two, and `sql-alter-default-rewrites-rows` | Their set-up, an `ALTER COLUMN` that leaves rows unfit, is now refused | **Tightened.** No test gave a new default to such rows, which 0.2.0 may have left. `AlterColumnTest.newDefaultChangesNoRowThatAnEarlierReleaseLeftUnfit` does. |
+| `clients-backup-not-restorable` | The same | Sound: `ConversionTest` makes that state, and compares rows and schema through a file and a dump. |
+
+## Before 0.2.0
+
+The numbers are those of the round's list of known bugs.
+
+| Entry | Change | Verdict |
+|---|---|---|
+| 6.1 | Half of the soaks failed | Not reviewed: it needs the long soaks. |
+| 6.2 | eb21704 told the edge which shards to ask | **Undone** by b0b5057, which mended the product. The audit asks once, as a client does. |
+| 6.3, 6.4 | 4910e71 and 74f1925 took `SQLITE_BUSY` and `SQLITE_INTERRUPT` for a whole batch | **Tightened:** only once the request's time has run out. |
+| 6.5 | c4b588a: `exports` ignores a failed audit | Sound: that audit has no log to compare with, and `progress` fails the run. |
+| 6.6 | a5eea0a: a cluster for each six cores | Sound: no assertion changed, and `BusyMachineTest` has the stall. The cause stays inferred. |
+| 6.7 | Limits added to the manual | No test changed. They are bugs in their own right. |
+| 6.8 | Wider windows on separate machines | Cannot be checked: the margin was not recorded. That run proves nothing about the edges of its windows. |
+| 6.9 | 9ae38a0 and 2f0afb0 wait for leaders to be in place | The waits are sound, as those tests must know the leader. **Added:** `failover.test.ts` kills the giver and the taker during a hand-back, and `ElectionTest` crashes each member at 40 points of one. |
+| 6.10 | 94ea02b: conditions for times | **Undone** for the 40 s of `shared-store.test.ts`, which now count from the edge's first answer. The other three are as strict. |
+| 6.10 | cedf849: `UNAVAILABLE` for `NOT_READY` | Sound: a5eea0a gave that code to a change whose time ran out before it was numbered. Both are 503. |
+| 6.11 | 933c384: `NO_FALSE_ALARM` passes repeats, and `ONE_FEED` ignores a link | **Tightened:** only a removal may be a repeat. Trimming does change the link. |
+| 6.11 | e99fe01: full disks; 91eba7f: "plain deletes" | Sound: no read or delete is excused, and growth through a trigger must be refused. |
+| 6.11 | cf97795: accounts that restore in place | Nothing that was judged was dropped, as that account was new. Its `writes` and `rows_written` are **still not judged** under faults. |
+| 6.12 | Failures on a busy machine | **Open.** The short soak failed beside a second soak on shared cores, with late management calls and reads and no wrong answer, and passed alone. `restart.test.ts` was not run. |
+| 6.13 | `bin/test` skips what lacks a program | Sound: it names them, and `.ci/run` installs them all. |
+| 6.14 | Planted bugs that need many seeds | **Open:** CI checks only that each still applies to the source. |
+| 6.15 | a6b384f8 had no review | Superseded by a5eea0a and 222da4d. `DeadlineTest` demands 503 before a change is sent, and 504 after. |
+
+## The judges' excuses
+
+| Before | Now |
+|---|---|
+| One node's fault excused every call | A transaction on a lasting database is excused only at that node's edge, or if the node has led its shard, or if a shard already lacked a member. Other calls are excused as before. |
+| A fault of several nodes or of links excused late usage and limits until 15 s after its end | A fault within one site, or of its links, excuses them only at that site's edges. Faults in two sites excuse them until the status shows every shard whole, at most 10 s after their end. The 5 s count from then. |
+
+In 7 minutes of `pairs` with 33 faults, `usage-on-time` made 2,454 checks, and 1,332 when the faults' nodes and the statuses were left out of the same record. `available` made 46,318 and 38,494.
+That run shared its cores and failed, but the narrower excuses added no violation.
