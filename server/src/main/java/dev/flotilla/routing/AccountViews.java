@@ -65,6 +65,13 @@ final class AccountViews {
                 : shardRounds.after(complete))
         .thenCompose(complete -> {
           AccountView found = view(query);
+          // An account's id is the number of its first entry.
+          if (!complete
+              && found == null
+              && query.getEvenIfYounger()
+              && query.getId() > log.published().getSequence()) {
+            return completedFuture(dated().setPredatesAccount(true).build());
+          }
           if (!complete && (found == null || query.getAfterRound())) {
             throw Rounds.tooFewSites();
           }
@@ -116,11 +123,12 @@ final class AccountViews {
     if (!query.getAfterRound()) {
       hints.groups(id).forEach(group -> groups.put(group.getName(), group));
     }
+    return dated().setAccount(entry.getAccount()).addAllGroups(groups.values()).build();
+  }
+
+  private AccountView.Builder dated() {
     return AccountView.newBuilder()
-        .setAccount(entry.getAccount())
         .setAgeMillis(freshness.age().toMillis())
-        .setPublished(log.published().getSequence())
-        .addAllGroups(groups.values())
-        .build();
+        .setPublished(log.published().getSequence());
   }
 }

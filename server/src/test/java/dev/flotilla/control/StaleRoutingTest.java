@@ -11,6 +11,7 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Group;
@@ -18,6 +19,7 @@ import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Lookup;
+import dev.flotilla.wire.routing.Recall;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,26 @@ class StaleRoutingTest {
     rig.runSeconds(10);
 
     assertThat(generation("apps")).isOne();
+  }
+
+  @Test
+  void aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay() {
+    rig.runSeconds(3);
+    cutOffNear();
+    world.network().dropIf(it -> it.body() instanceof Recall);
+    long rotated = rig.createAccount("rotated").getId();
+    long young = rig.createAccount("young").getId();
+    rig.manage(
+        ControlCalls.ROTATE_GROUP,
+        RotateGroup.newBuilder().setAccount(rotated).setName("default").build());
+    rig.runSeconds(1);
+    assertThat(world.await(cache.group(rotated, "default")).getTokenGeneration()).isOne();
+    FAR.forEach(replica -> world.network().cut(CatalogRig.CLIENT, replica));
+    rig.runSeconds(10);
+
+    assertThat(world.await(cache.group(young, "default")).getTokenGeneration()).isZero();
+    assertThat(world.await(cache.group(rotated, "default")).getTokenGeneration()).isOne();
+    assertThat(world.awaitFailure(cache.apiTokens(young, 0)).code()).isEqualTo(Code.UNAVAILABLE);
   }
 
   @Test

@@ -131,8 +131,10 @@ public final class AccountCache {
               it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
       view.getGroupsList().forEach(this::learn);
       hasAllGroups = true;
-      learn(view.getAccount().getApiTokens());
-      confirm(askedNanos - MILLISECONDS.toNanos(view.getAgeMillis()));
+      if (!view.getPredatesAccount()) {
+        learn(view.getAccount().getApiTokens());
+        confirm(askedNanos - MILLISECONDS.toNanos(view.getAgeMillis()));
+      }
     }
   }
 
@@ -150,8 +152,9 @@ public final class AccountCache {
   }
 
   /**
-   * Fails only if no replica has ever told this edge of the group's account, because a rotation
-   * could then be of any age. A group that is not known has the default of every field.
+   * Fails only if no replica has ever answered this edge about the group's account, because a
+   * rotation could then be of any age. A replica that is older than the account has missed no
+   * rotation from before it fell behind. A group that is not known has the default of every field.
    */
   public CompletableFuture<Group> group(long account, String name) {
     Known known = of(account);
@@ -199,12 +202,12 @@ public final class AccountCache {
     return reads
         .fromRouting(
             RoutingCalls.ACCOUNT,
-            AccountQuery.newBuilder().setId(account).build(),
+            AccountQuery.newBuilder().setId(account).setEvenIfYounger(true).build(),
             view -> {
               known.learn(view, askedNanos);
-              return RoutingClient.isCurrent(view.getAgeMillis());
+              return isCurrent(view);
             })
-        .handle((view, _) -> view != null && RoutingClient.isCurrent(view.getAgeMillis()))
+        .handle((view, _) -> view != null && isCurrent(view))
         .thenCompose(isCurrent -> {
           long nowNanos = loop.nanoTime();
           if (nowNanos - askedNanos > STOOD_STILL.toNanos()) {
@@ -218,6 +221,10 @@ public final class AccountCache {
           known.askedAtNanos = isCurrent ? askedNanos : nowNanos;
           return completedFuture(null);
         });
+  }
+
+  private static boolean isCurrent(AccountView view) {
+    return !view.getPredatesAccount() && RoutingClient.isCurrent(view.getAgeMillis());
   }
 
   /** A node that wakes from a pause finds its peers again in a moment. A partition lasts. */
