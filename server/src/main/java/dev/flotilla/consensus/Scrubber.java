@@ -40,7 +40,8 @@ final class Scrubber {
   /** Shards whose copies differed, with no majority, at their last scrub. */
   private final SortedSet<Integer> disputed = new TreeSet<>();
 
-  private boolean busy;
+  /** By shard, when each scrub that is under way began. */
+  private final Map<Integer, Long> begunNanos = new HashMap<>();
 
   Scrubber(NodeContext context, RaftDriver driver, Tuning tuning) {
     this.context = context;
@@ -50,6 +51,8 @@ final class Scrubber {
 
   /** Starts on the shard that is longest overdue, so that none starves when a pass takes long. */
   void tick(Collection<Member> members, long now) {
+    // A member's disk may have hung, so a scrub holds the others up for one period at most.
+    boolean busy = begunNanos.values().stream().anyMatch(begun -> now - begun < periodNanos);
     Member next = null;
     long earliest = now;
     for (Member member : members) {
@@ -58,7 +61,7 @@ final class Scrubber {
         continue;
       }
       long due = dueNanos.computeIfAbsent(member.shard(), _ -> now + drawWait());
-      if (!busy && due < earliest && isReady(member)) {
+      if (!busy && due < earliest && !begunNanos.containsKey(member.shard()) && isReady(member)) {
         next = member;
         earliest = due;
       }
@@ -82,7 +85,7 @@ final class Scrubber {
   }
 
   private void begin(Member member, Leader leader) {
-    busy = true;
+    begunNanos.put(member.shard(), driver.now());
     long index = leader.append(LogEntry.newBuilder().setScrub(Empty.getDefaultInstance()));
     driver.wake(member);
     new Round(member, leader, index).collect();
@@ -117,7 +120,7 @@ final class Scrubber {
     }
 
     private void onHash(String voter, ByteString hash) {
-      if (member.leader() != leader) {
+      if (member.leader() != leader || !member.members().contains(voter)) {
         end();
       } else if (hash.isEmpty()) {
         context.loop().schedule(POLL, this::collect);
@@ -154,7 +157,7 @@ final class Scrubber {
     }
 
     private void end() {
-      busy = false;
+      begunNanos.remove(member.shard());
       dueNanos.put(member.shard(), driver.now() + drawWait());
     }
   }

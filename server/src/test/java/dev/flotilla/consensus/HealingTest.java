@@ -168,6 +168,17 @@ final class HealingTest {
   }
 
   @Test
+  void aFollowerThatNeverFinishesItsHashHoldsUpNoOtherShardsScrub() {
+    rig.machine("c").setBackgroundTime(Duration.ofDays(1));
+    rig.runSeconds(60);
+    double before = rig.counter("a", "scrubs");
+    rig.found(1, "a", "b");
+    rig.runSeconds(120);
+
+    assertThat(rig.counter("a", "scrubs")).isGreaterThan(before);
+  }
+
+  @Test
   void aScrubWithNoMajorityDestroysNothingAndSaysSo() {
     corrupt("b", 1);
     corrupt("c", 2);
