@@ -38,7 +38,6 @@ followers' 1.8 GB. A leader that was killed while it sent such a commit left eve
 - Time is now the limit. With the default `request_millis`, rewriting all 490 MB of padding got 504 at load 60, so the large run raises it. Giving a request more time
   as it changes more pages needs the edge's deadline, and the network's, to move too.
 - A stream that began while its database was small keeps its journals in SQLite's memory.
-- A new leader removes an unfinished commit's parts in one step.
 
 ## Unread answers
 

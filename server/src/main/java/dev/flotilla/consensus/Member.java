@@ -330,6 +330,7 @@ final class Member implements Replica {
       stageState();
       machine.close();
       machine = null;
+      factory.onClosed(this);
       hashes.forget(shard());
     } else if (machine == null && isStateUsable()) {
       machine = factory.open(this);

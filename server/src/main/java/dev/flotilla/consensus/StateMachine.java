@@ -18,6 +18,9 @@ public interface StateMachine {
   interface Factory {
     StateMachine open(Replica replica);
 
+    /** The shard has no state machine here until the next {@link #open}, which may never come. */
+    default void onClosed(Replica replica) {}
+
     /** False if a record of a shard's state is known to be damaged. For any thread. */
     default boolean isSound(byte[] key, byte[] value) {
       return true;

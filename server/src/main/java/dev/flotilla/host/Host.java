@@ -220,6 +220,11 @@ public final class Host {
         CopyCalls.READ,
         (_, read) -> atRest(read.getSnapshot().getRoute(), leader -> leader.snapshots.read(read)));
     network.serve(
+        CopyCalls.LEASE,
+        (_, lease) ->
+            atRest(lease.getSnapshot().getRoute(), leader -> leader.snapshots.lease(lease))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    network.serve(
         CopyCalls.UPLOAD,
         (_, part) ->
             atRest(part.getRoute(), leader -> leader.upload(part))
@@ -231,7 +236,8 @@ public final class Host {
                 .thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(
         CopyCalls.TEMPLATE,
-        (_, copy) -> leader(copy.getShard()).templates.copyOf(copy.getSnapshot()));
+        (_, copy) ->
+            leader(copy.getShard()).templates.copyOf(copy.getAccount(), copy.getSnapshot()));
     network.serve(
         MoveCalls.PULL, (_, pull) -> leader(pull.getSource().getShard()).moves.outgoing.pull(pull));
     network.serve(
@@ -331,6 +337,11 @@ public final class Host {
               : new DataShard(services, replica);
       shards.put(number, shard);
       return shard;
+    }
+
+    @Override
+    public void onClosed(Replica replica) {
+      shards.remove(replica.shard());
     }
 
     @Override

@@ -75,6 +75,7 @@ final class Leadership implements ShardPort, ShardLeader {
   private final Shard shard;
   private final ShardState state;
   private final SharedRun<Long> catchUp;
+  private final Unstaging unstaging = new Unstaging(this, this::log);
 
   /** By the sequence number of the create. */
   private final LongObjectMap<DatabaseObject> awake = new LongObjectHashMap<>();
@@ -143,7 +144,8 @@ final class Leadership implements ShardPort, ShardLeader {
   public boolean putToSleep(long sequence) {
     DatabaseObject object = awake.get(sequence);
     if (object != null) {
-      object.stop(beingUploaded());
+      // Its edges send again what has changed nothing, and that waits or is refused like any other.
+      object.stop(Code.FENCED.because(beingUploaded().getMessage()));
     }
     return !awake.containsKey(sequence);
   }
@@ -290,6 +292,10 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public CompletableFuture<Void> replicate(ByteString entry) {
+    return CommitEntry.isOne(entry) ? unstaging.replicate(new CommitEntry(entry)) : log(entry);
+  }
+
+  private CompletableFuture<Void> log(ByteString entry) {
     return ended ? failedFuture(shard.replica().notLeader()) : shard.replica().propose(entry);
   }
 
@@ -424,9 +430,21 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public long oldestSnapshot(long sequence) {
-    DatabaseObject object = awake.get(sequence);
-    return Math.min(
-        snapshots.oldest(sequence), object == null ? Long.MAX_VALUE : object.oldestSnapshot());
+    return Math.min(snapshots.oldest(sequence), oldestOfStreams(sequence));
+  }
+
+  @Override
+  public long oldestBeingRead(long sequence) {
+    return Math.min(snapshots.oldestBeingRead(sequence), oldestOfStreams(sequence));
+  }
+
+  @Override
+  public void dropIdlePins(long sequence) {
+    snapshots.dropIdlePins(sequence);
+  }
+
+  private long oldestOfStreams(long sequence) {
+    return awake(sequence).map(DatabaseObject::oldestSnapshot).orElse(Long.MAX_VALUE);
   }
 
   private static Failure beingUploaded() {

@@ -47,15 +47,26 @@ public final class History {
     return Optional.of(find(timeMillis, Long.MAX_VALUE, _ -> true).orElse(volume.getFloor()));
   }
 
+  /** The revision of a version, or the nearest that the volume has. */
+  public Revision upTo(long version) {
+    long timeMillis = earliest(it -> it.getVersion() >= version).getTimeMillis();
+    return find(timeMillis, version, _ -> true).orElse(volume.getFloor());
+  }
+
   /** A floor that leaves at most {@code bytes} of history, and as much of it as time can tell. */
   public Revision floorWithin(long bytes) {
     long least = volume.getHead().getHistoryBytes() - bytes;
+    return earliest(it -> it.getHistoryBytes() >= least);
+  }
+
+  /** The first revision, as far as time can tell, from which on a test passes; or else the head. */
+  private Revision earliest(Predicate<Revision> test) {
     Revision found = volume.getHead();
     long from = volume.getFloor().getTimeMillis();
     while (from < found.getTimeMillis()) {
       long middle = (from + found.getTimeMillis()) / 2;
       Revision revision = at(middle).orElseThrow();
-      if (revision.getHistoryBytes() >= least) {
+      if (test.test(revision)) {
         found = revision;
       } else {
         from = middle + 1;

@@ -27,6 +27,7 @@ public final class VolumeState {
 
   private final Revision floor;
   private final boolean isBranch;
+  private final boolean isLeased;
   private @Nullable ClockJump clockJump;
   private int stagedParts;
   private long stagedHistoryBytes;
@@ -45,6 +46,7 @@ public final class VolumeState {
     this.historyBytes = head.getHistoryBytes();
     this.floor = volume.getFloor();
     this.isBranch = volume.getIsBranch();
+    this.isLeased = volume.getLeased();
     this.clockJump = volume.hasClockJump() ? volume.getClockJump() : null;
     this.stagedParts = volume.getStagedParts();
     this.stagedHistoryBytes = volume.getStagedHistoryBytes();
@@ -58,6 +60,7 @@ public final class VolumeState {
             .setHead(head())
             .setFloor(floor)
             .setIsBranch(isBranch)
+            .setLeased(isLeased)
             .setStagedParts(stagedParts)
             .setStagedHistoryBytes(stagedHistoryBytes)
             .setRecent(ByteString.copyFrom(recent, 0, recentLength));
@@ -96,6 +99,11 @@ public final class VolumeState {
   long bytesGivenUpBy(CommitEntry commit) {
     int freed = (commit.pageCount() - commit.pagesInUse()) - (pageCount - pagesInUse);
     return (long) Math.max(0, Math.max(freed, pagesInUse - commit.pagesInUse())) * Page.BYTES;
+  }
+
+  /** The parts that are stored of an unfinished commit with this version. */
+  public int partsStagedAt(long next) {
+    return next == version + 1 ? stagedParts : 0;
   }
 
   int stagedParts() {

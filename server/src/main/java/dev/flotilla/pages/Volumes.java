@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Volume} that comes back, or the {@link VolumeState} that has changed.
  */
 public final class Volumes {
+  /** The most parts of an unfinished commit that one entry should remove. */
+  public static final int PARTS_REMOVED_AT_ONCE = 32;
+
   /** What a record or a revision takes beyond its bytes, as history counts it. */
   private static final int KEY_BYTES = 32;
 
@@ -111,7 +114,8 @@ public final class Volumes {
   public void commit(VolumeState volume, CommitEntry commit, Batch batch) {
     checkState(volume.isContinuedBy(commit), "a commit does not follow the head");
     if (commit.part() == 0) {
-      discardStaged(volume.stagedParts(), commit, batch);
+      discardStaged(
+          commit.layer(), commit.family(), commit.version(), 0, volume.stagedParts(), batch);
     }
     long layer = commit.layer();
     boolean format1 = commit.isOfFormat1();
@@ -141,6 +145,15 @@ public final class Volumes {
       Revision oldest = PackedRevisions.oldest(recent);
       batch.put(STATE, keys.history(layer, oldest), format1 ? oldest.toByteArray() : recent);
     }
+  }
+
+  /** Removes the last few parts of an unfinished commit, which can then only begin again. */
+  public Volume unstage(long layer, Volume volume, Batch batch) {
+    int parts = volume.getStagedParts();
+    int left = Math.max(0, parts - PARTS_REMOVED_AT_ONCE);
+    long version = volume.getHead().getVersion() + 1;
+    discardStaged(layer, reader(layer, volume).family(), version, left, parts, batch);
+    return volume.toBuilder().setStagedParts(left).build();
   }
 
   /** Gives up the history before {@code floor}. */
@@ -179,14 +192,14 @@ public final class Volumes {
   }
 
   /** Removes the parts of a commit whose leader was lost, before another takes its version. */
-  private void discardStaged(int parts, CommitEntry next, Batch batch) {
-    long layer = next.layer();
-    for (int part = 0; part < parts; part++) {
+  private void discardStaged(
+      long layer, long family, long version, int from, int until, Batch batch) {
+    for (int part = from; part < until; part++) {
       for (int page : stagedPages(layer, part)) {
-        batch.delete(STATE, keys.record(next.family(), page, layer, next.version()));
+        batch.delete(STATE, keys.record(family, page, layer, version));
       }
+      batch.delete(STATE, keys.staged(layer, part));
     }
-    forgetStaged(layer, parts, batch);
   }
 
   /** The pages of all of a commit's parts, for history to list, or null if it is not to. */

@@ -5,6 +5,7 @@ import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.CopyTemplate;
+import dev.flotilla.wire.copy.LeaseSnapshot;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.RestoreDatabase;
@@ -17,6 +18,8 @@ import java.time.Duration;
 public final class CopyCalls {
   /** The most pages in one read or one part of an upload. */
   public static final int MAX_PAGES = 128;
+
+  public static final Duration LEASE_TIME = Duration.ofMinutes(1);
 
   /** A restore that takes longer is given up. */
   public static final Duration RESTORE_TIME = Duration.ofMinutes(30);
@@ -53,6 +56,13 @@ public final class CopyCalls {
    */
   public static final Method<RestoreDatabase, Empty> RESTORE =
       new Method<>(354, "copy.restore", Lane.REQUEST, RestoreDatabase.parser(), Empty.parser());
+
+  /**
+   * Keeps a snapshot for {@link #LEASE_TIME}, through a change of leader or a move too, or says
+   * that it is needed no longer. {@code CONFLICT} if it has expired.
+   */
+  public static final Method<LeaseSnapshot, Empty> LEASE =
+      new Method<>(355, "copy.lease", Lane.REQUEST, LeaseSnapshot.parser(), Empty.parser());
 
   private CopyCalls() {}
 }

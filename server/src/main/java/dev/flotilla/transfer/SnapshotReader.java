@@ -13,13 +13,15 @@ final class SnapshotReader implements Pieces {
   private final Leaders leaders;
   private final Whereabouts database;
   private final Snapshot snapshot;
+  private final SnapshotLease lease;
   private final int pageCount;
   private int pagesRead;
 
-  SnapshotReader(Leaders leaders, Whereabouts database, Snapshot snapshot) {
+  SnapshotReader(Leaders leaders, Whereabouts database, Snapshot snapshot, long id) {
     this.leaders = leaders;
     this.database = database;
     this.snapshot = snapshot;
+    this.lease = new SnapshotLease(leaders, database, snapshot, id);
     this.pageCount = snapshot.getRevision().getPageCount();
   }
 
@@ -36,6 +38,9 @@ final class SnapshotReader implements Pieces {
       return completedFuture(FileHeader.emptyDatabase());
     }
     int count = Math.min(CopyCalls.MAX_PAGES, pageCount - pagesRead);
+    if (pagesRead == 0 && count < pageCount) {
+      lease.start();
+    }
     ReadPages.Builder request = ReadPages.newBuilder().setFirst(pagesRead + 1).setCount(count);
     pagesRead += count;
     return database
@@ -45,5 +50,10 @@ final class SnapshotReader implements Pieces {
                 CopyCalls.READ,
                 request.setSnapshot(snapshot.toBuilder().setRoute(route)).build()))
         .thenApply(pages -> pages.getBytes().toByteArray());
+  }
+
+  @Override
+  public void close() {
+    lease.end();
   }
 }

@@ -1,9 +1,8 @@
 package dev.flotilla.transfer;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -36,7 +35,7 @@ public final class Transfers {
   private final Executor threads;
   private final Path tempDir;
   private final FairPool sqlMemory;
-  private final Multiset<Long> jobsByAccount = HashMultiset.create();
+  private final FairPool jobs = new FairPool(MAX_JOBS, FairShare.HALF);
 
   /** The threads run untrusted SQL, and so need a stack of {@link SqlThread#STACK_BYTES}. */
   public Transfers(
@@ -82,7 +81,7 @@ public final class Transfers {
   }
 
   public Pieces file(Snapshot snapshot, Whereabouts database) {
-    return new SnapshotReader(leaders, database, snapshot);
+    return new SnapshotReader(leaders, database, snapshot, context.random().nextLong());
   }
 
   /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
@@ -93,6 +92,7 @@ public final class Transfers {
     return Futures.whileTrue(
             pages::hasNext,
             () -> pages.next().thenCompose(part -> job.run(scratch -> scratch.appendToInput(part))))
+        .whenComplete((_, _) -> pages.close())
         .thenCompose(_ -> job.run(scratch -> DumpWriter.open(scratch, scratch.input())))
         .<Pieces>thenApply(writer -> new Dump(job, writer))
         .whenComplete((_, thrown) -> {
@@ -104,17 +104,17 @@ public final class Transfers {
 
   private Job startJob(Route route, String name, Grant grant) {
     long account = grant.getAccount();
-    if (jobsByAccount.size() >= MAX_JOBS || jobsByAccount.count(account) >= MAX_JOBS_PER_ACCOUNT) {
+    if (!jobs.hasRoomFor(account)) {
       throw Code.OVERLOADED.because(
-          "an edge runs at most %d uploads and dumps at once, and %d for one account"
+          "an edge runs at most %d uploads and dumps at once, and %d for one account, or fewer beside others"
               .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
     }
-    jobsByAccount.add(account);
+    jobs.overdraw(account, 1);
     Scratch scratch =
         new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
     Subject subject =
         new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
-    return new Job(subject, scratch, threads, context.loop(), () -> jobsByAccount.remove(account));
+    return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(account, 1));
   }
 
   /** The shard has just been called, so its placement is known before any SQL runs. */

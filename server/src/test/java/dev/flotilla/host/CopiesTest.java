@@ -140,6 +140,37 @@ class CopiesTest extends OneDatabase {
   }
 
   @Test
+  void anAccountThatHasItsShareOfCopiesLeavesRoomForOthersAndGetsItBack() {
+    for (int i = 0; i < 256; i++) {
+      world.await(copyNextCommit(1));
+    }
+
+    assertThat(world.awaitFailure(copyNextCommit(1)).code()).isEqualTo(Code.OVERLOADED);
+    world.await(copyNextCommit(2));
+    world.runFor(Duration.ofMinutes(3));
+    world.await(copyNextCommit(1));
+  }
+
+  @Test
+  void anAccountOverItsLimitGetsNoCopy() {
+    Snapshot snapshot = rig.snapshot(database);
+    rig.isOverLimit = true;
+
+    assertThat(world.awaitFailure(copy(1, snapshot)).code()).isEqualTo(Code.BLOCKED);
+    assertThat(rig.pageRecords("a", OTHER_SHARD)).isZero();
+  }
+
+  private CompletableFuture<Seed> copyNextCommit(long account) {
+    rig.run(database, INSERT);
+    return copy(account, rig.snapshot(database));
+  }
+
+  private CompletableFuture<Seed> copy(long account, Snapshot snapshot) {
+    var copy = CopyTemplate.newBuilder().setShard(OTHER_SHARD).setSnapshot(snapshot);
+    return rig.call(OTHER_SHARD, CopyCalls.TEMPLATE, copy.setAccount(account).build());
+  }
+
+  @Test
   void aTemplatesSeedIsDatedByTheCommitThatWasCopied() {
     Snapshot snapshot = rig.snapshot(database);
     world.runFor(Duration.ofSeconds(5));

@@ -5,9 +5,12 @@ import static dev.flotilla.host.HostRig.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.move.Pulled;
+import dev.flotilla.wire.raft.ChangeMembers;
+import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,22 +22,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryTest extends OneDatabase {
   private static final int MIB = 1 << 20;
 
+  static final Limits SHORT_HISTORY =
+      new Limits(
+          MIB,
+          MIB,
+          MIB,
+          MIB,
+          100,
+          100,
+          30_000,
+          10_000,
+          300_000,
+          99 * MIB,
+          99 * MIB,
+          99 * MIB,
+          /* historyBytes= */ MIB);
+
   @Override
   Limits limits() {
-    return new Limits(
-        MIB,
-        MIB,
-        MIB,
-        MIB,
-        100,
-        100,
-        30_000,
-        10_000,
-        300_000,
-        99 * MIB,
-        99 * MIB,
-        99 * MIB,
-        /* historyBytes= */ MIB);
+    return SHORT_HISTORY;
   }
 
   @ParameterizedTest
@@ -174,6 +180,24 @@ class HistoryTest extends OneDatabase {
     rig.delete(large);
     world.runFor(Duration.ofSeconds(5));
     assertThat(rig.describe(database).getUsage().getHistoryBytes()).isLessThan(2 * MIB);
+  }
+
+  @Test
+  void aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory() {
+    rig.run(database, fill(50), "UPDATE t SET v = randomblob(4000)");
+    world.runFor(Duration.ofSeconds(2));
+    Gauge history = world.context("c").metrics().get("flotilla.history.bytes").gauge();
+    assertThat(history.value()).isPositive();
+
+    var without = ChangeMembers.newBuilder().setShard(HostRig.SHARD).setVersion(1);
+    without.addMembers("a").addMembers("b");
+    for (int i = 0; i < 10; i++) {
+      rig.call(HostRig.SHARD, ReplicaCalls.CHANGE_MEMBERS, without.build());
+      world.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(rig.pageRecords("c", HostRig.SHARD)).isZero();
+    assertThat(history.value()).isZero();
   }
 
   private long countAt(long millis) {

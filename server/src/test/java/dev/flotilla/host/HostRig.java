@@ -73,10 +73,12 @@ final class HostRig {
   /** Whether the clients of queued requests are still there. */
   boolean clientsWait = true;
 
+  boolean isOverLimit;
   Duration history = HISTORY;
   Duration routingAge = Duration.ZERO;
 
-  private final ShardClient client;
+  final ShardClient client;
+
   private final Map<Integer, Long> cursors = new HashMap<>();
   private final Map<String, Host> hosts = new HashMap<>();
   private long sequence;
@@ -125,6 +127,10 @@ final class HostRig {
 
   Database create() {
     return create(Database.newBuilder(), SHARD);
+  }
+
+  Database createFor(long account) {
+    return create(Database.newBuilder().setAccount(account), SHARD);
   }
 
   Database branch(Snapshot snapshot) {
@@ -283,7 +289,10 @@ final class HostRig {
 
   private Database create(Database.Builder database, int shard) {
     long number = nextSequence();
-    database.setAccount(1).setLedgerShard(1).setName("db-" + number);
+    database
+        .setAccount(Math.max(1, database.getAccount()))
+        .setLedgerShard(1)
+        .setName("db-" + number);
     database.setCreatedAtMillis(world.context("a").loop().wallMillis());
     database.getRouteBuilder().setId("id-" + number).setSequence(number).setShard(shard);
     feed(shard, Entry.newBuilder().setDatabaseCreated(database));
@@ -329,7 +338,7 @@ final class HostRig {
             new RoutingClient(context),
             shards,
             _ -> {},
-            _ -> false);
+            _ -> isOverLimit);
     host.start();
     hosts.put(context.name(), host);
     new QueryPort(context).serve(host.queries());

@@ -32,6 +32,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreTest extends OneDatabase {
   private static final String SOUND =
       "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check = 'ok'";
+
+  /** A call about which its edge is silent, so that its restore waits for a while. */
+  private static final long UNANSWERED = 1;
 
   private BooleanSupplier isAwaited = () -> true;
 
@@ -50,7 +54,10 @@ class RestoreTest extends OneDatabase {
         .network()
         .serve(
             EdgeCalls.RESTORE_AWAITED,
-            (_, _) -> {
+            (_, asked) -> {
+              if (asked.getCall() == UNANSWERED) {
+                return new CompletableFuture<>();
+              }
               if (!isAwaited.getAsBoolean()) {
                 throw Code.UNAVAILABLE.because("its client no longer waits");
               }
@@ -162,6 +169,36 @@ class RestoreTest extends OneDatabase {
     Failure refusal = world.awaitFailure(rig.send(rig.query(database, "COMMIT").setBaton(baton)));
     assertThat(refusal.code()).isEqualTo(Code.STREAM_EXPIRED);
     assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
+  void aWriteThatWaitsForTheLockIsToBeSentAgainAndThenRuns() {
+    Snapshot before = rig.snapshot(database);
+    rig.run(rig.open(database, "BEGIN", INSERT));
+    CompletableFuture<Answer> waiting = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(100));
+
+    CompletableFuture<?> restore = restore(before);
+    assertThat(world.awaitFailure(waiting).code()).isEqualTo(Code.FENCED);
+    rig.run(database, INSERT);
+
+    world.await(restore);
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void anAccountThatHasItsShareOfRestoresLeavesRoomForOthers() {
+    Snapshot empty = rig.snapshot(rig.create());
+    List<Database> own = Stream.generate(rig::create).limit(17).toList();
+    Database other = rig.createFor(2);
+    own.subList(0, 16).forEach(it -> restore(it, empty, UNANSWERED));
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(world.awaitFailure(restore(own.getLast(), empty, 0)).code())
+        .isEqualTo(Code.OVERLOADED);
+    world.await(restore(other, empty, 0));
+    world.runFor(Duration.ofSeconds(5));
+    world.await(restore(own.getLast(), empty, 0));
   }
 
   @Test
@@ -345,14 +382,18 @@ class RestoreTest extends OneDatabase {
   }
 
   private CompletableFuture<?> restore(Snapshot content) {
+    return restore(database, content, 0);
+  }
+
+  private CompletableFuture<?> restore(Database target, Snapshot content, long call) {
     return rig.call(
         SHARD,
         CopyCalls.RESTORE,
         RestoreDatabase.newBuilder()
-            .setRoute(database.getRoute())
-            .setGrant(GRANT)
+            .setRoute(target.getRoute())
+            .setGrant(GRANT.toBuilder().setAccount(target.getAccount()))
             .setContent(content)
-            .setRequester(Requester.newBuilder().setEdge("test"))
+            .setRequester(Requester.newBuilder().setEdge("test").setCall(call))
             .build());
   }
 }

@@ -4,11 +4,16 @@ import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits that go to the log from scratch files. */
 class SpilledCommitTest extends OneDatabase {
@@ -52,6 +57,31 @@ class SpilledCommitTest extends OneDatabase {
     rig.run(database, fill(3_000));
     assertThat(rig.number(database, COUNT)).isEqualTo(3_000);
     assertThat(rig.number(database, IS_SOUND)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatALostLeaderLeftOfItGoesInSteps(boolean isWritten) {
+    Database branch = rig.branch(rig.snapshot(database));
+    rig.sendTo("a", rig.query(branch, fillRandomly(20_000)));
+    world.runUntil(() -> rig.keys("a", SHARD, 'x') > 80);
+    cutLeaderFromFollowers();
+    world.runUntil(() -> rig.leads("b") || rig.leads("c"));
+    String leader = rig.leads("b") ? "b" : "c";
+    List<Integer> parts = new ArrayList<>(List.of(rig.keys(leader, SHARD, 'x')));
+    var write = rig.sendTo(leader, rig.query(branch, isWritten ? fill(300) : COUNT));
+    world.runUntil(() -> {
+      parts.add(rig.keys(leader, SHARD, 'x'));
+      return write.isDone() && parts.getLast() <= 1;
+    });
+
+    assertThat(parts.getFirst()).isGreaterThan(80);
+    for (int i = 1; i < parts.size(); i++) {
+      assertThat(parts.get(i - 1) - parts.get(i)).isLessThanOrEqualTo(32);
+    }
+    assertThat(rig.number(branch, COUNT)).isEqualTo(isWritten ? 300 : 0);
+    assertThat(rig.number(branch, IS_SOUND)).isEqualTo(1);
+    assertThat(rig.pageRecords(leader, SHARD)).isLessThan(350);
   }
 
   @Test

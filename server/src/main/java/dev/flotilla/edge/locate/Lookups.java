@@ -3,6 +3,8 @@ package dev.flotilla.edge.locate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -33,7 +35,9 @@ final class Lookups {
 
   private static final int NAMES_PER_CALL = 256;
   private static final int CALLS_IN_FLIGHT = 32;
-  private static final int WAITING_NAMES = 16_384;
+
+  /** One account may have half of them. */
+  private static final int WAITING_NAMES = 32_768;
 
   /** The requests that wait for one name, and the routes that any of them has tried. */
   private record Waiters(CompletableFuture<Candidates> answer, Set<Long> tried) {}
@@ -43,6 +47,7 @@ final class Lookups {
   private final Kind kind;
   private final Counter calls;
   private final LinkedHashMap<DatabaseName, Waiters> waiting = new LinkedHashMap<>();
+  private final FairPool places = new FairPool(WAITING_NAMES, FairShare.HALF);
   private int inFlight;
 
   Lookups(NodeContext context, Reads reads, Kind kind) {
@@ -56,8 +61,9 @@ final class Lookups {
   }
 
   CompletableFuture<Candidates> find(DatabaseName name, Set<Long> tried) {
-    if (waiting.size() >= WAITING_NAMES && !waiting.containsKey(name)) {
-      return failedFuture(Code.OVERLOADED.because("too many names are being looked up"));
+    if (!waiting.containsKey(name) && !places.draw(name.account(), 1)) {
+      return failedFuture(
+          Code.OVERLOADED.because("too many of the account's names are being looked up"));
     }
     if (waiting.isEmpty()) {
       loop.execute(this::flush);
@@ -81,6 +87,7 @@ final class Lookups {
     List<CompletableFuture<Candidates>> answers = new ArrayList<>();
     while (!waiting.isEmpty() && answers.size() < NAMES_PER_CALL) {
       Map.Entry<DatabaseName, Waiters> next = waiting.pollFirstEntry();
+      places.giveBack(next.getKey().account(), 1);
       lookup.addNamesBuilder().setAccount(next.getKey().account()).setName(next.getKey().name());
       lookup.addAllKnown(next.getValue().tried());
       answers.add(next.getValue().answer());

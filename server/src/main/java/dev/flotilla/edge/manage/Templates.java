@@ -180,12 +180,15 @@ final class Templates {
         .call(
             template.source,
             snapshot.getRoute(),
-            route -> copy(snapshot.toBuilder().setRoute(route).build(), shard))
+            route ->
+                copy(
+                    template.source.account(), snapshot.toBuilder().setRoute(route).build(), shard))
         .thenAccept(made -> template.copies.put(shard, new Copy(made, context.loop().nanoTime())));
   }
 
-  private CompletableFuture<Seed> copy(Snapshot snapshot, int shard) {
-    CopyTemplate request = CopyTemplate.newBuilder().setShard(shard).setSnapshot(snapshot).build();
+  private CompletableFuture<Seed> copy(long account, Snapshot snapshot, int shard) {
+    CopyTemplate request =
+        CopyTemplate.newBuilder().setShard(shard).setAccount(account).setSnapshot(snapshot).build();
     return shard == snapshot.getRoute().getShard()
         ? completedFuture(besideSource(snapshot))
         : reads.fromShardOnce(shard, CopyCalls.TEMPLATE, request, COPY_TIMEOUT);

@@ -3,6 +3,8 @@ package dev.flotilla.host.copy;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
@@ -13,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The restores that a leader has under way, one for a database at most. */
 public final class Restores {
-  private static final int MAX_RUNNING = 16;
+  /** One account may have half of them. */
+  private static final int PLACES = 32;
 
   private final NodeContext context;
   private final ShardClient shards;
@@ -23,6 +26,8 @@ public final class Restores {
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Restore> running = new HashMap<>();
+
+  private final FairPool places = new FairPool(PLACES, FairShare.HALF);
 
   Restores(
       NodeContext context,
@@ -59,11 +64,17 @@ public final class Restores {
     if (running.containsKey(sequence)) {
       throw Code.CONFLICT.because("the database is already being restored");
     }
-    if (running.size() >= MAX_RUNNING) {
-      throw Code.OVERLOADED.because("the database's shard is running " + MAX_RUNNING + " restores");
+    long account = request.getGrant().getAccount();
+    if (!places.draw(account, 1)) {
+      throw Code.OVERLOADED.because("the account has its share of the restores in this shard");
     }
     Restore restore = new Restore(context, shards, leader, snapshots, gate, request);
     running.put(sequence, restore);
-    return restore.run().whenComplete((_, _) -> running.remove(sequence));
+    return restore
+        .run()
+        .whenComplete((_, _) -> {
+          running.remove(sequence);
+          places.giveBack(account, 1);
+        });
   }
 }

@@ -15,6 +15,7 @@ import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.copy.LeaseSnapshot;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
@@ -26,14 +27,23 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Committed revisions that a leader hands out, for branches and exports. No object wakes for one.
+ *
+ * <p>Nobody says when a branch or a copy has ended, so each use pins its revision for a while. Such
+ * a pin gets no write refused unless its pages are being read, and gives way instead.
  */
 public final class Snapshots {
   private static final Duration PIN = Duration.ofMinutes(1);
+
+  /** A pin that gives way has had this long for its create, or for its next read. */
+  private static final Duration LEAST_PIN = Duration.ofSeconds(10);
+
+  private static final Duration READING = Duration.ofSeconds(1);
 
   private record Pin(long sequence, long version) implements Comparable<Pin> {
     @Override
@@ -45,19 +55,29 @@ public final class Snapshots {
 
   private static final class Use {
     long lastNanos;
+    boolean wasRead;
+
+    /** Of the last read, or else of when the revision was first taken. */
+    long readNanos;
 
     /** Those who took the revision in this term, and have not said that they are done. */
     int holders;
+
+    Use(long nowNanos) {
+      this.readNanos = nowNanos;
+    }
   }
 
   private final NodeContext context;
   private final ShardLeader leader;
 
   private final TreeMap<Pin, Use> pins = new TreeMap<>();
+  private final Leases leases;
 
   public Snapshots(NodeContext context, ShardLeader leader) {
     this.context = context;
     this.leader = leader;
+    this.leases = new Leases(context.loop(), leader);
   }
 
   public CompletableFuture<Snapshot> take(TakeSnapshot request) {
@@ -70,6 +90,19 @@ public final class Snapshots {
               : record.getVolume().getHead();
       return hold(request.getRoute(), revision);
     });
+  }
+
+  public CompletableFuture<Void> lease(LeaseSnapshot request) {
+    if (request.getEnded()) {
+      leases.end(request);
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.completedFuture(request.getSnapshot())
+        .thenApply(this::volumeOf)
+        .thenCompose(_ -> leases.renew(request))
+        // A move's freeze or an expiry may have come first in the log.
+        .thenRun(() -> volumeOf(request.getSnapshot()))
+        .exceptionallyCompose(leader::refuse);
   }
 
   Snapshot hold(Route route, Revision revision) {
@@ -104,21 +137,45 @@ public final class Snapshots {
     checkArgument(numbers.isEmpty() || numbers.getLast() <= snapshot.getRevision().getPageCount());
     long sequence = snapshot.getRoute().getSequence();
     PageReader reader = leader.state().volumes.reader(sequence, volumeOf(snapshot));
-    pin(sequence, snapshot.getRevision());
+    Use use = pin(sequence, snapshot.getRevision());
+    use.wasRead = true;
+    use.readNanos = use.lastNanos;
     return leader.readPages(
         () -> pagesOf(reader, snapshot.getRevision().getVersion(), numbers),
         () -> volumeOf(snapshot));
   }
 
-  /** The oldest version of a database that is in use, or a number above every version. */
+  /** The oldest version of a database that may be in use, or a number above every version. */
   public long oldest(long sequence) {
-    Pin pin = pins.ceilingKey(new Pin(sequence, 0));
-    return pin != null && pin.sequence() == sequence ? pin.version() : Long.MAX_VALUE;
+    SortedMap<Pin, Use> pinned = pinsOf(sequence);
+    return Math.min(
+        pinned.isEmpty() ? Long.MAX_VALUE : pinned.firstKey().version(),
+        leases.mayHaveUnknown(sequence) ? 0 : leases.oldestKnown(sequence));
+  }
+
+  /** The same, of those that are being read now. */
+  public long oldestBeingRead(long sequence) {
+    return pinsOf(sequence).entrySet().stream()
+        .filter(pin -> pin.getValue().wasRead && isWithin(READING, pin.getValue().readNanos))
+        .mapToLong(pin -> pin.getKey().version())
+        .reduce(leases.oldestKnown(sequence), Math::min);
+  }
+
+  public void dropIdlePins(long sequence) {
+    pinsOf(sequence).values().removeIf(use -> !isWithin(LEAST_PIN, use.readNanos));
   }
 
   public void tick() {
-    long now = context.loop().nanoTime();
-    pins.values().removeIf(used -> now - used.lastNanos > PIN.toNanos());
+    pins.values().removeIf(use -> !isWithin(PIN, use.lastNanos));
+    leases.tick();
+  }
+
+  private SortedMap<Pin, Use> pinsOf(long sequence) {
+    return pins.subMap(new Pin(sequence, 0), new Pin(sequence, Long.MAX_VALUE));
+  }
+
+  private boolean isWithin(Duration time, long sinceNanos) {
+    return context.loop().nanoTime() - sinceNanos <= time.toNanos();
   }
 
   private Revision revisionAt(ObjectRecord record, long atMillis) {
@@ -149,8 +206,9 @@ public final class Snapshots {
   }
 
   private Use pin(long sequence, Revision revision) {
-    Use use = pins.computeIfAbsent(new Pin(sequence, revision.getVersion()), _ -> new Use());
-    use.lastNanos = context.loop().nanoTime();
+    long now = context.loop().nanoTime();
+    Use use = pins.computeIfAbsent(new Pin(sequence, revision.getVersion()), _ -> new Use(now));
+    use.lastNanos = now;
     return use;
   }
 

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -18,6 +20,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,18 +33,21 @@ import java.util.concurrent.CompletableFuture;
  * leader does not know what its copies are of, and lets them lapse.
  */
 public final class Templates {
-  private static final int MAX_COPIES = 256;
+  /** One account may have half of them. */
+  private static final int PLACES = 512;
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
   /** Twice the time that a seed is promised for. */
   private static final Duration LAPSE = Duration.ofMinutes(2);
 
-  private record Copy(long layer, CompletableFuture<Seed> seed) {}
+  private record Copy(long account, long layer, CompletableFuture<Seed> seed) {}
 
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
   private final Map<Snapshot, Copy> copies = new HashMap<>();
+  private final FairPool places = new FairPool(PLACES, FairShare.HALF);
 
   /** By layer, on the monotonic clock. A copy that is still being made is absent. */
   private final Map<Long, Long> lastUsed = new LinkedHashMap<>();
@@ -55,16 +61,18 @@ public final class Templates {
     }
   }
 
-  public CompletableFuture<Seed> copyOf(Snapshot snapshot) {
+  public CompletableFuture<Seed> copyOf(long account, Snapshot snapshot) {
     Copy copy = copies.get(snapshot);
     if (copy == null) {
-      if (copies.size() >= MAX_COPIES) {
-        throw Code.OVERLOADED.because("the shard holds " + MAX_COPIES + " templates");
-      }
       if (leader.isShortOfDisk()) {
         throw Code.OVERLOADED.because("the shard is short of disk");
       }
-      copy = start(snapshot);
+      leader.checkWrite(account, /* grows= */ true);
+      if (!places.draw(account, 1)) {
+        throw Code.OVERLOADED.because(
+            "the account has its share of this shard's copies of other shards' databases");
+      }
+      copy = start(account, snapshot);
     }
     long layer = copy.layer();
     return copy.seed().whenComplete((_, _) -> touch(layer));
@@ -77,12 +85,12 @@ public final class Templates {
             .filter(it -> now - lastUsed.getOrDefault(it, now) > LAPSE.toNanos())
             .toList()) {
       lastUsed.remove(layer);
-      copies.values().removeIf(copy -> copy.layer() == layer);
+      forget(layer);
       leader.propose(DataCommand.newBuilder().setDropTemplate(layer));
     }
   }
 
-  private Copy start(Snapshot snapshot) {
+  private Copy start(long account, Snapshot snapshot) {
     long layer = context.random().nextLong(Long.MIN_VALUE + 1, -1);
     CompletableFuture<Seed> seed =
         leader
@@ -101,14 +109,24 @@ public final class Templates {
                         volumeOf(layer).getHead().toBuilder()
                             .setTimeMillis(snapshot.getRevision().getTimeMillis()))
                     .build());
-    Copy copy = new Copy(layer, seed);
+    Copy copy = new Copy(account, layer, seed);
     copies.put(snapshot, copy);
     seed.whenComplete((_, thrown) -> {
       if (thrown != null) {
-        copies.remove(snapshot);
+        forget(layer);
       }
     });
     return copy;
+  }
+
+  private void forget(long layer) {
+    for (Iterator<Copy> all = copies.values().iterator(); all.hasNext(); ) {
+      Copy copy = all.next();
+      if (copy.layer() == layer) {
+        all.remove();
+        places.giveBack(copy.account(), 1);
+      }
+    }
   }
 
   private CompletableFuture<Void> fetch(Snapshot snapshot, FileCommit commit) {

@@ -36,10 +36,32 @@ final class HistoryFloors {
   }
 
   /**
+   * Ends what holds a database's history below {@code floor} and is worth less than its writes.
+   * False if a reader remains, for which they have to wait.
+   */
+  boolean makeWay(long sequence, Revision floor) {
+    leader.dropIdlePins(sequence);
+    if (callOffMove(sequence)) {
+      return true;
+    }
+    // Branches may follow each other so closely that the whole cut is never possible.
+    long kept = Math.min(floor.getVersion(), leader.oldestSnapshot(sequence));
+    leader
+        .state()
+        .records
+        .get(sequence)
+        .map(ObjectRecord::getVolume)
+        .filter(volume -> volume.getFloor().getVersion() < kept && !leader.hasEnded())
+        .map(volume -> leader.state().volumes.history(sequence, volume).upTo(kept))
+        .ifPresent(part -> raise(Map.of(sequence, part)));
+    return leader.oldestBeingRead(sequence) >= floor.getVersion();
+  }
+
+  /**
    * Bars the move that holds a database's history, if there is one that can still be barred. Its
    * target or the sequencer may be out of reach, and the database's writes must not depend on them.
    */
-  boolean callOffMove(long sequence) {
+  private boolean callOffMove(long sequence) {
     ObjectRecord record =
         leader.state().records.get(sequence).orElse(ObjectRecord.getDefaultInstance());
     if (leader.hasEnded() || !ObjectRecords.isLeaving(record) || ObjectRecords.isFrozen(record)) {

@@ -115,7 +115,7 @@ final class HistoryTrimmer {
           for (Cut cut : plan.cuts()) {
             if (held.contains(cut.sequence())
                 && plan.bounds().isFarOver(cut.account())
-                && !floors.callOffMove(cut.sequence())) {
+                && !floors.makeWay(cut.sequence(), cut.floor())) {
               blocked.add(cut.account());
             }
           }

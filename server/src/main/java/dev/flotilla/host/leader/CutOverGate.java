@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * and on the target until the database starts. None of a call has run when it waits here.
  */
 public final class CutOverGate {
+  /** For each database, so that one's callers never turn another's away. */
   private static final int MAX_WAITING = 8_192;
 
   /** It outlasts an election on either shard. */
@@ -26,8 +27,6 @@ public final class CutOverGate {
 
   /** By the sequence number of each database that is closed, oldest first. */
   private final Map<Long, Deque<Waiter>> closed = new TreeMap<>();
-
-  private int waiting;
 
   public CutOverGate(Loop clock) {
     this.clock = clock;
@@ -47,10 +46,9 @@ public final class CutOverGate {
     if (waiters == null) {
       return CompletableFuture.completedFuture(null);
     }
-    if (waiting >= MAX_WAITING) {
+    if (waiters.size() >= MAX_WAITING) {
       throw Code.OVERLOADED.because("too many requests wait for the database to move");
     }
-    waiting++;
     waiters.addLast(new Waiter(new CompletableFuture<>(), clock.nanoTime()));
     return waiters.getLast().turn();
   }
@@ -58,7 +56,6 @@ public final class CutOverGate {
   public void open(long sequence) {
     Deque<Waiter> waiters = closed.remove(sequence);
     if (waiters != null) {
-      waiting -= waiters.size();
       waiters.forEach(waiter -> waiter.turn().complete(null));
     }
   }
@@ -71,7 +68,6 @@ public final class CutOverGate {
     long now = clock.nanoTime();
     for (Deque<Waiter> waiters : closed.values()) {
       while (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() > PATIENCE.toNanos()) {
-        waiting--;
         waiters
             .removeFirst()
             .turn()

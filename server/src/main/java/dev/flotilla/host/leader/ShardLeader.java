@@ -60,8 +60,14 @@ public interface ShardLeader {
   /** Stops the database's object, if it is awake. False while it still has commits in the log. */
   boolean putToSleep(long sequence);
 
-  /** The oldest version of a database that a stream, a branch or an export is reading. */
+  /** The oldest version of a database that a stream, a branch or an export may still need. */
   long oldestSnapshot(long sequence);
+
+  /** The oldest that a stream, an export or a copy is known to be reading. */
+  long oldestBeingRead(long sequence);
+
+  /** Stops keeping the versions of a database that were handed out, and are not being used. */
+  void dropIdlePins(long sequence);
 
   /** The bytes of history that the shard's disks have room for. */
   long historyAllowance();

@@ -19,6 +19,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.Recount;
 import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.host.Unstage;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.usage.Total;
@@ -86,6 +87,12 @@ public final class ShardState {
 
   public static long storageBytes(Volume volume) {
     return (long) volume.getHead().getPagesInUse() * Page.BYTES;
+  }
+
+  /** The parts that a database has stored of an unfinished commit with this version. */
+  public int stagedParts(long sequence, long version) {
+    ObjectState object = records.state(sequence);
+    return object == null || object.volume == null ? 0 : object.volume.partsStagedAt(version);
   }
 
   /** Stores what has changed in memory. */
@@ -244,6 +251,9 @@ public final class ShardState {
       case LOST_THROUGH -> startAnew(index, command.getLostThrough());
       case ERA -> sums.beginEra(command.getEra());
       case RECOUNT -> recount(index, command.getRecount(), batch);
+      case LEASED -> setLeased(command.getLeased(), true, batch);
+      case UNLEASED -> setLeased(command.getUnleased(), false, batch);
+      case UNSTAGE -> unstage(command.getUnstage(), batch);
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
@@ -304,6 +314,24 @@ public final class ShardState {
         .map(ObjectRecord::getVolume)
         .filter(source -> Volumes.keeps(source, start))
         .map(source -> volumes.branch(layer, seed.getLayer(), source, start, now, batch));
+  }
+
+  private void unstage(Unstage unstage, Batch batch) {
+    long sequence = unstage.getSequence();
+    if (stagedParts(sequence, unstage.getVersion()) > 0) {
+      ObjectRecord record = records.get(sequence).orElseThrow();
+      Volume after = volumes.unstage(sequence, record.getVolume(), batch);
+      records.update(record.toBuilder().setVolume(after).build(), batch);
+    }
+  }
+
+  private void setLeased(long sequence, boolean leased, Batch batch) {
+    records
+        .get(sequence)
+        .filter(ObjectRecord::hasVolume)
+        .map(record ->
+            record.toBuilder().setVolume(record.getVolume().toBuilder().setLeased(leased)))
+        .ifPresent(record -> records.update(record.build(), batch));
   }
 
   private void addTemplate(long layer, Batch batch) {

@@ -1,0 +1,72 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.transfer.Transfers;
+import dev.flotilla.transfer.Whereabouts;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.shard.Grant;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Those who take all the places that they can get leave some for others. */
+class SharedPlacesTest extends OneDatabase {
+  @Test
+  void atTheGateOfACutOver() {
+    CutOverGate gate = new CutOverGate(world.context("a").loop());
+    gate.close(1);
+    gate.close(2);
+    takeAll(gate::await, 1);
+
+    assertThat(gate.await(2)).isNotDone();
+  }
+
+  @Test
+  void amongAnEdgesDumps(@TempDir Path temporary) {
+    Transfers transfers =
+        new Transfers(
+            world.context("test"),
+            rig.client,
+            Sqlite.load(),
+            _ -> {},
+            temporary,
+            new FairPool(1 << 30));
+    Snapshot snapshot = rig.snapshot(database);
+    Whereabouts silent =
+        new Whereabouts() {
+          @Override
+          public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
+            return new CompletableFuture<>();
+          }
+        };
+    LongFunction<CompletableFuture<?>> dump =
+        account ->
+            transfers.dump(snapshot, "app", Grant.newBuilder().setAccount(account).build(), silent);
+    takeAll(dump, 1);
+    takeAll(dump, 2);
+
+    assertThat(dump.apply(3)).isNotDone();
+  }
+
+  private static void takeAll(LongFunction<CompletableFuture<?>> take, long taker) {
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 10_000; i++) {
+                assertThat(take.apply(taker)).isNotDone();
+              }
+            })
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(it.code()).isEqualTo(Code.OVERLOADED));
+  }
+}
