@@ -18,6 +18,7 @@ import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.shard.Usage;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MovesTest extends OneDatabase {
   private MoveRig moves;
@@ -186,6 +188,24 @@ class MovesTest extends OneDatabase {
     moves.abandon(moving);
     world.runUntil(() -> rig.pageRecords("b", OTHER_SHARD) == 0);
     assertThat(rig.number(moves.move(database, OTHER_SHARD), COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void movesThatCannotCutOverHoldUpNoOther(@TempDir Path temporary) {
+    HostRig roomy = new HostRig(temporary, 256 << 20);
+    MoveRig mover = new MoveRig(roomy);
+    List<Database> stuck = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      Database tied = roomy.create();
+      roomy.run(roomy.open(tied, "CREATE TEMP TABLE u AS SELECT 4"));
+      stuck.add(mover.start(tied, OTHER_SHARD));
+    }
+    long startNanos = roomy.world.nanos();
+
+    mover.move(roomy.create(), OTHER_SHARD);
+
+    assertThat(roomy.world.nanos() - startNanos).isLessThan(Duration.ofSeconds(5).toNanos());
+    assertThat(stuck).allMatch(it -> mover.awaitReport(it).getObstacle().contains("temporary"));
   }
 
   @Test

@@ -98,10 +98,13 @@ public final class IncomingMoves {
     }
   }
 
-  /** Oldest first, so a new leader goes on with the ones that may be frozen. */
+  /**
+   * Oldest first, so a new leader goes on with the ones that may be frozen. One that has caught up
+   * and cannot cut over copies little, and gives its place to the next.
+   */
   private void startCopies() {
     open.values().stream()
-        .filter(move -> !move.arrived)
+        .filter(move -> !move.arrived && !move.hasWaited)
         .limit(MAX_COPIES)
         .toList()
         .forEach(Move::start);
@@ -116,6 +119,7 @@ public final class IncomingMoves {
     private Progress progress;
     private boolean started;
     private boolean arrived;
+    private boolean hasWaited;
     private long startNanos;
     private long deadlineNanos;
     private String obstacle = "it is written faster than it can be copied";
@@ -205,6 +209,7 @@ public final class IncomingMoves {
       } else if (pulled.getObstacle().isEmpty()) {
         pull();
       } else {
+        hasWaited = true;
         pullLater(pulled.getObstacle());
       }
     }
