@@ -36,6 +36,8 @@ final class Handover {
   /** Until the attempt under way is given up, or else until the next one may start. */
   private int ticksLeft;
 
+  private int leavingTicks;
+
   Handover(Raft raft, Collection<Progress> followers) {
     this.raft = raft;
     this.followers = followers;
@@ -45,12 +47,19 @@ final class Handover {
     return successor != null;
   }
 
+  boolean isUnderWayOrPrepared() {
+    return successor != null || transferee != null;
+  }
+
   /** Unless it is urgent, a hand-over waits until {@code preparation} runs what it is given. */
   void prepareWith(BiConsumer<String, Runnable> preparation) {
     this.preparation = preparation;
   }
 
   void tick() {
+    if (raft.isOnlyLeaving() && leavingTicks++ == 0 && successor == null) {
+      ticksLeft = 0;
+    }
     if (ticksLeft > 0) {
       ticksLeft--;
     } else if (successor != null) {
@@ -71,7 +80,7 @@ final class Handover {
     transferee = null;
     if (prepared != null && successor == null && isFit(prepared, 1) && choose().isPresent()) {
       begin(prepared);
-    } else if (successor == null && !isUrgent()) {
+    } else if (successor == null && !mustGo()) {
       ticksLeft = RETRY_TICKS;
     }
   }
@@ -81,7 +90,16 @@ final class Handover {
     ticksLeft = Timing.HANDOVER_TICKS;
   }
 
+  /** A sound leader that is being stopped has a few seconds. */
   private boolean isUrgent() {
+    boolean hasTime =
+        raft.isOnlyLeaving()
+            && raft.condition() == Condition.SOUND
+            && leavingTicks <= Timing.LEAVING_TICKS;
+    return mustGo() && !hasTime;
+  }
+
+  private boolean mustGo() {
     return !raft.wantsToLead() || raft.condition() != Condition.SOUND;
   }
 
@@ -98,7 +116,7 @@ final class Handover {
     Membership membership = raft.log.membership();
     String self = raft.node.name();
     List<String> staying = membership.getTargetList();
-    if (isUrgent()) {
+    if (mustGo()) {
       return best(_ -> true, 1);
     }
     if (Memberships.isDueToLeave(membership, self)) {

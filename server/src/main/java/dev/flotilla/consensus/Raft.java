@@ -261,6 +261,11 @@ final class Raft {
     return !leaving && reluctantTicks == 0;
   }
 
+  /** Whether it does not want to lead only because its node is being stopped. */
+  boolean isOnlyLeaving() {
+    return leaving && reluctantTicks == 0;
+  }
+
   boolean isLongLeaderless() {
     return leaderlessTicks > Timing.STUCK_TICKS;
   }

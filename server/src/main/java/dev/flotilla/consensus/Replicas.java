@@ -265,12 +265,18 @@ public final class Replicas {
 
   /**
    * Prepares for a clean stop. It completes once other nodes lead this one's shards, or after a
-   * second and a half if some cannot.
+   * second and a half if some cannot. A hand-over that waits for transactions gets longer.
    */
   public CompletableFuture<Void> handOver() {
     members.values().forEach(member -> member.raft.leave());
     // One tick more, because the successors may still need this node's votes.
     return Futures.poll(context.loop(), Timing.TICK, HANDOVER_WAIT, () -> !leadsOthers())
+        .thenCompose(_ ->
+            Futures.poll(
+                context.loop(),
+                Timing.TICK,
+                Timing.TICK.multipliedBy(Timing.LEAVING_TICKS),
+                () -> !isHandingOver()))
         .thenCompose(_ -> Futures.delay(context.loop(), Timing.TICK));
   }
 
@@ -432,6 +438,13 @@ public final class Replicas {
   private int restoredEra(int shard) {
     Restoration restoration = restorations.get(shard);
     return restoration == null ? 0 : restoration.era();
+  }
+
+  private boolean isHandingOver() {
+    return members.values().stream()
+        .anyMatch(member ->
+            member.raft.role() instanceof Leader leader
+                && leader.handover().isUnderWayOrPrepared());
   }
 
   private boolean leadsOthers() {

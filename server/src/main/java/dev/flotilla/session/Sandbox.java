@@ -9,7 +9,6 @@ import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +28,13 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private final Allowance stagedPages;
   private final Allowance temporaryFiles;
   private final DatabaseFile file;
-  private final boolean spillsJournals;
   private final long account;
 
   // Those of the stream that has the connection, or that had it last.
   private Backing backing;
   private Terms terms;
 
+  private boolean spillsJournals;
   private boolean enforced;
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
@@ -110,6 +109,10 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     return spillsJournals;
   }
 
+  void onJournalsProvided() {
+    spillsJournals = true;
+  }
+
   @Override
   public VfsFile createJournal() throws IOException {
     return spillsJournals
@@ -123,7 +126,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     try {
       return shared.scratch().create(backing);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw Scratch.failureToWrite(e, backing);
     }
   }
 

@@ -1,10 +1,12 @@
 package dev.flotilla.session;
 
+import static dev.flotilla.session.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,6 +56,15 @@ public final class Scratch {
 
   ScratchFile create(Backing backing) throws IOException {
     return new ScratchFile(this, disk.create(), backing);
+  }
+
+  /** What to throw for a file that could not be made or written. */
+  static RuntimeException failureToWrite(IOException cause, Backing backing) {
+    return backing.spareDiskBytes() < -backing.diskReserveBytes() / 2
+        ? BLOCKED.because(
+            "the host's disk is full, so a transaction cannot outgrow memory; change fewer rows at"
+                + " a time, or wait until there is room again")
+        : new UncheckedIOException(cause);
   }
 
   synchronized void draw(long account, long bytes, long spareBytes) {

@@ -66,7 +66,7 @@ public final class ScratchFile implements VfsFile {
     try {
       file.write(from, offset);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw Scratch.failureToWrite(e, backing);
     }
   }
 

@@ -4,8 +4,11 @@ import static dev.flotilla.session.Requests.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.sqlite.MemoryFile;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +30,6 @@ class SpillTest extends SessionFixture {
         + "INSERT INTO t SELECT 1, randomblob(400), randomblob(600) FROM n;";
   }
 
-  /** A stream gets journals on disk if its database is large when it starts. */
   private Client connectToLarge(int megabytes) {
     connect(TABLE + fill(megabytes)).session.reset();
     return connect();
@@ -44,6 +46,37 @@ class SpillTest extends SessionFixture {
     assertThat(connect().query(STATE)).isEqualTo("40000|120000|ok");
     assertThat(database.pages().size()).isLessThan(30 * MIB / Backing.PAGE_BYTES);
     assertThat(scratch.heldBytes()).isZero();
+  }
+
+  @Test
+  void streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown() {
+    Client client = connect(TABLE + "CREATE TEMP TABLE tied AS SELECT 7;" + fill(20));
+
+    client.run("UPDATE t SET n = 2", "BEGIN", "UPDATE t SET n = 3", "ROLLBACK");
+
+    assertThat(client.query(STATE)).isEqualTo("20000|40000|ok");
+    assertThat(client.query("SELECT * FROM tied")).isEqualTo("7");
+    assertThat(client.error("ATTACH ':memory:' AS other")).startsWith("SQLITE_AUTH");
+  }
+
+  @Test
+  void writeThatGetsNoScratchFileOnAFullDiskIsBlocked() {
+    AtomicBoolean full = new AtomicBoolean();
+    scratch =
+        new Scratch(
+            () -> {
+              if (full.get()) {
+                throw new IOException("No space left on device");
+              }
+              return new MemoryFile();
+            },
+            MIB);
+    Client client = connectToLarge(4);
+    full.set(true);
+    database.spareDiskBytes = -100 * MIB;
+
+    assertThat(client.error("UPDATE t SET n = 2")).startsWith("BLOCKED").contains("disk is full");
+    assertThat(client.query(STATE)).isEqualTo("4000|4000|ok");
   }
 
   @Test
