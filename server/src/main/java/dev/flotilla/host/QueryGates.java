@@ -61,7 +61,7 @@ final class QueryGates implements QueryCall.Handler {
         return;
       }
       if (leader.handoff.holds(call)) {
-        resume(call, leader.requests.during(call, leader.handoff::await), hasCaughtUp);
+        resume(call, leader.requests.during(call, () -> leader.handoff.await(call)), hasCaughtUp);
         return;
       }
       if (leader.isBehind(sequence) && !hasCaughtUp) {

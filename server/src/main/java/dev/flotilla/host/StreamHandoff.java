@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Lets streams outlive a hand-over that can wait. Requests that would use or leave a stream, or may
  * commit several times, are held back while open transactions end, and the idle streams then go to
  * the successor. A simple request is never held, since the edge can resend it. One that has made
- * some of its commits is waited for.
+ * some of its commits, or has run for long, is waited for, and no other database waits with it.
  *
  * <p>A baton names one state of its stream, so a handoff can be late or in vain, but never wrong.
  */
@@ -33,7 +35,10 @@ final class StreamHandoff {
   /** A transaction that stays open for longer is rolled back. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  /** How much longer a request that is half done is waited for. It doubles with each attempt. */
+  /** After that, for the requests that are about to end. */
+  private static final Duration LAST_WAIT = Duration.ofMillis(500);
+
+  /** How long a database is held while its long requests end. It doubles with each attempt. */
   private static final Duration FIRST_EXTENSION = Duration.ofSeconds(2);
 
   /** Between attempts, for what was held back. */
@@ -45,13 +50,17 @@ final class StreamHandoff {
   private static final Duration POLL = Duration.ofMillis(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** The gate's one gate, for all the shard's databases. */
+  /** The gate of all the shard's databases. The others go by a database's sequence number. */
   private static final long SHARD = 0;
 
   private final NodeContext context;
   private final int shard;
   private final Map<Long, DatabaseObject> awake;
   private final CutOverGate gate;
+
+  /** The databases whose long requests have been in this hand-over's way. */
+  private final Set<Long> slow = new TreeSet<>();
+
   private Loop.@Nullable Timer reopening;
 
   StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
@@ -63,7 +72,7 @@ final class StreamHandoff {
 
   /** Whether a query must wait for the hand-over. One that the hand-over waits for does not. */
   boolean holds(QueryCall call) {
-    if (!gate.isClosed(SHARD) || DatabaseObject.isSimple(call)) {
+    if (!gate.isClosed(gateOf(call)) || DatabaseObject.isSimple(call)) {
       return false;
     }
     DatabaseObject object = awake.get(call.route.getSequence());
@@ -71,8 +80,13 @@ final class StreamHandoff {
   }
 
   /** Completes once the hand-over has happened or been given up. */
-  CompletableFuture<Void> await() {
-    return gate.await(SHARD);
+  CompletableFuture<Void> await(QueryCall call) {
+    return gate.await(gateOf(call));
+  }
+
+  private long gateOf(QueryCall call) {
+    long own = call.route.getSequence();
+    return gate.isClosed(own) ? own : SHARD;
   }
 
   /** Completes when the hand-over may go ahead. It never fails. */
@@ -80,7 +94,10 @@ final class StreamHandoff {
     if (reopening != null) {
       reopening.cancel();
     }
-    return drain(FIRST_EXTENSION)
+    slow.clear();
+    return drain()
+        .thenCompose(ready -> ready ? completedFuture(true) : awaitLongRequests())
+        .thenCompose(ready -> ready ? completedFuture(true) : holdSlowDatabases(FIRST_EXTENSION))
         .thenCompose(_ -> sendStreams(successor))
         .handle((_, _) -> {
           reopening = context.loop().schedule(HAND_OVER, this::stop);
@@ -92,18 +109,54 @@ final class StreamHandoff {
     gate.openAll();
   }
 
-  private CompletableFuture<Void> drain(Duration extension) {
+  /** Holds the whole shard, and so never waits for long. True if the leader may go. */
+  private CompletableFuture<Boolean> drain() {
     gate.close(SHARD);
     return Futures.poll(context.loop(), POLL, PATIENCE, this::isQuiet)
-        .thenCompose(_ -> Futures.poll(context.loop(), POLL, extension, this::mayCutOff))
-        .thenCompose(ready -> {
-          if (ready) {
-            return completedFuture(null);
-          }
-          stop();
-          return Futures.delay(context.loop(), REST)
-              .thenCompose(_ -> drain(extension.multipliedBy(2)));
-        });
+        .thenCompose(_ -> Futures.poll(context.loop(), POLL, LAST_WAIT, this::mayCutOff));
+  }
+
+  /** Holds nothing back, for as long as a request may run. */
+  private CompletableFuture<Boolean> awaitLongRequests() {
+    stop();
+    Duration longest = Duration.ofMillis(context.limits().requestMillis());
+    return Futures.poll(context.loop(), POLL, longest, () -> !noteSlowDatabases())
+        .thenCompose(over -> over ? drain() : completedFuture(false));
+  }
+
+  /** For long requests that follow each other with no gap. Only their own databases wait. */
+  private CompletableFuture<Boolean> holdSlowDatabases(Duration extension) {
+    var _ = noteSlowDatabases();
+    stop();
+    return Futures.delay(context.loop(), REST)
+        .thenCompose(_ -> Futures.poll(context.loop(), POLL, extension, this::haveSlowOnesStopped))
+        .thenCompose(stopped -> stopped ? drain() : completedFuture(false))
+        .thenCompose(
+            ready -> ready ? completedFuture(true) : holdSlowDatabases(extension.multipliedBy(2)));
+  }
+
+  /** Returns whether there are any now. */
+  private boolean noteSlowDatabases() {
+    List<Long> now =
+        awake.values().stream()
+            .filter(DatabaseObject::hasLongHalfDoneRequest)
+            .map(object -> object.database().getRoute().getSequence())
+            .toList();
+    slow.addAll(now);
+    return !now.isEmpty();
+  }
+
+  private boolean haveSlowOnesStopped() {
+    var _ = noteSlowDatabases();
+    boolean stopped = true;
+    for (long sequence : slow) {
+      gate.close(sequence);
+      DatabaseObject object = awake.get(sequence);
+      stopped &=
+          object == null
+              || (object.sendBack(/* runningToo= */ true) && !object.hasHalfDoneRequest());
+    }
+    return stopped;
   }
 
   private boolean mayCutOff() {

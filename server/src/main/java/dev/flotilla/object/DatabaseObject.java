@@ -55,6 +55,8 @@ public final class DatabaseObject {
   /** Besides those that wait for the write lock. */
   private static final int MAX_REQUESTS = 1_024;
 
+  private static final long LONG_NANOS = Duration.ofMillis(500).toNanos();
+
   /** Left for replicating a commit, and for the answer's way back. */
   private static final long REPLY_MILLIS = 2_000;
 
@@ -179,10 +181,23 @@ public final class DatabaseObject {
 
   /** Whether a change of leader could leave a request with only some of its commits. */
   public boolean hasHalfDoneRequest() {
+    return requests.stream().anyMatch(DatabaseObject::isHalfDone);
+  }
+
+  /** The same, of a request that will not be over in a moment. */
+  public boolean hasLongHalfDoneRequest() {
+    long nowNanos = node.resources.loop.nanoTime();
     return requests.stream()
-        .anyMatch(it ->
-            it.firstCommit != Request.NO_COMMIT
-                && (it.state != State.HELD || it.lastCommit > it.firstCommit));
+        .anyMatch(it -> nowNanos - it.admittedNanos >= LONG_NANOS && isHalfDone(it));
+  }
+
+  /** One that has run for long may have published nothing, but would not have time to run again. */
+  private static boolean isHalfDone(Request request) {
+    if (request.state == State.HELD) {
+      return request.lastCommit > request.firstCommit;
+    }
+    return request.firstCommit != Request.NO_COMMIT
+        || (request.workedNanos >= LONG_NANOS && !isSimple(request.call));
   }
 
   /**
@@ -194,7 +209,7 @@ public final class DatabaseObject {
       boolean isDue =
           request.state == State.PARKED
               || (runningToo && (request.state == State.ON_WORKER || request.state == State.READY));
-      if (isDue && request.restartable && !isSimple(request.call)) {
+      if (isDue && request.restartable && !isSimple(request.call) && !isHalfDone(request)) {
         engine.drop(request, Code.FENCED.because("the database's leader is about to change"));
       }
     }
@@ -308,13 +323,15 @@ public final class DatabaseObject {
     // A request that was sent again ends before its edge gives up, or it could keep the lock.
     long patience = call.patienceMillis - Math.min(REPLY_MILLIS, call.patienceMillis / 2);
     long runningMillis = Math.min(node.resources.context.limits().requestMillis(), patience);
-    long deadlineNanos = node.resources.loop.nanoTime() + MILLISECONDS.toNanos(runningMillis);
+    long nowNanos = node.resources.loop.nanoTime();
+    long deadlineNanos = nowNanos + MILLISECONDS.toNanos(runningMillis);
     if (stream != null && stream.connection != null) {
-      Request request = new Request(call, stream.connection, deadlineNanos);
+      Request request = new Request(call, stream.connection, nowNanos, deadlineNanos);
       request.dependOn(stream.unshownVersion);
       return request;
     }
-    Request request = new Request(call, node.resources.connections.take(database), deadlineNanos);
+    Request request =
+        new Request(call, node.resources.connections.take(database), nowNanos, deadlineNanos);
     request.restartable = true;
     if (stream != null) {
       request.carried = stream.state;

@@ -34,6 +34,7 @@ final class Request {
   final QueryCall call;
 
   final Connection connection;
+  final long admittedNanos;
   final long deadlineNanos;
   final boolean readOnly;
 
@@ -60,7 +61,7 @@ final class Request {
   boolean granted;
 
   /** How long it has run on workers since it last started afresh. */
-  long workedNanos;
+  volatile long workedNanos;
 
   /** When it last began to wait for the lock. */
   long parkedNanos;
@@ -94,7 +95,8 @@ final class Request {
   private @Nullable CompletableFuture<ByteString> outcome;
   private @Nullable Boolean closesStream;
 
-  Request(QueryCall call, Connection connection, long deadlineNanos) {
+  Request(QueryCall call, Connection connection, long admittedNanos, long deadlineNanos) {
+    this.admittedNanos = admittedNanos;
     this.call = call;
     this.connection = connection;
     this.deadlineNanos = deadlineNanos;

@@ -54,6 +54,7 @@ final class WorkerTurn implements Workers.Pace {
     pace.close();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the turn's thread writes it.
   private void step() {
     long nowNanos = clock.nanoTime();
     long nanos = Math.max(nowNanos - lastNanos, LEAST_STEP_NANOS);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect.Advice;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
@@ -119,6 +121,44 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void otherDatabasesDoNotWaitWithARequestThatIsHalfDone() {
+    Database neighbour = rig.create();
+    rig.run(neighbour, "CREATE TABLE t(v)");
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> script = sendScriptThatWaitsAfterLongWork();
+    moveLeader();
+
+    Duration waited = Duration.ZERO;
+    for (int i = 0; i < 7; i++) {
+      long start = world.nanos();
+      rig.run(neighbour, "BEGIN", INSERT, "COMMIT");
+      waited = waited.plusNanos(world.nanos() - start);
+      world.runFor(Duration.ofMillis(900));
+    }
+    assertThat(waited).isLessThan(Duration.ofMillis(1_600));
+    assertThat(script).isNotDone();
+    assertThat(rig.leads("a")).isTrue();
+
+    assertThat(world.await(script).getResultsList()).allMatch(StreamResult::hasOk);
+    world.runUntil(() -> rig.leads("b"));
+  }
+
+  @Test
+  void aScriptThatHasRunForLongIsNotSentBackToStartAgain() {
+    world.runFor(Duration.ofSeconds(10));
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> script = sendScriptThatWaitsAfterLongWork();
+
+    moveLeader();
+    world.runFor(Duration.ofSeconds(4));
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+
+    assertThat(world.await(script).getResultsList()).allMatch(StreamResult::hasOk);
+    world.runUntil(() -> rig.leads("b"));
+  }
+
+  @Test
   void aLeaderThatStepsDownWithAWriteInDoubtSaysThatItLives() {
     cutLeaderFromFollowers();
 
@@ -135,6 +175,15 @@ class StreamHandoffTest extends OneDatabase {
 
     world.runFor(Duration.ofSeconds(20));
     assertThat(rig.describe(database).getLeader()).isEqualTo("b");
+  }
+
+  private CompletableFuture<Answer> sendScriptThatWaitsAfterLongWork() {
+    String read =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 12000000) SELECT"
+            + " count(*) FROM n";
+    CompletableFuture<Answer> script = rig.send(rig.query(database, read, INSERT));
+    world.runFor(Duration.ofMillis(10));
+    return script;
   }
 
   private void moveLeader() {
