@@ -1,0 +1,14 @@
+# A drain had a long script run again with too little time
+
+- **Promise:** D7, D9, F21
+- **State:** fixed
+- **Test:** `StreamHandoffTest.aScriptThatHasRunForLongIsNotSentBackToStartAgain`
+- **Cost:** a hand-over waits for such a script
+
+Found by an independent test of clients. A script of 22 s met a drain after 12 s, started again on the new leader, and ran out of time with 5 to 9 of its ten statements committed.
+
+**Cause.** A turn's commits are private until it ends, so the script seemed to have done nothing, and was sent back under its first deadline.
+
+**Fix.** A request that may commit several times and has worked for half a second counts as half done, and [is waited for](record3-handover-stalls-shard.md).
+
+**What is left.** A single long statement is not waited for, since such requests are never held back and could put the hand-over off for good. It is run again with the time that it has left, and changes nothing if that is too little.
