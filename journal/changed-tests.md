@@ -11,7 +11,7 @@ and the behaviour behind it. *Sound* means that a deliberate change forced it, a
 | `warm-read.test.ts` | The 500 bytes hold on one host, not three (5adb15c) | Forced, but **weaker**: a read now asks a quorum, and nothing bounds what that allocates. It guards speed, and no promise. Writes and rotations are checked on both. |
 | `ElectionTest`, `RestartRuleTest` | Reads wait for a quorum, and not a lease (bb8854a) | Sound. A stopped clock is tested too. |
 | The simulator's `Leases`, now `VoteHolds` | Keyed by round (bb8854a) | Sound: the same 212 ms. |
-| Planted bugs | Two on leases became two on rounds; three on usage follow the source | Sound: each still fits its source. |
+| Planted bugs | Two on leases became two on rounds; three on usage follow the source | Sound: those five and the renamed `RESTART_FORGETS_VOTE_HOLD` were planted, and caught by seed 28. |
 | The simulator's `Name` and `Workload` | A refusal may be the kept answer to an earlier attempt (222da4d) | Sound, and stricter: a repeat must give the same refusal, and a delete cannot act after its deadline. |
 | The simulator's `FeedInvariants` | Reads answers out of receipts | Sound. |
 | `DeadlineTest`, `DatabasesTest` | Lose only the sequencer's answer, not all that it sends | Sound: with all lost, the change is never sent. |
