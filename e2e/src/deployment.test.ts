@@ -3,6 +3,7 @@ import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { after, describe, it } from "node:test";
 import { connect } from "node:tls";
 import { run } from "./support/command.js";
@@ -30,8 +31,8 @@ after(async () => {
 });
 
 async function fleetFile(folder: string) {
-  const text = await readFile(join(folder, "fleet.json"), "utf8");
-  return JSON.parse(text) as { secrets: { admin_token: string } };
+  const json = await readFile(join(folder, "fleet.json"), "utf8");
+  return JSON.parse(json) as { secrets: { admin_token: string } };
 }
 
 async function shownBy(host: string): Promise<string> {
@@ -54,6 +55,20 @@ describe("a fleet from a topology file", () => {
     await fleet.succeeds("org", "create", "acme");
     assert.match(await fleet.succeeds("db", "create", "app"), /https:\/\/127\.0\.0\.1:/);
     await fleet.succeeds("shell", "app", "create table t(a); insert into t values ('kept')");
+  });
+
+  it("answers a client that ends its side of TLS after the request", async () => {
+    const ca = await readFile(join(fleet.dir, "ca.crt"));
+    const { secrets } = await fleetFile(fleet.dir);
+    const options = { host: "127.0.0.1", port: ports.first, ca, allowHalfOpen: true };
+    for (let i = 0; i < 5; i++) {
+      const socket = connect(options);
+      await once(socket, "secureConnect");
+      socket.end(
+        `GET /admin/v1/status HTTP/1.1\r\nAuthorization: Bearer ${secrets.admin_token}\r\n\r\n`,
+      );
+      assert.match(await text(socket), /^HTTP\/1.1 200 /);
+    }
   });
 
   it("is closed to plain text, and to a client that does not trust it", async () => {

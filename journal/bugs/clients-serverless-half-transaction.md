@@ -1,9 +1,9 @@
 # A failover committed part of a transaction of @tursodatabase/serverless
 
 - **Promise:** D3, D15, P2
-- **State:** partly fixed
+- **State:** fixed
 - **Test:** `TrackedTransactionsTest`; `DeduplicatorTest.onlyATransactionThatIsAskedAboutHasAMarkedBaton`; `e2e/src/api/clients.ts`, "runs no more of a transaction…"
-- **Cost:** that driver's requests inside a transaction leave the edge's shortcut, and a refusal made from a query's headers waits up to 1 s for the start of its body; not measured
+- **Cost:** that driver's requests inside a transaction leave the edge's shortcut, and a refusal made from a query's headers waits up to 15 s for the start of its body; not measured
 
 Found by an independent test of clients. A transaction debited one row, its leader was killed, and it then sent two credits with
 `Promise.all`. The debit was rolled back and one credit was committed.
@@ -26,8 +26,12 @@ stream, which frees the lock. The mark is at the start of the body, so a request
 **What no server can mend.** The driver also drops its baton when its connection breaks or its own time-out passes. Its next request
 then looks like any new client's. The manual says so.
 
-**What remains.** A request whose head cannot be read, such as one with over 12 KiB of headers, still gets HTTP 400, and statements that are queued
-behind it then run in autocommit. An independent test saw that once. The edge stops reading at the limit, so it never reaches the baton. No fix was
-tried, and there is no test. It takes headers that differ within one transaction, since the `BEGIN` would otherwise be refused too.
+**Two more ways in, closed later.** An independent test sent over 12 KiB of headers in the middle of a transaction. The edge stopped reading at
+the limit, never saw the baton, and gave HTTP 400. `RefusedHead` now reads on to the end of a query's head that is too large or malformed, keeps only the
+lines that frame the body, and lets the refusal see the body's start. And a refusal waited only 1 s for that start, so a few lost packets split the
+transaction too. It now waits as long as any body may take, if the request names a `Content-Type`, as the driver's do.
 
-The script failed on 923f892 and passes with the fix. The new tests were written with the fix, and not run without it.
+One idea might reach broken connections as well: the driver keeps a `base_url` when it drops its baton, so a marked URL could stand for "in a
+transaction". It was not built. That URL is absolute, and behind a proxy an edge may not know its own.
+
+The script failed on 923f892 and passes with the fix. The tests of the two later cases failed without their fix; the first ones were not run without theirs.

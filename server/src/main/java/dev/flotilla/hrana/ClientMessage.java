@@ -1,6 +1,7 @@
 package dev.flotilla.hrana;
 
 import dev.flotilla.runtime.Failure;
+import java.util.OptionalInt;
 
 /** What a client says over a WebSocket. The client chooses every id. */
 public sealed interface ClientMessage {
@@ -10,6 +11,9 @@ public sealed interface ClientMessage {
   /** Gets exactly one response, which has the same id. */
   record Request(int id, Operation operation) implements ClientMessage {}
 
-  /** A request whose text cannot be stored, such as half an emoji. It fails alone. */
-  record Unusable(int id, Failure reason) implements ClientMessage {}
+  /**
+   * A request whose text cannot be stored, such as half an emoji. It fails alone, with the cursor
+   * that it would have opened.
+   */
+  record Unusable(int id, Failure reason, OptionalInt cursor) implements ClientMessage {}
 }

@@ -14,6 +14,7 @@ import dev.flotilla.wire.hrana.SocketWire.CursorPage;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.util.OptionalInt;
 
 /** The JSON envelopes of Hrana over WebSocket. */
 final class JsonMessages {
@@ -85,10 +86,16 @@ final class JsonMessages {
       return new ClientMessage.Request(id, operation(in, requests, in.required(ROOT, REQUEST)));
     } catch (Failure failure) {
       if (failure.redirect() == Redirect.Advice.KEEP_CONNECTION) {
-        return new ClientMessage.Unusable(id, failure);
+        return new ClientMessage.Unusable(id, failure, cursorOf(in, in.required(ROOT, REQUEST)));
       }
       throw failure;
     }
+  }
+
+  private static OptionalInt cursorOf(JsonInput in, int request) {
+    return in.string(in.required(request, JsonRequests.TYPE)).equals("open_cursor")
+        ? OptionalInt.of(id(in, request, CURSOR_ID))
+        : OptionalInt.empty();
   }
 
   private static Operation operation(JsonInput in, JsonRequests requests, int request) {

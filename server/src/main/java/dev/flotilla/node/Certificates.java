@@ -5,6 +5,7 @@ import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.transport.Identity;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +63,9 @@ public record Certificates(Path folder) {
     List<Path> files = ofEdge(fleet, node);
     Credential shown =
         fleet.https() == null ? own(node) : Credential.read(files.get(0), files.get(1));
-    return new Loaded(shown.server().build(), List.of(shown.certificate()));
+    // Netty's native engine stops sending once a client has, and so would drop that one's answer.
+    SslContextBuilder builder = shown.server().sslProvider(SslProvider.JDK);
+    return new Loaded(builder.build(), List.of(shown.certificate()));
   }
 
   private Loaded trustingFleet(Credential own, SslContextBuilder builder) throws IOException {

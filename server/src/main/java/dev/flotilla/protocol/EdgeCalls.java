@@ -10,11 +10,11 @@ import dev.flotilla.wire.shard.Attempts;
 public final class EdgeCalls {
   /** Those of the attempts whose clients are still waiting for an answer. */
   public static final Method<Attempts, Attempts> AWAITED =
-      new Method<>(450, "edge.awaited", Lane.REQUEST, Attempts.parser(), Attempts.parser());
+      new Method<>(450, "edge.awaited", Lane.BACK, Attempts.parser(), Attempts.parser());
 
   /** One-way: these attempts have kept a worker for long. */
   public static final Method<Attempts, Empty> HEAVY =
-      new Method<>(451, "edge.heavy", Lane.REQUEST, Attempts.parser(), Empty.parser());
+      new Method<>(451, "edge.heavy", Lane.BACK, Attempts.parser(), Empty.parser());
 
   /** Fails unless the client of this restore is still waiting for it. */
   public static final Method<Requester, Empty> RESTORE_AWAITED =

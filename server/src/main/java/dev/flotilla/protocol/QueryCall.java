@@ -52,6 +52,10 @@ public abstract class QueryCall {
 
   public abstract void fail(Failure failure);
 
+  public long account() {
+    return grant.getAccount();
+  }
+
   public final Attempt toAttempt() {
     return Attempt.newBuilder().setEdge(edge).setNumber(attempt).build();
   }

@@ -90,11 +90,6 @@ public final class QueryPort {
     private long tag;
 
     @Override
-    public long account() {
-      return grant.getAccount();
-    }
-
-    @Override
     public boolean continuesStream() {
       return !baton.isEmpty();
     }
@@ -111,7 +106,7 @@ public final class QueryPort {
 
     @Override
     public void succeed(Buffer answer) {
-      end().answer(tag, answer);
+      end().answer(tag, account(), answer);
     }
 
     @Override

@@ -11,6 +11,11 @@ import java.io.IOException;
 public interface Call {
   Method<?, ?> method();
 
+  /** Whose share of the connection it takes. */
+  default long account() {
+    return Network.NOBODY;
+  }
+
   /** By the loop's clock. */
   long deadlineNanos();
 

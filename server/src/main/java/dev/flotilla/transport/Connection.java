@@ -22,9 +22,9 @@ import javax.net.ssl.SSLException;
  * | body length: 4 | kind: 1 | tag: 8 | method: 2 | body: a protobuf message |
  * </pre>
  *
- * The tag pairs an answer with its call. Fields that a kind does not use are 0. A large call or
- * answer may come as {@link #PART} frames, each with the whole body's length before its bytes, and
- * then a frame of its own kind with the rest.
+ * The tag pairs an answer with its call, and is negative if the acceptor made that. Fields that a
+ * kind does not use are 0. A large call or answer may come as {@link #PART} frames, each with the
+ * whole body's length before its bytes, and then a frame of its own kind with the rest.
  */
 final class Connection extends ByteToMessageDecoder {
   static final byte HELLO = 1;
@@ -101,26 +101,30 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void write(byte kind, long tag, int method, MessageLite message) {
-    write(kind, tag, method, Messages.write(message, endpoint.outgoing()));
+    write(kind, tag, method, Network.NOBODY, Messages.write(message, endpoint.outgoing()));
     endpoint.outgoing().clear();
   }
 
   void write(long tag, Call call) {
     call.writeRequest(endpoint.outgoing());
-    write(CALL, tag, call.method().number(), endpoint.outgoing());
+    write(CALL, tag, call.method().number(), call.account(), endpoint.outgoing());
     endpoint.outgoing().clear();
   }
 
   /** It may {@link Buffer#take} the body. */
-  void write(byte kind, long tag, int method, Buffer body) {
+  void write(byte kind, long tag, int method, long account, Buffer body) {
     if (!closed) {
-      writer.write(kind, tag, method, body);
+      writer.write(kind, tag, method, account, body);
     }
   }
 
-  /** The bytes that wait for room in the socket. */
-  long backlogBytes() {
-    return writer.backlogBytes();
+  /** Whether a message may join those that wait for room in the socket. */
+  boolean hasRoom(long account, int bytes, long capacityBytes) {
+    return writer.hasRoom(account, bytes, capacityBytes);
+  }
+
+  boolean isOpen() {
+    return !closed;
   }
 
   /** Closes with a reset, so that the kernel stops resending what the peer never took. */

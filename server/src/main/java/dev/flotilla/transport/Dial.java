@@ -101,8 +101,8 @@ final class Dial implements Connection.Owner {
 
   @Override
   public void onFrame(byte kind, long tag, int method, Buffer body) throws IOException {
-    if (trusted) {
-      link.onFrame(kind, tag, body);
+    if (trusted && connection != null) {
+      link.onFrame(connection, kind, tag, method, body);
       return;
     }
     if (kind != Connection.WELCOME || connection == null) {

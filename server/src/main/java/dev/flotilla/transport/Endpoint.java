@@ -18,6 +18,6 @@ record Endpoint(
     int maxMessageBytes,
     Buffer incoming,
     Buffer outgoing) {
-  /** A connection with more than this waiting for its socket takes no more messages. */
+  /** A connection with more than this waiting for its socket turns messages away. */
   static final long MAX_BACKLOG_BYTES = 64 << 20;
 }

@@ -1,55 +1,37 @@
 package dev.flotilla.transport;
 
-import static java.util.Comparator.comparingInt;
-
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.transport.SendQueue.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.time.Duration;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of a {@link Connection}. The frames written in one turn of the loop leave in one
  * system call. A large call or answer goes in parts, a part in each turn, and others pass it.
+ * Accounts take turns in the {@link SendQueue}.
  */
 final class FrameWriter {
   static final int PART_BYTES = 128 << 10;
 
+  /** A message of up to this size never waits for its account's turn. */
+  private static final int SMALL_BYTES = 8 << 10;
+
+  /** An account with no more than this waiting is not what has filled the connection. */
+  private static final int MODEST_BYTES = 1 << 20;
+
   private static final int FIRST_BUFFER_BYTES = 8 << 10;
-
-  private static final class Large {
-    final byte kind;
-    final long tag;
-    final int method;
-    final Buffer body;
-    int sentBytes;
-
-    Large(byte kind, long tag, int method, Buffer body) {
-      this.kind = kind;
-      this.tag = tag;
-      this.method = method;
-      this.body = body;
-    }
-
-    int leftBytes() {
-      return body.size() - sentBytes;
-    }
-  }
 
   private final NettyLoop loop;
   private final Channel channel;
   private final Runnable flush = this::flush;
 
-  /** The shortest goes first, so that few are ever half sent, for the peer to hold. */
-  private final Queue<Large> large = new PriorityQueue<>(comparingInt(Large::leftBytes));
-
-  private long largeBytes;
-  private boolean sendingParts;
+  private final SendQueue queue = new SendQueue();
+  private boolean sendingQueued;
   private boolean callsMayPass;
 
   private @Nullable ByteBuf unflushed;
@@ -73,14 +55,13 @@ final class FrameWriter {
   }
 
   /** It may {@link Buffer#take} the body. */
-  void write(byte kind, long tag, int method, Buffer body) {
+  void write(byte kind, long tag, int method, long account, Buffer body) {
     boolean mayBePassed = kind == Connection.ANSWER || (kind == Connection.CALL && callsMayPass);
-    if (body.size() > PART_BYTES && mayBePassed) {
-      largeBytes += body.size();
-      large.add(new Large(kind, tag, method, body.take()));
-      if (!sendingParts) {
-        sendingParts = true;
-        loop.execute(this::sendPart);
+    if (mayBePassed && waitsItsTurn(account, body.size())) {
+      queue.add(new Message(kind, tag, method, account, body.take()));
+      if (!sendingQueued) {
+        sendingQueued = true;
+        loop.execute(this::sendQueued);
       }
       return;
     }
@@ -96,10 +77,28 @@ final class FrameWriter {
     }
   }
 
+  private boolean waitsItsTurn(long account, int bytes) {
+    return bytes > PART_BYTES
+        || (bytes > SMALL_BYTES && account != Network.NOBODY && backlogBytes() > PART_BYTES);
+  }
+
+  /** Past {@code capacityBytes} there is some more room for all but those who have filled it. */
+  boolean hasRoom(long account, int bytes, long capacityBytes) {
+    long excessBytes = backlogBytes() - capacityBytes;
+    if (excessBytes <= 0) {
+      return true;
+    }
+    boolean isModest =
+        account == Network.NOBODY
+            ? queue.ownedBytes() >= excessBytes
+            : bytes <= SMALL_BYTES || queue.bytesOf(account) <= MODEST_BYTES;
+    return isModest && excessBytes <= Endpoint.MAX_BACKLOG_BYTES;
+  }
+
   /** The bytes that wait for room in the socket. */
-  long backlogBytes() {
+  private long backlogBytes() {
     ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
-    return backlog == null ? 0 : backlog.totalPendingWriteBytes() + largeBytes;
+    return backlog == null ? 0 : backlog.totalPendingWriteBytes() + queue.bytes();
   }
 
   void flush() {
@@ -129,29 +128,28 @@ final class FrameWriter {
     }
   }
 
-  private void sendPart() {
-    Large next = large.poll();
-    if (next == null || !channel.isActive()) {
-      large.clear();
-      largeBytes = 0;
-      sendingParts = false;
+  /** Sends about a part's worth, and goes on once the socket has taken that. */
+  private void sendQueued() {
+    if (queue.first() == null || !channel.isActive()) {
+      queue.clear();
+      sendingQueued = false;
       return;
     }
-    int length = Math.min(PART_BYTES, next.leftBytes());
-    boolean isLast = length == next.leftBytes();
-    handOver();
-    ByteBuf frame =
-        isLast
-            ? begin(next.kind, next.tag, next.method, length)
-            : begin(Connection.PART, next.tag, 0, Integer.BYTES + length)
-                .writeInt(next.body.size());
-    frame.writeBytes(next.body.array(), next.sentBytes, length);
-    unflushed = null;
-    next.sentBytes += length;
-    largeBytes -= length;
-    if (!isLast) {
-      large.add(next);
+    long untilBytes = queue.bytes() - PART_BYTES;
+    for (Message next = queue.first();
+        next != null && queue.bytes() > untilBytes;
+        next = queue.first()) {
+      int length = Math.min(PART_BYTES, next.leftBytes());
+      ByteBuf frame =
+          length == next.leftBytes()
+              ? begin(next.kind, next.tag, next.method, length)
+              : begin(Connection.PART, next.tag, 0, Integer.BYTES + length)
+                  .writeInt(next.body.size());
+      frame.writeBytes(next.body.array(), next.sentBytes(), length);
+      queue.onSent(length);
     }
-    channel.writeAndFlush(frame).addListener(_ -> loop.schedule(Duration.ZERO, this::sendPart));
+    ByteBuf last = unflushed;
+    unflushed = null;
+    channel.writeAndFlush(last).addListener(_ -> loop.schedule(Duration.ZERO, this::sendQueued));
   }
 }

@@ -3,8 +3,6 @@ package dev.flotilla.transport;
 import com.google.common.base.Enums;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
@@ -17,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A connection that a peer has dialled. It takes that peer's messages and answers its calls. */
-final class Inbound implements Connection.Owner, Network.Replies {
+final class Inbound implements Connection.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
 
@@ -40,15 +38,18 @@ final class Inbound implements Connection.Owner, Network.Replies {
 
   private final Endpoint endpoint;
   private final Connection connection;
-  private final BiConsumer<Hello, Connection> onTrusted;
+  private final BiConsumer<Hello, Inbound> onTrusted;
+  private final Answers answers;
   private final Loop.Timer handshakeTimer;
   private State state = new AwaitingHello();
+  private OpenCalls calls = new OpenCalls("");
   private long lastAliveNanos;
 
-  Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Connection> onTrusted) {
+  Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Inbound> onTrusted) {
     this.endpoint = endpoint;
     this.onTrusted = onTrusted;
     this.connection = new Connection(endpoint, channel, this);
+    this.answers = new Answers(endpoint, connection);
     this.handshakeTimer = endpoint.loop().schedule(HANDSHAKE_TIME, connection::abort);
     this.lastAliveNanos = endpoint.loop().nanoTime();
   }
@@ -87,7 +88,8 @@ final class Inbound implements Connection.Owner, Network.Replies {
             .toJavaUtil()
             .ifPresent(connection::suit);
         state = new Trusted(hello.getFrom());
-        onTrusted.accept(hello, connection);
+        calls = new OpenCalls(hello.getFrom());
+        onTrusted.accept(hello, this);
       }
       case AwaitingHello _, AwaitingProof _ -> throw new IOException("it skipped the handshake");
     }
@@ -111,47 +113,39 @@ final class Inbound implements Connection.Owner, Network.Replies {
         showLife(ONE_WAY_ALIVE_NANOS);
         endpoint.handlers().receive(peer, method, body);
       }
-      case Connection.CALL -> endpoint.handlers().handle(peer, method, body, this, tag);
+      case Connection.CALL -> endpoint.handlers().handle(peer, method, body, answers, tag);
+      case Connection.ANSWER, Connection.FAILED -> calls.onFrame(kind, -tag, body);
       default -> throw new IOException("it sent a frame of unknown kind " + kind);
     }
   }
 
-  @Override
-  public void answer(long tag, MessageLite answer) {
-    if (hasRoom(tag, answer.getSerializedSize())) {
-      connection.write(Connection.ANSWER, tag, 0, answer);
-    }
+  /** Whether it can carry a message of the {@link Method.Lane#BACK} lane. */
+  boolean hasRoom(int bytes) {
+    return connection.isOpen()
+        && connection.hasRoom(Network.NOBODY, bytes, Answers.MAX_BACKLOG_BYTES);
   }
 
-  @Override
-  public void answer(long tag, Buffer answer) {
-    if (hasRoom(tag, answer.size())) {
-      connection.write(Connection.ANSWER, tag, 0, answer);
-    }
+  void send(Call call) {
+    connection.write(-calls.add(call), call);
   }
 
-  /** Fails the call if there is none. */
-  private boolean hasRoom(long tag, int answerBytes) {
-    if (answerBytes > endpoint.maxMessageBytes()) {
-      fail(tag, Code.OUTCOME_UNKNOWN.because("the answer is too large to pass between nodes"));
-      return false;
-    }
-    // More patient than the dialler, because a dropped answer leaves the outcome unknown.
-    if (connection.backlogBytes() > 4 * Endpoint.MAX_BACKLOG_BYTES) {
-      fail(tag, Code.OUTCOME_UNKNOWN.because("too many answers are waiting for the network"));
-      return false;
-    }
-    return true;
+  void send(Method<?, ?> method, MessageLite message) {
+    connection.write(Connection.MESSAGE, 0, method.number(), message);
   }
 
-  @Override
-  public void fail(long tag, Failure failure) {
-    connection.write(Connection.FAILED, tag, 0, Failures.encode(failure));
+  void tick(long nowNanos) {
+    calls.failOverdue(nowNanos);
+  }
+
+  void close(String reason) {
+    connection.abort();
+    calls.failAll(reason);
   }
 
   @Override
   public void onClosed(String reason) {
     handshakeTimer.cancel();
+    calls.failAll(reason);
     LOG.debug("An accepted connection has ended: {}", reason);
   }
 }

@@ -2,7 +2,6 @@ package dev.flotilla.transport;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.wire.transport.Failed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,10 +61,11 @@ final class Link {
     this.calls = new OpenCalls(peer.name());
   }
 
-  boolean isFull() {
-    long backlogBytes = connection == null ? 0 : connection.backlogBytes();
-    return heldBytes + backlogBytes > Endpoint.MAX_BACKLOG_BYTES
-        || held.size() + calls.size() >= MAX_MESSAGES;
+  boolean hasRoom(long account, int bytes) {
+    long capacityBytes = Endpoint.MAX_BACKLOG_BYTES - heldBytes;
+    return capacityBytes >= 0
+        && held.size() + calls.size() < MAX_MESSAGES
+        && (connection == null || connection.hasRoom(account, bytes, capacityBytes));
   }
 
   boolean wasHeardLately() {
@@ -164,18 +164,13 @@ final class Link {
     }
   }
 
-  void onFrame(byte kind, long tag, Buffer body) throws IOException {
-    Call call = calls.get(tag);
-    if (call == null) {
-      return; // A sign of life, or an answer that came too late.
-    }
+  void onFrame(Connection from, byte kind, long tag, int method, Buffer body) throws IOException {
     switch (kind) {
-      case Connection.ANSWER -> call.onAnswer(body);
-      case Connection.FAILED ->
-          call.onFailure(Failures.decode(Messages.parse(Failed.parser(), body)));
-      default -> throw new IOException("it sent a frame of unknown kind " + kind);
+      case Connection.CALL ->
+          endpoint.handlers().handle(peer.name(), method, body, new Answers(endpoint, from), tag);
+      case Connection.MESSAGE -> endpoint.handlers().receive(peer.name(), method, body);
+      default -> calls.onFrame(kind, tag, body);
     }
-    calls.remove(tag);
   }
 
   void onLost(String reason) {

@@ -12,7 +12,7 @@ import com.google.protobuf.Parser;
 public record Method<Q extends MessageLite, A extends MessageLite>(
     int number, String name, Lane lane, Parser<Q> request, Parser<A> answer) {
 
-  /** Each lane has its own connection, so that large messages never delay urgent ones. */
+  /** Lanes have connections of their own, so that large messages never delay urgent ones. */
   public enum Lane {
     /** Heartbeats and votes. Always small. */
     URGENT,
@@ -23,7 +23,12 @@ public record Method<Q extends MessageLite, A extends MessageLite>(
     /** Snapshots and scrubs. */
     BULK,
     /** Many nodes' calls, between a gateway and the sequencer. They wait a little for company. */
-    TRUNK;
+    TRUNK,
+    /**
+     * Small messages about a peer's requests. They go back on the connection that brought those, so
+     * they arrive whenever the answers would, even if the peer cannot be dialled.
+     */
+    BACK;
 
     /** The least time between two writes to the socket. */
     public long paceNanos() {

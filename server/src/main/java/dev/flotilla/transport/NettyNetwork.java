@@ -188,16 +188,16 @@ public final class NettyNetwork implements Network {
     loop.execute(() -> call.onFailure(failure));
   }
 
-  private void onAccepted(Hello hello, Connection connection) {
-    strangers.remove(connection);
+  private void onAccepted(Hello hello, Inbound inbound) {
+    strangers.remove(inbound.connection());
     if (hello.hasRecord()) {
       onIntroduced.accept(hello.getRecord());
     }
     Peer peer = peers.get(hello.getFrom());
     if (peer == null) {
-      connection.abort();
+      inbound.connection().abort();
     } else {
-      peer.onAccepted(hello.getLane(), connection);
+      peer.onAccepted(hello.getLane(), inbound);
     }
   }
 

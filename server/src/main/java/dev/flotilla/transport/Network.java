@@ -15,6 +15,9 @@ import java.util.function.Consumer;
  * handler runs, and no future completes, inside the call that sent the message.
  */
 public interface Network extends Caller {
+  /** The account of a message that is not a tenant's query or its answer. */
+  long NOBODY = 0;
+
   /** Serves one method. It may throw a failure, or complete its future with one. */
   interface Handler<Q, A> {
     CompletableFuture<A> handle(String from, Q request);
@@ -33,8 +36,8 @@ public interface Network extends Caller {
   interface Replies {
     void answer(long tag, MessageLite answer);
 
-    /** It may {@link Buffer#take} the answer. */
-    void answer(long tag, Buffer answer);
+    /** It may {@link Buffer#take} the answer, which waits in the account's share. */
+    void answer(long tag, long account, Buffer answer);
 
     void fail(long tag, Failure failure);
   }

@@ -1,9 +1,11 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.NumberedTable;
+import dev.flotilla.wire.transport.Failed;
+import java.io.IOException;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that have been sent to one node and not answered, by tag. A periodic sweep finds the
@@ -23,9 +25,18 @@ final class OpenCalls {
     return lastTag;
   }
 
-  /** Null if the call has been given up. */
-  @Nullable Call get(long tag) {
-    return calls.get(tag);
+  void onFrame(byte kind, long tag, Buffer body) throws IOException {
+    Call call = calls.get(tag);
+    if (call == null) {
+      return; // A sign of life, or an answer that came too late.
+    }
+    switch (kind) {
+      case Connection.ANSWER -> call.onAnswer(body);
+      case Connection.FAILED ->
+          call.onFailure(Failures.decode(Messages.parse(Failed.parser(), body)));
+      default -> throw new IOException("it sent a frame of unknown kind " + kind);
+    }
+    calls.remove(tag);
   }
 
   void remove(long tag) {

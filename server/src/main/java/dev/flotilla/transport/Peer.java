@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ final class Peer {
   private final String name;
 
   private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
-  private final Map<String, Connection> acceptedByLane = new HashMap<>();
+  private final Map<String, Inbound> acceptedByLane = new HashMap<>();
 
   private InetSocketAddress address;
 
@@ -58,7 +59,7 @@ final class Peer {
   void close() {
     trouble = "it has left the fleet";
     links.values().forEach(link -> link.close("it has left the fleet"));
-    acceptedByLane.values().forEach(Connection::abort);
+    acceptedByLane.values().forEach(inbound -> inbound.close("it has left the fleet"));
   }
 
   boolean isDown() {
@@ -66,8 +67,13 @@ final class Peer {
   }
 
   void send(Call call) {
+    if (call.method().lane() == Lane.BACK) {
+      wayBack(call.requestBytes())
+          .ifPresentOrElse(way -> way.send(call), () -> refuse(call, "it is not connected"));
+      return;
+    }
     Link link = link(call.method().lane());
-    if (trouble == null && !link.isFull()) {
+    if (trouble == null && link.hasRoom(call.account(), call.requestBytes())) {
       link.send(call);
     } else {
       refuse(call, trouble != null ? trouble : "too many messages are waiting for it");
@@ -75,10 +81,19 @@ final class Peer {
   }
 
   void send(Method<?, ?> method, MessageLite message) {
+    if (method.lane() == Lane.BACK) {
+      wayBack(message.getSerializedSize()).ifPresent(way -> way.send(method, message));
+      return;
+    }
     Link link = link(method.lane());
-    if (trouble == null && !link.isFull()) {
+    if (trouble == null && link.hasRoom(Network.NOBODY, message.getSerializedSize())) {
       link.send(method, message);
     }
+  }
+
+  private Optional<Inbound> wayBack(int bytes) {
+    return Optional.ofNullable(acceptedByLane.get(Lane.REQUEST.name()))
+        .filter(inbound -> inbound.hasRoom(bytes));
   }
 
   /** Fails a call that was never sent. */
@@ -97,6 +112,9 @@ final class Peer {
     }
     for (Link link : links.values()) {
       link.tick(nowNanos, idleTicks);
+    }
+    for (Inbound inbound : acceptedByLane.values()) {
+      inbound.tick(nowNanos);
     }
   }
 
@@ -128,10 +146,10 @@ final class Peer {
   }
 
   /** The peer has dialled this node, so it is up, and has given up its last such connection. */
-  void onAccepted(String lane, Connection connection) {
-    Connection replaced = acceptedByLane.put(lane, connection);
+  void onAccepted(String lane, Inbound inbound) {
+    Inbound replaced = acceptedByLane.put(lane, inbound);
     if (replaced != null) {
-      replaced.abort();
+      replaced.close("it has dialled again");
     }
     if (isDown()) {
       // An attempt from before the peer came back may yet fail, and would then condemn it again.

@@ -127,11 +127,11 @@ final class Endpoint implements Network {
       Method<?, A> method, CompletableFuture<A> result) implements Replies {
     @Override
     public void answer(long tag, MessageLite answer) {
-      answer(tag, Buffer.of(answer));
+      answer(tag, NOBODY, Buffer.of(answer));
     }
 
     @Override
-    public void answer(long tag, Buffer answer) {
+    public void answer(long tag, long account, Buffer answer) {
       A parsed = Records.parse(method.answer(), answer.toByteString());
       checkState(result.complete(parsed), "a call has ended twice");
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.NodeRecord;
@@ -24,12 +25,15 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls have a time-out of an hour, so one that fails here was failed for another reason. */
@@ -130,6 +134,57 @@ class NettyNetworkTest {
     b.onLoop(() -> held.getFirst().complete(messages.getFirst()) && held.getLast().complete(HELLO));
     assertThat(small.join()).isFalse();
     assertThat(large.join().equals(messages.getFirst())).isTrue();
+  }
+
+  @Test
+  void aCallGoesBackToACallerThatCannotBeDialled() throws InterruptedException {
+    var back = HOLD.on(Method.Lane.BACK);
+    assertThat(failure(b.call("a", back, HELLO)).code()).isEqualTo(Code.UNREACHABLE);
+    a.call("b", ECHO, HELLO).join();
+    assertThat(failure(b.call("a", ECHO, HELLO)).code()).isEqualTo(Code.UNREACHABLE);
+
+    BytesValue large = noise(1 << 20);
+    var forth = a.call("b", ECHO, large);
+    assertThat(b.call("a", ECHO.on(Method.Lane.BACK), large).join().equals(large)).isTrue();
+    assertThat(forth.join().equals(large)).isTrue();
+    b.loop.execute(() -> b.network.send("a", NOTE.on(Method.Lane.BACK), HELLO));
+    assertThat(a.notes.take()).isEqualTo("b: hello");
+
+    var late = b.onLoop(() -> b.network.call("a", back, HELLO, Duration.ofMillis(10)));
+    assertThat(failure(late).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    var cut = b.call("a", back, HELLO);
+    a.close();
+    assertThat(failure(cut).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150000, 200", "100000, 200", "8000000, 40"})
+  void anAccountsAnswersNeitherHoldUpNorCrowdOutAnothers(int bytes, int count) {
+    var flat = TestNode.method(4, Method.Lane.REQUEST);
+    List<Runnable> answers = new ArrayList<>();
+    Network.FlatHandler handler =
+        (_, request, replies, tag) -> {
+          int size =
+              Integer.parseInt(Messages.parse(flat.request(), request).getValue().toStringUtf8());
+          answers.add(() -> replies.answer(tag, size == bytes ? 1 : 2, Buffer.of(zeros(size))));
+          if (answers.size() == count + 2) {
+            answers.forEach(Runnable::run);
+          }
+        };
+    CompletableFuture.runAsync(() -> b.network.serveFlat(flat, handler), b.loop).join();
+    AtomicInteger served = new AtomicInteger();
+
+    for (int i = 0; i < count; i++) {
+      a.call("b", flat, text("" + bytes)).thenRun(served::incrementAndGet);
+    }
+    var others =
+        a.onLoop(() ->
+            Stream.of("1", "200000")
+                .map(size -> a.network.call("b", flat, text(size), Duration.ofHours(1)))
+                .map(call -> call.thenApply(_ -> served.get()))
+                .toList());
+
+    assertThat(others).allSatisfy(ahead -> assertThat(ahead.join()).isLessThan(10));
   }
 
   @Test

@@ -60,7 +60,8 @@ final class Urls {
 
   /** A slug has no two dashes in a row and starts with none, so the last two are the separator. */
   private Address fromHost(Request request) {
-    String host = Ascii.toLowerCase(withoutPort(request.header(HttpHeaderNames.HOST)));
+    String name = Ascii.toLowerCase(withoutPort(request.header(HttpHeaderNames.HOST)));
+    String host = name.endsWith(".") ? name.substring(0, name.length() - 1) : name;
     if (!settings.domain().isEmpty() && host.endsWith(domainSuffix)) {
       String label = host.substring(0, host.length() - domainSuffix.length());
       int split = label.lastIndexOf(SEPARATOR);

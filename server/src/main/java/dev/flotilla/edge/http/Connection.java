@@ -12,6 +12,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     IDLE,
     /** It has the head of a request for a shortcut, and a part of the body. */
     GATHERING,
+    /** It has a part of a head that will be refused. */
+    REFUSING,
     /** A shortcut has its request, or the client has yet to take that one's answer. */
     SHORTCUT,
     EXCHANGE
@@ -47,6 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   private State state = State.IDLE;
   private @Nullable Exchange current;
+  private @Nullable RefusedHead refused;
 
   /** What has been read and not used, from {@link #position} on. Usually there is nothing. */
   private @Nullable Buffer unread;
@@ -81,7 +85,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
+    if (event instanceof ChannelInputShutdownEvent || event == SslCloseCompletionEvent.SUCCESS) {
       inputEnded = true;
       resume();
     }
@@ -213,6 +217,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     if (state == State.GATHERING && unread != null) {
       open(Head.of(unread));
     }
+    refuseAtOnce();
     if (current != null) {
       current.cutShort(reason);
     }
@@ -256,6 +261,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     consuming = true;
     int from = position;
     int at = state == State.IDLE || state == State.GATHERING ? takeHead(input, from) : from;
+    if (refused != null) {
+      at = skipHead(refused, input, at);
+    }
     if (current != null && current.wantsContent()) {
       at = current.onBytes(input.array(), at, input.size());
     }
@@ -282,8 +290,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
         return from;
       }
     } catch (Failure malformed) {
-      open(Head.unreadable()).onMalformed(malformed);
-      return input.size();
+      refused = new RefusedHead(malformed);
+      state = State.REFUSING;
+      patience.awaitBody();
+      return from;
     }
     Shortcut shortcut = admitted ? shortExchange.find(head) : null;
     long end = head.end() + head.contentLength();
@@ -304,6 +314,28 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     int body = head.end();
     open(Head.of(head.copyTo(new Buffer()))).begin();
     return body;
+  }
+
+  /** Gives the offset up to which it has used the input. */
+  private int skipHead(RefusedHead head, Buffer input, int from) {
+    int end = head.onBytes(input.array(), from, input.size());
+    if (server.service().refuser(new Request(head.toHead(), channel)) == null) {
+      refuseAtOnce();
+      return input.size();
+    }
+    if (head.hasEnded()) {
+      refused = null;
+      open(head.toHead()).refuseHead(head.reason());
+    }
+    return end;
+  }
+
+  private void refuseAtOnce() {
+    RefusedHead head = refused;
+    if (head != null) {
+      refused = null;
+      open(Head.unreadable()).onMalformed(head.reason());
+    }
   }
 
   /** Keeps the input from {@code at} on. A part of a request moves to the front, to be added to. */
@@ -328,6 +360,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   private void onInputEnded(boolean wantsBytes) {
     if (wantsBytes) {
+      refuseAtOnce();
+      if (current != null) {
+        current.sendDeferred();
+      }
       close();
     } else if (probe == null && (current == null ? !holdsMemory() : current.awaitsAnswer())) {
       probe = new HangUpProbe(server.loop(), channel);

@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +28,10 @@ final class Exchange {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
   private static final int NO_CONTENT = 204;
 
-  /** How much of a body a {@link Service.Refuser} sees, and how long a refusal waits for that. */
+  /** How much of a body a {@link Service.Refuser} sees. A refusal waits for that. */
   private static final int START_BYTES = 2 << 10;
 
+  /** It waits only this long if the client names no type of body, as every driver does. */
   private static final Duration START_PATIENCE = Duration.ofSeconds(1);
 
   private final HttpServer server;
@@ -77,22 +79,25 @@ final class Exchange {
 
   void begin() {
     connection.patience().awaitBody();
-    boolean bodyWithheld = head.expectsContinue();
     try {
       handler = accept();
       long length = head.contentLength();
       checkSize(handler, length);
       handler.sink().expect(length);
     } catch (RuntimeException e) {
-      if (bodyWithheld) {
-        stopReading();
-      }
-      refuse(Failure.of(e));
+      refuseHead(Failure.of(e));
       return;
     }
-    if (bodyWithheld) {
+    if (head.expectsContinue()) {
       connection.channel().writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
+  }
+
+  void refuseHead(Failure reason) {
+    if (head.expectsContinue()) {
+      stopReading();
+    }
+    refuse(reason);
   }
 
   /** Answers a request that has been read whole already. */
@@ -245,14 +250,15 @@ final class Exchange {
     if (deferred == null) {
       deferred = failure;
     }
-    if (receiving && start.size() < START_BYTES && server.service().refuser(request) != null) {
-      server.loop().schedule(START_PATIENCE, this::sendDeferred);
-    } else {
+    if (!receiving || start.size() == START_BYTES || server.service().refuser(request) == null) {
       sendDeferred();
+    } else if (request.header(HttpHeaderNames.CONTENT_TYPE).isEmpty()) {
+      server.loop().schedule(START_PATIENCE, this::sendDeferred);
     }
   }
 
-  private void sendDeferred() {
+  /** Sends the refusal that waits for the start of the body, if there is one. */
+  void sendDeferred() {
     Failure failure = deferred;
     deferred = null;
     if (failure != null) {

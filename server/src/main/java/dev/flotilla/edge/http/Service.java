@@ -35,7 +35,7 @@ public interface Service {
 
   /** Spells a failure. */
   interface Refuser {
-    /** {@code start} is the whole of a short body, unless that has been slow to come. */
+    /** {@code start} is the whole of a short body, unless its client has stopped sending. */
     Response refuse(ByteString start, Failure failure);
   }
 

@@ -23,13 +23,14 @@ import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.StreamRequest;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -58,9 +59,9 @@ final class Conversation {
   private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
 
   /** Ids whose opening failed. They stay in use until the client closes them. */
-  private final Set<Integer> refusedStreams = new HashSet<>();
+  private final Map<Integer, Failure> refusedStreams = new HashMap<>();
 
-  private final Set<Integer> refusedCursors = new HashSet<>();
+  private final Map<Integer, Failure> refusedCursors = new HashMap<>();
 
   /** The streams that got requests since the last {@link #dispatch}. */
   private final Set<SocketStream> touched = new LinkedHashSet<>();
@@ -92,10 +93,11 @@ final class Conversation {
   CompletableFuture<ServerMessage> receive(ClientMessage message) {
     return switch (message) {
       case ClientMessage.Hello(String offered) -> completedFuture(greet(offered));
-      case ClientMessage.Unusable(int id, Failure reason) -> {
+      case ClientMessage.Unusable(int id, Failure reason, OptionalInt cursor) -> {
         if (!isGreeted()) {
           throw reason;
         }
+        cursor.ifPresent(unopened -> noteRefused(refusedCursors, unopened, reason));
         yield completedFuture(new ServerMessage.Failed(id, error(reason)));
       }
       case ClientMessage.Request(int id, Operation operation) -> {
@@ -171,10 +173,9 @@ final class Conversation {
   }
 
   private CompletableFuture<ServerMessage> perform(int id, Operation operation) {
-    if (refuses(operation)) {
-      return failedFuture(
-          Code.OVERLOADED.because(
-              "a connection can have %d open streams, and as many cursors".formatted(MAX_STREAMS)));
+    Failure refusal = refusalOf(operation);
+    if (refusal != null) {
+      return failedFuture(refusal);
     }
     return switch (operation) {
       case Operation.Run(int stream, StreamRequest request) ->
@@ -187,28 +188,34 @@ final class Conversation {
   }
 
   /**
-   * Whether the operation opens one too many, or uses one that could not be opened. Hrana has these
-   * fail alone, since a client sends on without waiting, and may have other streams.
+   * Null unless the operation opens one too many, or uses one that could not be opened. Hrana has
+   * these fail alone, since a client sends on without waiting, and may have other streams.
    */
-  private boolean refuses(Operation operation) {
+  private @Nullable Failure refusalOf(Operation operation) {
     return switch (operation) {
       case Operation.OpenStream(int stream) ->
-          streams.size() >= MAX_STREAMS && noteRefused(refusedStreams, stream);
+          streams.size() >= MAX_STREAMS ? noteRefused(refusedStreams, stream, tooMany()) : null;
       case Operation.OpenCursor(int stream, int cursor, _) ->
-          (cursors.size() >= MAX_STREAMS || refusedStreams.contains(stream))
-              && noteRefused(refusedCursors, cursor);
-      case Operation.Run(int stream, _) -> refusedStreams.contains(stream);
-      case Operation.FetchCursor(int cursor, _) -> refusedCursors.contains(cursor);
-      case Operation.Plain _ -> false;
+          cursors.size() >= MAX_STREAMS || refusedStreams.containsKey(stream)
+              ? noteRefused(refusedCursors, cursor, tooMany())
+              : null;
+      case Operation.Run(int stream, _) -> refusedStreams.get(stream);
+      case Operation.FetchCursor(int cursor, _) -> refusedCursors.get(cursor);
+      case Operation.Plain _ -> null;
     };
   }
 
-  private static boolean noteRefused(Set<Integer> refused, int id) {
+  private static Failure tooMany() {
+    return Code.OVERLOADED.because(
+        "a connection can have %d open streams, and as many cursors".formatted(MAX_STREAMS));
+  }
+
+  private static Failure noteRefused(Map<Integer, Failure> refused, int id, Failure reason) {
     if (refused.size() >= MAX_STREAMS) {
       throw Code.OVERLOADED.because("too many streams or cursors were refused, and never closed");
     }
-    refused.add(id);
-    return true;
+    refused.put(id, reason);
+    return reason;
   }
 
   private CompletableFuture<?> perform(Operation.Plain operation) {
@@ -288,7 +295,7 @@ final class Conversation {
   }
 
   private CompletableFuture<?> closeStream(int id) {
-    if (refusedStreams.remove(id) && !streams.containsKey(id)) {
+    if (refusedStreams.remove(id) != null && !streams.containsKey(id)) {
       return completedFuture(null);
     }
     SocketStream stream = find(streams, "stream", id);

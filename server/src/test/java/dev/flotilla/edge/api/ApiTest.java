@@ -32,6 +32,8 @@ class ApiTest {
           database | /db/acme/other/v2/pipeline    | edge                          | 403
           database | /db/rival/my--app/v2/pipeline | edge                          | 403
           database | /v2/pipeline                  | other--acme.db.example        | 403
+          database | /v2/pipeline                  | other--acme.db.example.       | 403
+          group    | /v2/pipeline                  | my--app--acme.db.example.:80  | 200
           group    | /db/acme/my--app/v2/pipeline  | edge                          | 200
           group    | /v2/pipeline                  | My--App--acme.db.example:8080 | 200
           group    | /v2/pipeline                  | my--app--rival.db.example     | 403

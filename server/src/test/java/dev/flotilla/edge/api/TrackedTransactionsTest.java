@@ -3,6 +3,7 @@ package dev.flotilla.edge.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.runtime.Failure.Code;
@@ -10,6 +11,8 @@ import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The requests are spelled as {@code @tursodatabase/serverless} spells them. */
 class TrackedTransactionsTest {
@@ -76,6 +79,45 @@ class TrackedTransactionsTest {
     wire.send(body);
 
     assertRefused(wire.receive(), "UNAUTHORIZED");
+  }
+
+  @Test
+  void howeverLateThatIs() {
+    String body = script(OPEN, "INSERT");
+    wire.send(
+        Wire.request("POST", PIPELINE, "bad", body, "Content-Type: application/json")
+            .replace(body, ""));
+    wire.runFor(Duration.ofSeconds(10));
+    wire.send(body);
+
+    assertRefused(wire.receive(), "UNAUTHORIZED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "X-Trace: x, 13000",
+    "X-Trace: x, 3000000",
+    "'X-Trace: \1x', 1",
+    "Authorization: b, 1"
+  })
+  void andOneWhoseHeadCannotBeRead(String field, int copies) {
+    String request =
+        Wire.request("POST", PIPELINE, token, script(OPEN, "INSERT"))
+            .replaceFirst("\r\n", "\r\n" + field + "x".repeat(copies) + "\r\n");
+    Splitter.fixedLength(1 + request.length() / 7).split(request).forEach(wire::send);
+
+    assertRefused(wire.receive(), "BAD_REQUEST");
+    assertThat(rig.peers.queries).isEmpty();
+  }
+
+  @Test
+  void anUnreadableHeadOfAnotherRequestGets400() {
+    wire.send(
+        Wire.request("POST", PIPELINE, token, script("plain", "INSERT"))
+            .replaceFirst("\r\n", "\r\nX-Trace: " + "x".repeat(13_000) + "\r\n"));
+
+    assertThat(wire.receive().status()).isEqualTo(400);
+    assertThat(rig.peers.queries).isEmpty();
   }
 
   @Test

@@ -74,6 +74,26 @@ class SocketTest {
   }
 
   @Test
+  void orItsOwnCursor() {
+    greet();
+    send(
+        OPEN,
+        "{'type':'open_cursor','stream_id':1,'cursor_id':1,"
+            + "'batch':{'steps':[{'stmt':{'sql':'\\ud83d'}}]}}",
+        "{'type':'fetch_cursor','cursor_id':1,'max_count':1}",
+        "{'type':'close_cursor','cursor_id':1}",
+        execute("b"));
+    assertThat(receive(5))
+        .extracting(reply -> reply.get("type").asText() + " " + reply.get("request_id"))
+        .containsExactlyInAnyOrder(
+            "response_ok 1",
+            "response_error 2",
+            "response_error 3",
+            "response_ok 4",
+            "response_ok 5");
+  }
+
+  @Test
   void requestsThatArriveTogetherAreOnePipeline() {
     greet();
     send(OPEN, execute("a"), execute("b"), "{'type':'close_stream','stream_id':1}");

@@ -1,0 +1,44 @@
+package dev.flotilla.transport;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+
+/** Ends the calls that have come on one connection. */
+record Answers(Endpoint endpoint, Connection connection) implements Network.Replies {
+  /** More than for calls, because a dropped answer leaves the outcome unknown. */
+  static final long MAX_BACKLOG_BYTES = 4 * Endpoint.MAX_BACKLOG_BYTES;
+
+  @Override
+  public void answer(long tag, MessageLite answer) {
+    if (hasRoom(tag, Network.NOBODY, answer.getSerializedSize())) {
+      connection.write(Connection.ANSWER, tag, 0, answer);
+    }
+  }
+
+  @Override
+  public void answer(long tag, long account, Buffer answer) {
+    if (hasRoom(tag, account, answer.size())) {
+      connection.write(Connection.ANSWER, tag, 0, account, answer);
+    }
+  }
+
+  @Override
+  public void fail(long tag, Failure failure) {
+    connection.write(Connection.FAILED, tag, 0, Failures.encode(failure));
+  }
+
+  /** Fails the call if there is none. */
+  private boolean hasRoom(long tag, long account, int answerBytes) {
+    if (answerBytes > endpoint.maxMessageBytes()) {
+      fail(tag, Code.OUTCOME_UNKNOWN.because("the answer is too large to pass between nodes"));
+      return false;
+    }
+    if (!connection.hasRoom(account, answerBytes, MAX_BACKLOG_BYTES)) {
+      fail(tag, Code.OUTCOME_UNKNOWN.because("too many answers are waiting for the network"));
+      return false;
+    }
+    return true;
+  }
+}
