@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.NumberedTable;
+import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,8 +23,8 @@ import javax.net.ssl.SSLException;
  * </pre>
  *
  * The tag pairs an answer with its call, and is negative if the acceptor made that. Fields that a
- * kind does not use are 0. A large call or answer may come as {@link #PART} frames, each with the
- * whole body's length before its bytes, and then a frame of its own kind with the rest.
+ * kind does not use are 0. A large call or answer may come as {@link #PART} frames, which {@link
+ * Parts} reads, and then a frame of its own kind with the rest.
  */
 final class Connection extends ByteToMessageDecoder {
   static final byte HELLO = 1;
@@ -63,9 +63,7 @@ final class Connection extends ByteToMessageDecoder {
   private final Channel channel;
   private final Owner owner;
   private final FrameWriter writer;
-
-  /** The bodies that have come in part, by tag. */
-  private final NumberedTable<Buffer> parts = new NumberedTable<>();
+  private final Parts parts;
 
   private boolean trusted;
   private boolean closed;
@@ -74,6 +72,7 @@ final class Connection extends ByteToMessageDecoder {
     this.endpoint = endpoint;
     this.channel = channel;
     this.owner = owner;
+    this.parts = new Parts(endpoint);
     this.writer = new FrameWriter(endpoint.loop(), channel);
   }
 
@@ -171,11 +170,17 @@ final class Connection extends ByteToMessageDecoder {
       long tag = in.readLong();
       int method = in.readUnsignedShort();
       if (kind == PART && trusted) {
-        readPart(tag, in.readSlice(length));
+        parts.add(tag, in.readSlice(length));
+        owner.onPartOfFrame();
         continue;
       }
-      Buffer begun = parts.size() == 0 ? null : parts.remove(tag);
-      Buffer body = begun == null ? endpoint.incoming() : begun;
+      Parts.Begun begun = parts.end(tag);
+      Buffer body = begun == null ? endpoint.incoming() : begun.body();
+      if (body == null) {
+        in.skipBytes(length);
+        onNoRoom(kind, tag);
+        continue;
+      }
       try {
         owner.onFrame(kind, tag, method, append(body, in, length));
       } finally {
@@ -184,23 +189,17 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  private void readPart(long tag, ByteBuf part) throws IOException {
-    int wholeBytes = part.readableBytes() < Integer.BYTES ? -1 : part.readInt();
-    Buffer body = parts.get(tag);
-    int soFar = part.readableBytes() + (body == null ? 0 : body.size());
-    if (wholeBytes < soFar || wholeBytes > endpoint.maxMessageBytes()) {
-      throw new IOException("it sent a part that does not fit its message");
+  private void onNoRoom(byte kind, long tag) throws IOException {
+    String reason = "the account has its share of the large messages that are arriving at a node";
+    if (kind == CALL) {
+      write(FAILED, tag, 0, Failures.encode(Code.OVERLOADED.because(reason)));
+    } else {
+      owner.onFrame(
+          FAILED, tag, 0, Buffer.of(Failures.encode(Code.OUTCOME_UNKNOWN.because(reason))));
     }
-    if (body == null) {
-      body = Buffer.wrap(new byte[wholeBytes]);
-      body.truncate(0);
-      parts.put(tag, body);
-    }
-    append(body, part, part.readableBytes());
-    owner.onPartOfFrame();
   }
 
-  private static Buffer append(Buffer body, ByteBuf in, int length) {
+  static Buffer append(Buffer body, ByteBuf in, int length) {
     int at = body.extend(length);
     in.readBytes(body.array(), at, length);
     return body;
@@ -209,6 +208,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
+    parts.clear();
     end("the connection was closed");
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.NettyLoop;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all the connections of one node share.
  *
+ * @param arriving the memory for accounts' messages that have come in part
  * @param incoming holds the body of the frame that is being read
  * @param outgoing holds the body of the frame that is being written
  */
@@ -16,6 +18,7 @@ record Endpoint(
     Handshake handshake,
     Handlers handlers,
     int maxMessageBytes,
+    FairPool arriving,
     Buffer incoming,
     Buffer outgoing) {
   /** A connection with more than this waiting for its socket turns messages away. */

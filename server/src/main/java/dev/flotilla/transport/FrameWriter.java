@@ -143,8 +143,9 @@ final class FrameWriter {
       ByteBuf frame =
           length == next.leftBytes()
               ? begin(next.kind, next.tag, next.method, length)
-              : begin(Connection.PART, next.tag, 0, Integer.BYTES + length)
-                  .writeInt(next.body.size());
+              : begin(Connection.PART, next.tag, 0, Parts.PREFIX_BYTES + length)
+                  .writeInt(next.body.size())
+                  .writeLong(next.account);
       frame.writeBytes(next.body.array(), next.sentBytes(), length);
       queue.onSent(length);
     }

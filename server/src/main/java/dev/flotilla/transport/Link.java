@@ -19,7 +19,12 @@ final class Link {
   private static final int PING_TICKS = 2;
   private static final int DOUBT_TICKS = 5;
   static final int SILENT_TICKS = 14;
+
+  /** Each handshake that fails in a row gives the next this much longer, and a longer pause. */
   private static final int HANDSHAKE_TICKS = 60;
+
+  private static final int MAX_FAILED_HANDSHAKES = 3;
+  private static final int REDIAL_TICKS = 2;
 
   /** One-way messages call for a sign of life only once the last one is this old. */
   private static final int ONE_WAY_TICKS = 6;
@@ -53,6 +58,11 @@ final class Link {
 
   /** A distant peer is allowed its round trip on top of each limit. */
   private int roundTripTicks;
+
+  /** The dial has a socket, so it costs the peer work. A refused or lost one costs it none. */
+  private boolean shakingHands;
+
+  private int failedHandshakes;
 
   Link(Endpoint endpoint, Peer peer, Method.Lane lane) {
     this.endpoint = endpoint;
@@ -116,6 +126,11 @@ final class Link {
     }
   }
 
+  /** How often to dial a peer that is down. */
+  int redialTicks() {
+    return REDIAL_TICKS << failedHandshakes;
+  }
+
   /** An unused link pings after {@code idleTicks}, so that a dead one is seldom found by a call. */
   void tick(long nowNanos, int idleTicks) {
     calls.failOverdue(nowNanos);
@@ -123,7 +138,7 @@ final class Link {
     quietTicks++;
     if (connection != null) {
       watch(connection, idleTicks);
-    } else if (dial != null && ++silentTicks >= HANDSHAKE_TICKS) {
+    } else if (dial != null && ++silentTicks >= HANDSHAKE_TICKS * (1 + failedHandshakes)) {
       onLost("it does not answer");
     } else if (!held.isEmpty() && silentTicks >= SILENT_TICKS + roundTripTicks) {
       peer.onTrouble(this, "it does not answer");
@@ -146,10 +161,13 @@ final class Link {
   void onConnected(long roundTripNanos) {
     roundTripTicks = (int) Math.min(roundTripNanos / NettyNetwork.TICK.toNanos(), SILENT_TICKS);
     silentTicks = 0;
+    shakingHands = true;
   }
 
   void onOpen(Connection opened) {
     connection = opened;
+    shakingHands = false;
+    failedHandshakes = 0;
     opened.suit(lane);
     peer.onReached();
     onHeard();
@@ -174,6 +192,7 @@ final class Link {
   }
 
   void onLost(String reason) {
+    failedHandshakes = shakingHands ? Math.min(failedHandshakes + 1, MAX_FAILED_HANDSHAKES) : 0;
     // The peer is judged before any call fails, so that a caller who tries again is told at once.
     hangUp();
     peer.onTrouble(this, reason);
@@ -197,6 +216,7 @@ final class Link {
     }
     dial = null;
     connection = null;
+    shakingHands = false;
   }
 
   private void refuseHeld(String reason) {

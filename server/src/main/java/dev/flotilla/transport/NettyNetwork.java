@@ -3,6 +3,7 @@ package dev.flotilla.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
@@ -34,6 +35,9 @@ public final class NettyNetwork implements Network {
 
   private static final int IDLE_PINGS_PER_TICK = 2;
 
+  /** The room for messages that have come in part, in messages of the largest size. */
+  private static final int ARRIVING_MESSAGES = 4;
+
   private final String self;
   private final NettyLoop loop;
   private final Endpoint endpoint;
@@ -59,7 +63,14 @@ public final class NettyNetwork implements Network {
     Handshake handshake = new Handshake(self, peers.keySet(), identity.secret());
     this.endpoint =
         new Endpoint(
-            loop, identity.tls(), handshake, handlers, maxMessageBytes, new Buffer(), new Buffer());
+            loop,
+            identity.tls(),
+            handshake,
+            handlers,
+            maxMessageBytes,
+            new FairPool((long) ARRIVING_MESSAGES * maxMessageBytes),
+            new Buffer(),
+            new Buffer());
 
     metrics.gauge(
         "flotilla.transport.peers.down",

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
-  private static final int REDIAL_TICKS = 2;
 
   private final Endpoint endpoint;
   private final String name;
@@ -107,7 +106,7 @@ final class Peer {
   }
 
   void tick(long nowNanos, int idleTicks) {
-    if (++ticks % REDIAL_TICKS == 0) {
+    if (isDown() && ++ticks % link(Lane.URGENT).redialTicks() == 0) {
       redial();
     }
     for (Link link : links.values()) {

@@ -30,7 +30,9 @@ class FrameFuzzTest {
       Bytes.concat(
           frame(Connection.PING, 0, BytesValue.getDefaultInstance()),
           frame(
-              Connection.PART, 0, ByteBuffer.allocate(4).putInt(BODY.getSerializedSize()).array()),
+              Connection.PART,
+              0,
+              ByteBuffer.allocate(Parts.PREFIX_BYTES).putInt(BODY.getSerializedSize()).array()),
           frame(Connection.CALL, TestNode.ECHO.number(), BODY),
           frame(Connection.MESSAGE, TestNode.NOTE.number(), BODY));
 

@@ -5,6 +5,7 @@ import static dev.flotilla.transport.TestNode.HOLD;
 import static dev.flotilla.transport.TestNode.NOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.flotilla.runtime.Buffer;
@@ -161,12 +162,17 @@ class NettyNetworkTest {
   @CsvSource({"150000, 200", "100000, 200", "8000000, 40"})
   void anAccountsAnswersNeitherHoldUpNorCrowdOutAnothers(int bytes, int count) {
     var flat = TestNode.method(4, Method.Lane.REQUEST);
+    byte[] busy = zeros(bytes).toByteArray();
     List<Runnable> answers = new ArrayList<>();
     Network.FlatHandler handler =
         (_, request, replies, tag) -> {
           int size =
               Integer.parseInt(Messages.parse(flat.request(), request).getValue().toStringUtf8());
-          answers.add(() -> replies.answer(tag, size == bytes ? 1 : 2, Buffer.of(zeros(size))));
+          answers.add(() ->
+              replies.answer(
+                  tag,
+                  size == bytes ? 1 : 2,
+                  Buffer.wrap(size == bytes ? busy : zeros(size).toByteArray())));
           if (answers.size() == count + 2) {
             answers.forEach(Runnable::run);
           }
@@ -282,6 +288,59 @@ class NettyNetworkTest {
         Thread.startVirtualThread(() -> trickle(far, near));
         assertThat(call.join().equals(large)).isTrue();
       }
+    }
+  }
+
+  @Test
+  void aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd() throws Exception {
+    try (ServerSocket proxy = new ServerSocket(0, 0, b.address.getAddress())) {
+      TestNode patient = start("a", SECRET, (InetSocketAddress) proxy.getLocalSocketAddress());
+      patient.call("b", ECHO, HELLO);
+      Thread.startVirtualThread(() -> {
+        try {
+          while (true) {
+            Socket near = proxy.accept();
+            Thread.startVirtualThread(() -> passOnLate(near));
+          }
+        } catch (IOException _) {
+          // The test has closed the socket.
+        }
+      });
+
+      int tries = 0;
+      while (patient
+          .call("b", ECHO.on(Method.Lane.URGENT), HELLO)
+          .handle((_, thrown) -> thrown != null)
+          .join()) {
+        assertThat(++tries).isLessThan(300);
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private void passOnLate(Socket accepted) {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+    try (Socket near = accepted;
+        Socket far = new Socket(b.address.getAddress(), b.address.getPort())) {
+      Thread.startVirtualThread(() -> trickle(near, far));
+      trickle(far, near);
+    } catch (IOException _) {
+      // The test has ended.
+    }
+  }
+
+  @Test
+  void aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom() throws IOException {
+    try (ServerSocket crowded = new ServerSocket(0, 0, b.address.getAddress())) {
+      start("a", SECRET, (InetSocketAddress) crowded.getLocalSocketAddress())
+          .call("b", ECHO, HELLO);
+      long startNanos = System.nanoTime();
+      for (int i = 0; i < 8; i++) {
+        crowded.accept().close();
+      }
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(2));
     }
   }
 

@@ -26,7 +26,8 @@ final class Urls {
         settings.publicUrl().isEmpty()
             ? "http://" + request.header(HttpHeaderNames.HOST)
             : settings.publicUrl();
-    if (settings.domain().isEmpty()) {
+    // Clients take a label that starts with "xn--" for Punycode, and refuse it if it is not.
+    if (settings.domain().isEmpty() || (name + SEPARATOR).startsWith("xn--")) {
       return edge + "/db/" + slug + "/" + name + "/";
     }
     String authority = withoutScheme(edge);

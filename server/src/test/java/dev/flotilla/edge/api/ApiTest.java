@@ -114,6 +114,16 @@ class ApiTest {
   }
 
   @Test
+  void aNameThatWouldPassForPunycodeGoesInThePath() {
+    assertThat(
+            wire.call("POST", DATABASES, token("api"), "{\"name\":\"xn\"}", "Host: edge:8080")
+                .json()
+                .at("/database/Url")
+                .asText())
+        .isEqualTo("http://edge:8080/db/acme/xn/");
+  }
+
+  @Test
   void aListComesInPages() {
     rig.peers.create("a", 1000);
     rig.peers.create("b", 1000);
