@@ -3,7 +3,7 @@
 - **Promise:** B7
 - **State:** fixed
 - **Test:** `NettyNetworkTest.aCallGoesBackToACallerThatCannotBeDialled`
-- **Cost:** a paused edge's queued requests are dropped after 2 s, not 0.7 s; the protocol between nodes has calls in both directions
+- **Cost:** a paused edge's queued requests are dropped after 1 s, not 0.7 s; the protocol between nodes has calls in both directions
 
 Found by an independent test of the edge. With packets to an edge's `port` dropped, its quick queries worked and all that took over 40 ms got 503.
 
@@ -17,3 +17,5 @@ outlive its token.
 
 **A lead that stays unexplained.** In one of the tester's 11 runs on 923f892, every query got "no leader within reach" for 200 s; its logs are gone. Six more cuts of a
 node's port with this fix, three of them the leader's, did not show it: 12 s into each, writes at that edge and at another succeeded.
+
+The script failed before the fix, and holds with it.

@@ -28,6 +28,9 @@ final class Inbound implements Connection.Owner {
   /** For one-way messages, which are mostly heartbeats. {@link Link} waits a little longer. */
   private static final long ONE_WAY_ALIVE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** As {@link Link#SILENT_TICKS}, with room for a round trip, which this end has not measured. */
+  private static final int SILENT_TICKS = Link.SILENT_TICKS + 6;
+
   private sealed interface State {}
 
   private record AwaitingHello() implements State {}
@@ -45,6 +48,9 @@ final class Inbound implements Connection.Owner {
   private OpenCalls calls = new OpenCalls("");
   private long lastAliveNanos;
 
+  /** The ticks since the peer was last heard in which a call was waiting for it. */
+  private int silentTicks;
+
   Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Inbound> onTrusted) {
     this.endpoint = endpoint;
     this.onTrusted = onTrusted;
@@ -59,7 +65,9 @@ final class Inbound implements Connection.Owner {
   }
 
   @Override
-  public void onBytes() {}
+  public void onBytes() {
+    silentTicks = 0;
+  }
 
   @Override
   public void onPartOfFrame() {
@@ -135,6 +143,9 @@ final class Inbound implements Connection.Owner {
 
   void tick(long nowNanos) {
     calls.failOverdue(nowNanos);
+    if (calls.size() > 0 && ++silentTicks >= SILENT_TICKS) {
+      calls.failAll("it has fallen silent");
+    }
   }
 
   void close(String reason) {

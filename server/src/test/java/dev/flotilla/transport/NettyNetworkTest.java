@@ -158,6 +158,15 @@ class NettyNetworkTest {
     assertThat(failure(cut).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
   }
 
+  @Test
+  void aCallBackToAPausedCallerFails() {
+    a.call("b", ECHO, HELLO).join();
+    a.pause();
+
+    assertThat(failure(b.call("a", ECHO.on(Method.Lane.BACK), HELLO)))
+        .hasMessageContaining("silent");
+  }
+
   @ParameterizedTest
   @CsvSource({"150000, 200", "100000, 200", "8000000, 40"})
   void anAccountsAnswersNeitherHoldUpNorCrowdOutAnothers(int bytes, int count) {
