@@ -11,5 +11,7 @@ Known bug 4.4, seen once on 1,000 machines. Its two main causes were mended befo
 kept the queue full. Each failure in a row now adds 3 s, and doubles the pause, up to 12 s and 0.8 s. A refused or lost dial costs the peer nothing, so a node that restarts is found as soon as before.
 
 **On real processes.** Before that change, 62 nodes with TLS in 20 sites, 40 of them routing replicas, were ready in 132 s on six cores that other work shared.
+After it, 82 nodes in 40 sites, with all 80 routing replicas of the failed run, were ready in 126 s on twelve such cores, though loops stood still 349 times. Each was run once. Neither
+showed the bug, so they do not measure the change; its two tests failed without it. The simulator's large fleet passes.
 
 **What remains.** No fleet of 1,000 real nodes has been started since, so that start is not known to work.
