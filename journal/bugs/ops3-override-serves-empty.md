@@ -10,4 +10,7 @@ sequencer died and two disks were lost. After the override they answered 200, em
 
 **Cause.** The shard makes anew the creates after the last that it had committed, and a new sequencer knew only a lower bound of that, from a checkpoint.
 
-**Fix.** Until the shard has answered this sequencer, everything that the sequencer inherited counts as possibly acknowledged.
+**Fix.** Everything that the sequencer inherited counts as possibly acknowledged.
+
+The first try went back to the lower bound once the shard had answered this sequencer. The test passed, and the script still served one database of six empty:
+an overridden shard answers too, with the cursor of its old copy.

@@ -2,6 +2,7 @@ package dev.flotilla.control;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.control.commands.Accounts;
+import dev.flotilla.control.commands.BirthClock;
 import dev.flotilla.control.commands.Databases;
 import dev.flotilla.control.commands.Expiries;
 import dev.flotilla.control.commands.Moves;
@@ -39,6 +40,7 @@ final class ActiveSequencer {
   final Sequencer sequencer;
 
   private final StoreScrubber scrubber;
+  private final BirthClock births;
 
   /** The sequencer must have opened its epoch. */
   ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {
@@ -52,7 +54,8 @@ final class ActiveSequencer {
     this.handover = new SequencerHandover(epoch, admission);
     this.accounts = new Accounts(epoch, sequencer, chooser, pins);
     this.moves = new Moves(epoch, sequencer, pins);
-    this.databases = new Databases(epoch, sequencer, chooser, moves);
+    this.births = new BirthClock(epoch);
+    this.databases = new Databases(epoch, sequencer, chooser, moves, births);
     this.repairs = new Repairs(epoch, sequencer);
 
     this.placer =
@@ -66,6 +69,7 @@ final class ActiveSequencer {
     sequencer.shardFeeder().start(databases::deleteUnborn);
     placer.start();
     scrubber.start();
+    births.start();
     new Expiries(epoch, sequencer.checkpoints(), admission, databases).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
   }

@@ -58,6 +58,21 @@ class FullDisksTest {
   }
 
   @Test
+  void aLeaderIsDrainedToAnotherSiteIfItsNeighbourLacksRoom() {
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(4, 2, 1), List.of());
+    FakeShards shards = fleet.rig.shards;
+    shards.spareBytes.put("site-1-b", 50L << 20);
+    shards.load = shard -> ShardLoad.newBuilder().setShard(shard).setBytes(100 << 20).build();
+    fleet.rig.runSeconds(5);
+
+    fleet.drain(List.of("site-1-a"));
+
+    assertThat(shards.shards.values())
+        .isNotEmpty()
+        .noneMatch(it -> it.members.contains("site-1-a"));
+  }
+
+  @Test
   void pagesThatBranchesShareNeedRoomOnlyOnce() {
     ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 2, 1), List.of());
     FakeShards shards = fleet.rig.shards;

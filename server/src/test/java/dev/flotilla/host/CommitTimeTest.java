@@ -11,6 +11,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTimeTest extends OneDatabase {
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void hostsThatStartWithSlowClocksLoseNoHistoryWhenThoseArePutRight(int slowHosts) {
+    rig.run(database, INSERT);
+    Duration error = HostRig.HISTORY.multipliedBy(2);
+    world.runFor(error.plusSeconds(10));
+    long before = world.context("a").loop().wallMillis() - 15_000;
+    List<String> slow = HostRig.HOSTS.subList(0, slowHosts);
+    if (slowHosts == 1) {
+      world.machine("c").crash();
+    }
+    for (String host : slow) {
+      world.machine(host).jumpWallClock(error.negated());
+      world.machine(host).restart();
+    }
+    world.runFor(Duration.ofSeconds(15));
+    rig.run(database, "DELETE FROM t");
+    slow.forEach(host -> world.machine(host).jumpWallClock(error));
+    if (slowHosts == 1) {
+      world.machine("c").restart();
+    }
+    world.runFor(Duration.ofSeconds(12));
+
+    long earliest = slowHosts == 3 ? before - error.toMillis() + 15_000 : before;
+    var take = TakeSnapshot.newBuilder().setAtMillis(earliest);
+    assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT)).isOne();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSlowLeaderKeepsItsPeersPaceBetweenPolls(boolean oneIsSilent) {
     world.machine("a").jumpWallClock(Duration.ofSeconds(-30));

@@ -44,13 +44,16 @@ public final class Databases {
   private final Sequencer sequencer;
   private final ShardChooser chooser;
   private final Moves moves;
+  private final BirthClock births;
   private final KeptRefusals refusals;
 
   /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
       Caches.bounded(CACHED_ACCOUNTS).build();
 
-  public Databases(Epoch epoch, Sequencer sequencer, ShardChooser chooser, Moves moves) {
+  public Databases(
+      Epoch epoch, Sequencer sequencer, ShardChooser chooser, Moves moves, BirthClock births) {
+    this.births = births;
     this.epoch = epoch;
     this.map = epoch.log.map();
     this.sequencer = sequencer;
@@ -142,7 +145,7 @@ public final class Databases {
             .setGroup(group.getName())
             .setGroupId(group.getId())
             .setLedgerShard(ledgerShard)
-            .setCreatedAtMillis(epoch.context.loop().wallMillis());
+            .setCreatedAtMillis(births.millis());
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());
     }

@@ -90,7 +90,7 @@ final class Spread {
     site.byLeaders.add(host(candidate));
   }
 
-  /** Followers are chosen among the candidates that pass, until the next call. */
+  /** Members are chosen among the candidates that pass, until the next call. */
   void require(Predicate<Node> fits) {
     this.fits = fits;
   }
@@ -123,7 +123,11 @@ final class Spread {
 
   /** The candidate of a site that leads the fewest shards. */
   Optional<Node> leader(String site) {
-    return Optional.ofNullable(sites.get(site)).map(it -> it.byLeaders.first().node);
+    return Optional.ofNullable(sites.get(site)).stream()
+        .flatMap(it -> it.byLeaders.stream())
+        .map(it -> it.node)
+        .filter(fits)
+        .findFirst();
   }
 
   /** The weight of a region's lightest candidate. */

@@ -35,7 +35,6 @@ final class ShardDelivery {
   private long waitingSinceNanos;
 
   private boolean failing;
-  private boolean hasAnswered;
 
   ShardDelivery(Epoch epoch, ShardClient shards, int shard, Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
@@ -48,11 +47,6 @@ final class ShardDelivery {
 
   long committed() {
     return committed.level();
-  }
-
-  /** Until then, {@link #committed} is only as of the last sequencer's last checkpoint. */
-  boolean hasAnswered() {
-    return hasAnswered;
   }
 
   CompletableFuture<Void> committing(long sequence) {
@@ -119,7 +113,6 @@ final class ShardDelivery {
       epoch.end(Code.NOT_LEADER.because("shard " + shard + " has entries of a later sequencer"));
       return;
     }
-    hasAnswered = true;
     reply.getUnbornList().forEach(onUnborn);
     if (cursor < through) {
       retryAfter(cursor);

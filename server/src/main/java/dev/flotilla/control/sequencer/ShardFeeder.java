@@ -98,8 +98,7 @@ public final class ShardFeeder {
 
   /** No entry of the shard after this one has been acknowledged, by any sequencer. */
   public long acknowledgedAtMost(int shard) {
-    ShardDelivery delivery = delivery(shard);
-    return Math.max(delivery.committed(), delivery.hasAnswered() ? 0 : inherited);
+    return Math.max(delivery(shard).committed(), inherited);
   }
 
   public boolean isSlow(int shard) {

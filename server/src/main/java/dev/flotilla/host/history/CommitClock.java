@@ -34,7 +34,8 @@ public final class CommitClock {
   public CommitClock(Loop loop, HistoryClock members) {
     this.loop = loop;
     this.members = members;
-    this.reached = new Reached(0, loop.nanoTime() - POLL.toNanos());
+    this.reached =
+        new Reached(members.lostMillis() - POLL.toMillis(), loop.nanoTime() - POLL.toNanos());
   }
 
   public long millis() {

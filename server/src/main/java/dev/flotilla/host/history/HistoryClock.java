@@ -52,11 +52,14 @@ public final class HistoryClock {
 
     /**
      * The time by which history of that period expires. A host may have started with a fast clock,
-     * so that counts only once all that came before the start is older than the period.
+     * so that counts only once all that came before the start is older than the period. Or with a
+     * slow one, and the time that it had stored must then not let it leap when that is put right.
      */
     long expiringAfter(long periodMillis) {
-      return latest(
-              it -> it.getUptimeMillis() < periodMillis ? it.getProvenMillis() : it.getMillis())
+      return latest(it ->
+              it.getUptimeMillis() < periodMillis
+                  ? Math.min(it.getProvenMillis(), it.getMillis())
+                  : it.getMillis())
           .getLast();
     }
   }
@@ -75,6 +78,11 @@ public final class HistoryClock {
     this.provenMillis = (double) (saved == null ? now : Longs.fromByteArray(saved));
     this.startNanos = context.loop().nanoTime();
     this.lastNanos = startNanos;
+  }
+
+  /** The time that the last run had reached, if this one's clock starts before it. Else 0. */
+  long lostMillis() {
+    return provenMillis > ceilingMillis ? (long) provenMillis : 0;
   }
 
   public void start() {

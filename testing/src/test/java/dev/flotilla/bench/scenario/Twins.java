@@ -28,7 +28,7 @@ final class Twins implements AutoCloseable {
   private final Connection reference;
   private String baton;
   private String sql;
-  private boolean hasSettings;
+  private boolean isTied;
   private CompletableFuture<Reply<Answer>> reply;
 
   Twins(DatabaseClient client, Path file) throws SQLException {
@@ -62,7 +62,7 @@ final class Twins implements AutoCloseable {
    */
   boolean run(String next, boolean mayQueue) throws SQLException {
     sql = next;
-    hasSettings |= next.startsWith("PRAGMA recursive_triggers =");
+    isTied |= next.startsWith("PRAGMA recursive_triggers =") || next.startsWith("CREATE TEMP ");
     Optional<Result> expected = runOnReference();
     if (expected.isPresent() || mayQueue) {
       reply = client.stream(baton, List.of(Sql.of(sql)), /* close= */ false);
@@ -90,7 +90,7 @@ final class Twins implements AutoCloseable {
 
   /** A plain stream must go on as it was, and any other be lost. */
   void assertAfterLeaderChange() throws SQLException {
-    if (inTransaction() || hasSettings || hasTemporaryDatabase()) {
+    if (inTransaction() || isTied) {
       assertLost();
       return;
     }
@@ -103,13 +103,6 @@ final class Twins implements AutoCloseable {
   public void close() throws SQLException {
     client.stream(baton, List.of(), /* close= */ true).join().value();
     reference.close();
-  }
-
-  /** SQLite opens one for a temporary table, and for some kinds of ALTER TABLE. */
-  private boolean hasTemporaryDatabase() throws SQLException {
-    try (Statement statement = reference.createStatement()) {
-      return rows(statement.executeQuery("PRAGMA database_list")).size() > 1;
-    }
   }
 
   private void compare(Result expected) {
