@@ -96,7 +96,7 @@ public final class Host {
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
-    this.gates = new QueryGates(context.loop(), services.quarantine(), this::leader);
+    this.gates = new QueryGates(services, this::leader);
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }

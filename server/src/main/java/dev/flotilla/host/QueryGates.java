@@ -3,28 +3,43 @@ package dev.flotilla.host;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.RequestShares;
+import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** Takes a query from an edge to its object. Everything that can hold or refuse it is here. */
 final class QueryGates implements QueryCall.Handler {
+  /** After a longer wait, a query's edge is asked whether it is still to run. */
+  private static final long PROMPT_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+
   private final Loop loop;
+  private final Network network;
+  private final RequestShares requests;
   private final Quarantine quarantine;
 
   private final IntFunction<Leadership> leaders;
 
   /** {@code leaders} gives a shard's, and throws {@code NOT_LEADER} if that is not here. */
-  QueryGates(Loop loop, Quarantine quarantine, IntFunction<Leadership> leaders) {
-    this.loop = loop;
-    this.quarantine = quarantine;
+  QueryGates(Services services, IntFunction<Leadership> leaders) {
+    this.loop = services.context().loop();
+    this.network = services.context().network();
+    this.requests = services.awake().requests();
+    this.quarantine = services.quarantine();
     this.leaders = leaders;
   }
 
@@ -97,7 +112,29 @@ final class QueryGates implements QueryCall.Handler {
   }
 
   private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasCaughtUp) {
-    Futures.on(loop, wait, _ -> handle(call, hasCaughtUp), call::fail);
+    long sinceNanos = loop.nanoTime();
+    Futures.on(loop, wait, _ -> handleAfterWait(call, sinceNanos, hasCaughtUp), call::fail);
+  }
+
+  /** Only its edge knows if its client has hung up meanwhile, or its group's tokens are rotated. */
+  private void handleAfterWait(QueryCall call, long sinceNanos, boolean hasCaughtUp) {
+    if (loop.nanoTime() - sinceNanos < PROMPT_NANOS || call.edgeNode.isEmpty()) {
+      handle(call, hasCaughtUp);
+      return;
+    }
+    Attempts question = Attempts.newBuilder().addAttempts(call.toAttempt()).build();
+    Futures.on(
+        loop,
+        requests.duringMore(
+            call, network.call(call.edgeNode, EdgeCalls.AWAITED, question, ASK_TIMEOUT)),
+        awaited -> {
+          if (awaited.getAttemptsCount() > 0) {
+            handle(call, hasCaughtUp);
+          } else {
+            call.fail(Code.UNAVAILABLE.because("a request that waited lost touch with its client"));
+          }
+        },
+        _ -> call.fail(Code.FENCED.because("the request's edge was out of reach after its wait")));
   }
 
   /**
@@ -109,6 +146,7 @@ final class QueryGates implements QueryCall.Handler {
     // In a transaction or with stored SQL, only a request with the same baton is sure to be the
     // same.
     boolean isTwin = DatabaseObject.contextOf(repeat.baton) == 0 || object.isInUse(repeat.baton);
+    long sinceNanos = loop.nanoTime();
     Futures.on(
         loop,
         first,
@@ -119,14 +157,14 @@ final class QueryGates implements QueryCall.Handler {
               && admitsRead(repeat.grant, object.database())) {
             repeat.succeed(new Buffer().put(answer));
           } else {
-            handle(repeat);
+            handleAfterWait(repeat, sinceNanos, /* hasCaughtUp= */ false);
           }
         },
         failure -> {
           if (failure.mayHaveApplied()) {
             repeat.fail(failure);
           } else {
-            handle(repeat);
+            handleAfterWait(repeat, sinceNanos, /* hasCaughtUp= */ false);
           }
         });
   }

@@ -32,13 +32,17 @@ public final class RequestShares {
    * Throws {@code OVERLOADED} instead if its account has no room.
    */
   public <T> CompletableFuture<T> during(QueryCall call, Supplier<CompletableFuture<T>> wait) {
-    long account = call.grant.getAccount();
-    Failure refusal = refusal(account, FairShare.HALF);
+    Failure refusal = refusal(call.grant.getAccount(), FairShare.HALF);
     if (refusal != null) {
       throw refusal;
     }
+    return duringMore(call, wait.get());
+  }
+
+  /** The same for the end of such a wait, which is not refused. */
+  public <T> CompletableFuture<T> duringMore(QueryCall call, CompletableFuture<T> waited) {
+    long account = call.grant.getAccount();
     long sinceNanos = clock.nanoTime();
-    CompletableFuture<T> waited = wait.get();
     int weight = draw(account, call.requests.size());
     return waited.whenComplete((_, _) -> {
       giveBack(account, weight);

@@ -73,6 +73,9 @@ final class HostRig {
   /** Whether the clients of queued requests are still there. */
   boolean clientsWait = true;
 
+  /** One whose client has gone, or whose token is dead. */
+  Attempt unawaited = Attempt.getDefaultInstance();
+
   boolean isOverLimit;
   Duration history = HISTORY;
   Duration routingAge = Duration.ZERO;
@@ -116,10 +119,7 @@ final class HostRig {
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
-    test.network()
-        .serve(
-            EdgeCalls.AWAITED,
-            (_, asked) -> completedFuture(clientsWait ? asked : Attempts.getDefaultInstance()));
+    test.network().serve(EdgeCalls.AWAITED, (_, asked) -> completedFuture(awaited(asked)));
     client = new ShardClient(test, new Everywhere());
     found(SHARD);
     found(OTHER_SHARD);
@@ -224,6 +224,11 @@ final class HostRig {
         .call(host, ShardCalls.QUERY, query.build(), Duration.ofSeconds(40));
   }
 
+  /** What a host does before a clean stop. */
+  CompletableFuture<Void> handOver(String host) {
+    return requireNonNull(hosts.get(host)).replicas().handOver();
+  }
+
   /** Whether a host takes itself for the leader of {@link #SHARD}. */
   boolean leads(String host) {
     try {
@@ -281,6 +286,15 @@ final class HostRig {
       }
     }
     return count;
+  }
+
+  private Attempts awaited(Attempts asked) {
+    return Attempts.newBuilder()
+        .addAllAttempts(
+            asked.getAttemptsList().stream()
+                .filter(it -> clientsWait && !it.equals(unawaited))
+                .toList())
+        .build();
   }
 
   private Account account() {

@@ -159,6 +159,41 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void aLeaderThatIsStoppedWaitsForATransactionAndPassesStoredSqlOn() {
+    Query.Builder store = rig.open(database);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    Query.Builder next = rig.open(database).setBaton(rig.run(store).getBaton());
+    next.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    String open = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+
+    CompletableFuture<Void> handedOver = rig.handOver("a");
+    world.runFor(Duration.ofMillis(800));
+    rig.run(rig.query(database, "COMMIT").setBaton(open));
+    world.await(handedOver);
+
+    assertThat(rig.leads("a")).isFalse();
+    assertThat(HostRig.number(rig.run(next))).isOne();
+  }
+
+  @Test
+  void aWriteThatWasHeldBackRunsOnlyIfItsEdgeStillAwaitsIt() {
+    Database neighbour = rig.create();
+    rig.run(neighbour, "CREATE TABLE t(v)");
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> script = sendScriptThatWaitsAfterLongWork();
+    moveLeader();
+    world.runFor(Duration.ofMillis(500));
+    Query.Builder write = rig.query(neighbour, "BEGIN", INSERT, "COMMIT");
+
+    rig.unawaited = write.getAttempt();
+
+    assertThat(world.awaitFailure(rig.send(write)).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(script).isNotDone();
+    assertThat(rig.number(neighbour, COUNT)).isZero();
+  }
+
+  @Test
   void aLeaderThatStepsDownWithAWriteInDoubtSaysThatItLives() {
     cutLeaderFromFollowers();
 
