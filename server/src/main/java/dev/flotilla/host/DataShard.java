@@ -16,6 +16,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HandedStreams;
@@ -229,6 +230,13 @@ final class DataShard extends Shard implements ShardState.Listener {
       leadership.restrictions.onWritten(account, commit.command().size());
       leadership.moves.outgoing.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
+    }
+  }
+
+  @Override
+  public void onLateAnswer(LateAnswer late) {
+    if (leadership != null) {
+      leadership.moves.outgoing.onLateAnswer(late);
     }
   }
 

@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovesTest extends OneDatabase {
   private MoveRig moves;
@@ -126,6 +128,36 @@ class MovesTest extends OneDatabase {
       assertThat(rig.run(keyed(moved, i))).isEqualTo(answers.get(i));
     }
     assertThat(rig.number(moved, COUNT)).isEqualTo(answers.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerThatIsLoggedAfterItsCommitWasCopiedGoesAlong(boolean losesLeader) {
+    String[] statements = {fill(5_000), "DELETE FROM t WHERE rowid < 0"};
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var first = rig.send(rig.open(database, statements).setIdempotencyKey("key"));
+    world.runFor(Duration.ofMillis(100));
+    // It takes the lock between the two statements.
+    var between = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    String baton = world.await(between).getBaton();
+    Database moving = moves.start(database, OTHER_SHARD);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(first).isNotDone();
+    world.network().dropIf(it -> it.body() instanceof Pull && it.to().equals("a") && losesLeader);
+    world.runFor(Duration.ofMillis(200));
+
+    rig.run(rig.query(database, "ROLLBACK").setBaton(baton));
+    Answer answer = world.await(first);
+    if (losesLeader) {
+      world.machine("a").crash();
+    }
+    moves.awaitArrival(moving);
+
+    Database moved = moves.conclude(moving);
+    assertThat(rig.run(rig.open(moved, statements).setIdempotencyKey("key")).getResultsList())
+        .isEqualTo(answer.getResultsList());
   }
 
   @Test

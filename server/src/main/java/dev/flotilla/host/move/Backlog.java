@@ -20,8 +20,11 @@ import java.util.stream.Stream;
 final class Backlog {
   private static final int MAX_ITEMS = 100_000;
 
-  /** The only pages and idempotency keys that a round can have anything of. */
-  record Changed(NavigableSet<Integer> pages, NavigableSet<String> keys) {}
+  /** The only pages and, if they are known, idempotency keys that a round can have anything of. */
+  record Changed(NavigableSet<Integer> pages, Optional<NavigableSet<String>> keys) {}
+
+  /** Random, and not 0. */
+  final long id;
 
   /** Each with the last version that wrote it. */
   private final TreeMap<Integer, Long> pages = new TreeMap<>();
@@ -40,7 +43,8 @@ final class Backlog {
   private long bytes;
   private long stagedBytes;
 
-  Backlog(Volume volume) {
+  Backlog(long id, Volume volume) {
+    this.id = id;
     this.wholeAfter = volume.getHead().getVersion();
     this.lacksParts = volume.getStagedParts() > 0;
   }
@@ -72,6 +76,12 @@ final class Backlog {
     }
   }
 
+  /** An answer that is logged by itself has no version, so it counts as part of the next. */
+  void add(Receipt late, long headVersion) {
+    keys.put(late.getKey(), headVersion + 1);
+    bytes += LayerCopy.costOf(late);
+  }
+
   void onRound(Progress round) {
     roundThrough = round.getThrough().getVersion();
     bytes = 0;
@@ -83,6 +93,7 @@ final class Backlog {
   /** Whether the round after {@code progress} is known to take no more than this many bytes. */
   boolean isWithin(long limitBytes, Progress progress) {
     return covers(progress)
+        && coversKeys(progress)
         && progress.getAfter().getVersion() == roundThrough
         && bytes <= limitBytes;
   }
@@ -93,12 +104,19 @@ final class Backlog {
         ? Optional.of(
             new Changed(
                 ImmutableSortedSet.copyOfSorted(pages.navigableKeySet()),
-                ImmutableSortedSet.copyOfSorted(keys.navigableKeySet())))
+                coversKeys(round)
+                    ? Optional.of(ImmutableSortedSet.copyOfSorted(keys.navigableKeySet()))
+                    : Optional.empty()))
         : Optional.empty();
   }
 
   private boolean covers(Progress round) {
     return round.hasAfter() && round.getAfter().getVersion() >= wholeAfter;
+  }
+
+  /** No version tells of an answer that an earlier leader logged after the last round began. */
+  private boolean coversKeys(Progress round) {
+    return round.getLastBacklog() == id;
   }
 
   private void forgetThrough(long version) {

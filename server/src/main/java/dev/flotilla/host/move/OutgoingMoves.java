@@ -16,6 +16,7 @@ import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Depart;
 import dev.flotilla.wire.move.Departure;
@@ -155,6 +156,18 @@ public final class OutgoingMoves {
     }
   }
 
+  public void onLateAnswer(LateAnswer late) {
+    Leaving database = leaving.get(late.getSequence());
+    if (database != null) {
+      leader
+          .state()
+          .records
+          .get(late.getSequence())
+          .map(record -> record.getVolume().getHead().getVersion())
+          .ifPresent(head -> database.backlog().add(late.getReceipt(), head));
+    }
+  }
+
   void tick() {
     leaving
         .keySet()
@@ -167,7 +180,10 @@ public final class OutgoingMoves {
     Leaving database =
         leaving.computeIfAbsent(
             sequenceOf(record),
-            _ -> new Leaving(new Backlog(record.getVolume()), new CutOver(context, leader, gate)));
+            _ ->
+                new Leaving(
+                    new Backlog(context.random().nextLong() | 1, record.getVolume()),
+                    new CutOver(context, leader, gate)));
     Progress progress = pull.getProgress();
     if (progress.getPart() != Part.BETWEEN_ROUNDS) {
       return pack(depart, database, progress, pull.getStreamParts(), "");
@@ -181,6 +197,7 @@ public final class OutgoingMoves {
           progress.toBuilder()
               .setThrough(leavingRecordOf(depart).getVolume().getHead())
               .setPart(Part.PAGES)
+              .setBacklog(database.backlog().id)
               .build();
       database.backlog().onRound(round);
       return pack(depart, database, round, pull.getStreamParts(), found);

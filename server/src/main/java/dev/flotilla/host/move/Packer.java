@@ -14,6 +14,7 @@ import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Receipt;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -56,8 +57,8 @@ final class Packer {
   private boolean packReceipts() {
     while (copy.hasRoom()) {
       String from = at.getKey().toStringUtf8();
-      Optional<String> key =
-          changed.isEmpty() ? Optional.of(from) : changed.map(it -> it.keys().ceiling(from));
+      Optional<NavigableSet<String>> keys = changed.flatMap(Backlog.Changed::keys);
+      Optional<String> key = keys.isEmpty() ? Optional.of(from) : keys.map(it -> it.ceiling(from));
       Receipt receipt = key.flatMap(firstReceiptFrom).orElse(null);
       if (receipt == null) {
         return true;
@@ -83,6 +84,6 @@ final class Packer {
               .setRowsWritten(record.getRowsWritten())
               .setRowsRead(record.getRowsRead()));
     }
-    parcel.setNext(Progress.newBuilder().setAfter(at.getThrough()));
+    parcel.setNext(Progress.newBuilder().setAfter(at.getThrough()).setLastBacklog(at.getBacklog()));
   }
 }

@@ -15,6 +15,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
+import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.Recount;
 import dev.flotilla.wire.host.RowsRead;
@@ -42,6 +43,8 @@ public final class ShardState {
     default void onTotal(Totals.Running total) {}
 
     default void onCommit(long account, CommitEntry commit) {}
+
+    default void onLateAnswer(LateAnswer late) {}
 
     default void onChanged(Database database) {}
 
@@ -235,7 +238,10 @@ public final class ShardState {
     switch (command.getKindCase()) {
       case COMMIT -> commit(index, convert(command), batch);
       case FENCE -> receipts.fence(command.getFence(), batch);
-      case LATE_ANSWER -> receipts.keep(command.getLateAnswer(), batch);
+      case LATE_ANSWER -> {
+        receipts.keep(command.getLateAnswer(), batch);
+        listener.onLateAnswer(command.getLateAnswer());
+      }
       case OLDER -> receipts.growOlder(batch);
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
