@@ -17,6 +17,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.WireReader;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.shard.Answer;
@@ -109,9 +110,11 @@ final class Deduplicator {
               + " with other stored SQL. They were not run, and any open transaction has been"
               + " rolled back; give each write a key of its own");
     }
+    String left = Records.parse(Answer.parser(), receipt.getAnswer()).getBaton();
+    String baton = left.isEmpty() ? "" : object.batonForRepeat(call.baton, receipt, left);
     Futures.on(
         clock,
-        leader.confirmLeadership().thenApply(_ -> answerIn(receipt, call)),
+        leader.confirmLeadership().thenApply(_ -> answerIn(receipt, call, baton)),
         answer -> call.succeed(new Buffer().put(answer)),
         call::fail);
     return true;
@@ -181,12 +184,12 @@ final class Deduplicator {
     return settlement;
   }
 
-  private static ByteString answerIn(Receipt receipt, QueryCall repeat) {
+  private static ByteString answerIn(Receipt receipt, QueryCall repeat, String baton) {
     if (!receipt.hasAnswer() || !fits(receipt.getAnswer(), repeat)) {
       throw Code.CONFLICT.because(
           "a request with this Idempotency-Key has written, but was cut short, had an answer too"
               + " large to keep, or differed in its close");
     }
-    return StoredAnswers.current(receipt.getAnswer());
+    return StoredAnswers.current(receipt.getAnswer()).setBaton(baton).build().toByteString();
   }
 }

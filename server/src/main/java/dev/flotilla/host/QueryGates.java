@@ -138,14 +138,19 @@ final class QueryGates implements QueryCall.Handler {
   }
 
   /**
-   * A repeat gets a small answer of the request that it repeats. Otherwise it starts again: if the
-   * first wrote it finds the receipt, and if not it runs by itself.
+   * A repeat with the first's baton gets its answer, if that is small. Any other may be another
+   * client's, and starts again: if the first wrote it finds the receipt, and if not it runs by
+   * itself.
    */
   private void follow(
       QueryCall repeat, CompletableFuture<ByteString> first, DatabaseObject object) {
-    // In a transaction or with stored SQL, only a request with the same baton is sure to be the
-    // same.
-    boolean isTwin = DatabaseObject.contextOf(repeat.baton) == 0 || object.isInUse(repeat.baton);
+    boolean isTwin =
+        !repeat.baton.isEmpty()
+            && object
+                .replyTo(it ->
+                    it.baton.equals(repeat.baton)
+                        && it.idempotencyKey.equals(repeat.idempotencyKey))
+                .isPresent();
     long sinceNanos = loop.nanoTime();
     Futures.on(
         loop,

@@ -1,5 +1,6 @@
 package dev.flotilla.hrana;
 
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
@@ -20,7 +21,7 @@ import java.util.regex.Pattern;
 
 /**
  * Answers a pipeline in a transaction that no host will go on with. Its statements fail, but for a
- * {@code ROLLBACK} by itself, which ends the stream as a {@code close} does.
+ * {@code ROLLBACK} by itself, which ends the transaction, and a {@code close}.
  */
 public final class LostTransaction {
   private static final int MAX_ROLLBACK_BYTES = 1_024;
@@ -31,12 +32,15 @@ public final class LostTransaction {
 
   private SqlError error;
   private boolean ended;
+  private boolean closed;
 
   private LostTransaction(SqlError error) {
     this.error = error;
   }
 
-  /** An encoded {@link Answer}, which has {@code baton} unless the client has ended its stream. */
+  /**
+   * An encoded {@link Answer}, which has {@code baton} unless the client has ended its transaction.
+   */
   public static Buffer answer(Buffer requests, SqlError error, String baton) {
     LostTransaction lost = new LostTransaction(error);
     Buffer answer = new Buffer();
@@ -44,8 +48,9 @@ public final class LostTransaction {
     for (WireReader one = new WireReader(); all.next(PipelineRequest.REQUESTS_FIELD_NUMBER); ) {
       WireWriter.message(answer, Answer.RESULTS_FIELD_NUMBER, lost.respond(one.enter(all)));
     }
-    if (!lost.ended) {
-      WireWriter.string(answer, Answer.BATON_FIELD_NUMBER, baton);
+    String next = lost.ended ? BatonMarks.afterRollback(baton) : baton;
+    if (!lost.closed && !next.isEmpty()) {
+      WireWriter.string(answer, Answer.BATON_FIELD_NUMBER, next);
     }
     return answer;
   }
@@ -57,6 +62,7 @@ public final class LostTransaction {
           result.getOkBuilder().getGetAutocommitBuilder().setIsAutocommit(ended);
       case StreamRequest.CLOSE_FIELD_NUMBER -> {
         ended = true;
+        closed = true;
         result.getOkBuilder().getCloseBuilder();
       }
       case StreamRequest.SEQUENCE_FIELD_NUMBER -> {

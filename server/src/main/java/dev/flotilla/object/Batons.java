@@ -4,10 +4,12 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.Baton;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Base64;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,15 +65,15 @@ final class Batons {
   @Nullable StreamState revive(String text) {
     Baton baton = parse(text);
     boolean used = baton.getIssuer() == issuer && baton.getIssuedNanos() - forgottenNanos > 0;
-    return used ? null : stateIn(baton);
+    return used ? null : stateIn(text);
   }
 
   /** The state that a baton carries, whether or not it has been used. */
   @Nullable StreamState stateIn(String text) {
-    return stateIn(parse(text));
-  }
-
-  private @Nullable StreamState stateIn(Baton baton) {
+    if (text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)) {
+      return StreamState.newBuilder().setForeignKeysOff(true).build();
+    }
+    Baton baton = parse(text);
     return baton.hasState() && baton.getDatabase() == database
         ? baton.getState().toBuilder().clearStoredSql().build()
         : null;
@@ -79,7 +81,27 @@ final class Batons {
 
   /** See {@link Baton}. */
   static long contextOf(String text) {
-    return text.isEmpty() ? 0 : parse(text.substring(text.lastIndexOf('.') + 1)).getContext();
+    return text.isEmpty() || text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)
+        ? 0
+        : parse(text).getContext();
+  }
+
+  /** The same of stored SQL. */
+  static long contextOf(Map<Integer, String> storedSql) {
+    return storedSql.entrySet().stream()
+            .mapToLong(it -> hash(it.getKey() + " " + it.getValue()))
+            .sum()
+        | 1;
+  }
+
+  static long hash(String text) {
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(text).asLong();
+  }
+
+  static boolean hasKeysOff(String text) {
+    return BatonMarks.has(text, BatonMarks.KEYS_OFF)
+        || text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)
+        || parse(text).getState().getForeignKeysOff();
   }
 
   /** The same of a transaction that has gone on with {@code requests}, or that they began. */
@@ -97,7 +119,7 @@ final class Batons {
 
   private static Baton parse(String text) {
     try {
-      return Baton.parseFrom(Base64.getUrlDecoder().decode(text));
+      return Baton.parseFrom(Base64.getUrlDecoder().decode(BatonMarks.hostPart(text)));
     } catch (IllegalArgumentException | InvalidProtocolBufferException forged) {
       return Baton.getDefaultInstance();
     }

@@ -17,12 +17,14 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.session.OlderSqliteException;
+import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.Receipt;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -234,6 +236,11 @@ public final class DatabaseObject {
     if (idleStreams != null) {
       idleStreams.endTransaction(baton);
     }
+  }
+
+  /** See {@link IdleStreams#batonForRepeat}. */
+  public String batonForRepeat(String own, Receipt first, String left) {
+    return streams().batonForRepeat(own, first, left);
   }
 
   public boolean isInUse(String baton) {
@@ -450,12 +457,15 @@ public final class DatabaseObject {
 
   private void issueBaton(Request request, Stream stream) {
     if (stream.inTransaction) {
+      Session session = request.connection.session;
       stream.context = Batons.contextAfter(request.call.baton, request.requests);
       stream.mark =
           (node.resources.peek.asksAutocommit(request.requests) ? BatonMarks.TRACKED : "")
+              + (session.hasForeignKeysOff() ? BatonMarks.KEYS_OFF : "")
+              + (session.isTied() ? BatonMarks.TIED : "")
               + (stream.holdsLock ? BatonMarks.WRITING : "");
     } else if (stream.state.getStoredSqlCount() > 0) {
-      stream.context = (long) stream.state.getStoredSqlMap().hashCode() << 1 | 1;
+      stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
     }
     streams().issueBaton(stream, request.turn);
   }

@@ -2,9 +2,11 @@ package dev.flotilla.object;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Receipt;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +66,37 @@ final class IdleStreams {
     if (state != null) {
       adopt(IdleStream.newBuilder().setBaton(baton).setState(state).build());
     }
+  }
+
+  /**
+   * The baton for a repeat that came with {@code own}, of a request that left {@code left}. Unless
+   * it is that very request again, it may be another client's, and gets a stream of its own.
+   */
+  String batonForRepeat(String own, Receipt first, String left) {
+    boolean isResent = first.getBaton() == (own.isEmpty() ? 0 : Batons.hash(own));
+    StreamState after = batons.stateIn(left);
+    if (isResent && (!own.isEmpty() || after == null)) {
+      return left;
+    }
+    StreamState before = batons.stateIn(own);
+    boolean isPlain =
+        own.isEmpty()
+            || before != null
+            || (Batons.contextOf(own) != 0 && !BatonMarks.has(own, BatonMarks.TIED));
+    if (after == null || !isPlain) {
+      return left.substring(0, left.lastIndexOf('.') + 1) + BatonMarks.DEAD;
+    }
+    StreamState.Builder state = after.toBuilder();
+    if (after.getForeignKeysOff() == first.getForeignKeysOff()) {
+      state.setForeignKeysOff(Batons.hasKeysOff(own));
+    }
+    if (before != null) {
+      state.setTotalChanges(before.getTotalChanges());
+    }
+    Stream stream = new Stream(account, state.build());
+    batons.issue(stream, null);
+    suspend(stream);
+    return stream.baton;
   }
 
   void endLeftBy(Attempt attempt) {

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
@@ -17,10 +18,6 @@ import java.util.Arrays;
 
 /** Encodes the {@link Receipt} that goes with a request's commit. */
 final class ReceiptWriter {
-
-  /** A client would take no baton as leave to go on in a new stream, outside its transaction. */
-  private static final String DEAD_BATON = "expired";
-
   private ReceiptWriter() {}
 
   /** The log entry. {@code withAnswer} is for the last commit of a request that has finished. */
@@ -64,13 +61,19 @@ final class ReceiptWriter {
       if (context != 0) {
         WireWriter.fixed(out, Receipt.CONTEXT_FIELD_NUMBER, context);
       }
+      if (!call.baton.isEmpty()) {
+        WireWriter.fixed(out, Receipt.BATON_FIELD_NUMBER, Batons.hash(call.baton));
+      }
+      if (Batons.hasKeysOff(call.baton)) {
+        WireWriter.number(out, Receipt.FOREIGN_KEYS_OFF_FIELD_NUMBER, 1);
+      }
     }
     Buffer results = request.connection.answer;
     if (withAnswer && results.size() <= DatabaseObject.REPEATED_ANSWER_BYTES) {
       int answer = WireWriter.begin(out, Receipt.ANSWER_FIELD_NUMBER);
       Stream stream = request.stream;
       if (stream != null) {
-        String baton = stream.connection == null ? stream.baton : stream.mark + DEAD_BATON;
+        String baton = stream.connection == null ? stream.baton : stream.mark + BatonMarks.DEAD;
         WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);
       }
       out.put(results.array(), 0, results.size());

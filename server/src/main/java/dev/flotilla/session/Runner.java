@@ -504,7 +504,7 @@ final class Runner {
 
   /** False if the stream has more on the connection than can be packed. */
   boolean pack(StreamState.Builder state) {
-    if (inTransaction() || sandbox.guard().tiesStream()) {
+    if (inTransaction() || isTied()) {
       return false;
     }
     Connection.History history = connection.history();
@@ -514,6 +514,14 @@ final class Runner {
         .setChanges(history.changes())
         .setTotalChanges(history.totalChanges());
     return true;
+  }
+
+  boolean hasForeignKeysOff() {
+    return !connection.history().foreignKeys();
+  }
+
+  boolean isTied() {
+    return sandbox.guard().tiesStream();
   }
 
   void unpack(StreamState state) {

@@ -75,6 +75,12 @@ public interface Session extends AutoCloseable {
    */
   @Nullable StreamState pack();
 
+  /** Of a stream that is in a transaction. */
+  boolean hasForeignKeysOff();
+
+  /** Whether such a stream also has temporary tables, or settings other than that one. */
+  boolean isTied();
+
   /** Goes on with a stream that was packed. Call it on a new or reset session, before it starts. */
   void unpack(StreamState state);
 

@@ -139,6 +139,16 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public boolean hasForeignKeysOff() {
+    return runner != null && runner.hasForeignKeysOff();
+  }
+
+  @Override
+  public boolean isTied() {
+    return runner != null && runner.isTied();
+  }
+
+  @Override
   public void unpack(StreamState packed) {
     checkState(runner == null, "the session has a stream");
     storedSql.restore(packed.getStoredSqlMap());

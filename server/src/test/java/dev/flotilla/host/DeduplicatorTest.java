@@ -248,6 +248,64 @@ class DeduplicatorTest extends OneDatabase {
   }
 
   @Test
+  void aRepeatFromAnotherStreamTakesNeitherTheFirstsStreamNorItsSettings() {
+    String lax = rig.run(rig.open(database, "PRAGMA foreign_keys = OFF")).getBaton();
+    String first = rig.run(keyed(INSERT).setBaton(lax)).getBaton();
+    String strict = rig.run(rig.open(database, COUNT)).getBaton();
+
+    for (String own : List.of(strict, "")) {
+      assertThat(foreignKeys(rig.run(keyed(INSERT).setBaton(own)).getBaton())).isOne();
+    }
+    assertThat(foreignKeys(first)).isZero();
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void aRepeatKeepsASettingThatItsOwnStatementsMake() {
+    String first = rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT)).getBaton();
+
+    assertThat(foreignKeys(rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT)).getBaton()))
+        .isZero();
+    assertThat(foreignKeys(first)).isZero();
+  }
+
+  @Test
+  void aWriteDoesNotTakeTheAnswerOfATwinInATransaction() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    String open = rig.run(rig.open(database, "BEGIN")).getBaton();
+    var inTransaction = rig.send(keyed(INSERT).setBaton(open));
+    world.runFor(Duration.ofMillis(50));
+    var alone = rig.send(keyed(INSERT));
+    world.runFor(Duration.ofMillis(50));
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    rig.run(rig.query(database, "ROLLBACK").setBaton(world.await(inTransaction).getBaton()));
+
+    world.await(alone);
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void aLostTransactionsStreamGoesOnWithItsForeignKeysOrNotAtAll() {
+    String lax =
+        rig.run(rig.open(database, "PRAGMA foreign_keys = OFF", "BEGIN", INSERT)).getBaton();
+    String tied = rig.run(rig.open(database, "PRAGMA recursive_triggers = ON", "BEGIN")).getBaton();
+    String plain = rig.run(rig.open(database, "BEGIN")).getBaton();
+    restartAll();
+
+    assertThat(foreignKeys(BatonMarks.afterRollback(lax))).isZero();
+    assertSpent(database, BatonMarks.afterRollback(tied));
+    assertThat(BatonMarks.afterRollback(plain)).isEmpty();
+  }
+
+  private Query.Builder keyed(String... statements) {
+    return rig.open(database, statements).setIdempotencyKey("key");
+  }
+
+  private long foreignKeys(String baton) {
+    return HostRig.number(rig.run(rig.open(database, "PRAGMA foreign_keys").setBaton(baton)));
+  }
+
+  @Test
   void aRequestThatWentOnAfterItsLastCommitHasItsAnswerKept() {
     String[] statements = {fill(5_000), "DELETE FROM t WHERE rowid < 0"};
     Answer first = rig.run(rig.query(database, statements).setIdempotencyKey("key"));

@@ -76,7 +76,7 @@ final class QueryBodies {
   private CompletableFuture<Response> refuse(
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
-    if (EncodedResult.batonIn(answer).isEmpty()) {
+    if (!EncodedResult.batonIn(answer).startsWith(BatonMarks.LOST)) {
       clientLoop.close(endpoint.access(), baton.replace(BatonMarks.LOST, ""));
     }
     return budget.encode(

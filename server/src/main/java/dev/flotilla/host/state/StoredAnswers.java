@@ -22,7 +22,7 @@ public final class StoredAnswers {
   private StoredAnswers() {}
 
   /** As a host writes it now. */
-  public static ByteString current(ByteString stored) {
+  public static Answer.Builder current(ByteString stored) {
     Answer.Builder answer = Records.parse(Answer.parser(), stored).toBuilder();
     for (StreamResult.Builder result : answer.getResultsBuilderList()) {
       if (result.getOk().hasExecute()) {
@@ -33,7 +33,7 @@ public final class StoredAnswers {
             .forEach((step, each) -> batch.putStepResults(step, upgrade(each.toBuilder()).build()));
       }
     }
-    return answer.build().toByteString();
+    return answer;
   }
 
   private static StmtResult.Builder upgrade(StmtResult.Builder result) {

@@ -56,6 +56,15 @@ class TrackedTransactionsTest {
   }
 
   @Test
+  void theRollbackKeepsForeignKeysOffAndFreesTheLock() {
+    JsonNode end = post(script("t.lost.t.k.w.open", "ROLLBACK")).json();
+    wire.runFor(Duration.ofSeconds(1));
+
+    assertThat(end.get("baton").asText()).isEqualTo("n.open");
+    assertThat(rig.peers.queries).singleElement().matches(it -> it.getRequests(0).hasClose());
+  }
+
+  @Test
   void aRefusedRollbackStillEndsTheTransaction() {
     rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
 
