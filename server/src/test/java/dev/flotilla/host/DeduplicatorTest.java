@@ -343,7 +343,9 @@ class DeduplicatorTest extends OneDatabase {
   void norDoesAStatementRepeatOneWhoseStoredTextWasAnother() {
     Answer first = world.await(runStored(INSERT));
 
-    assertThat(world.await(runStored(INSERT))).isEqualTo(first);
+    Answer repeated = world.await(runStored(INSERT));
+    assertThat(repeated.getResultsList()).isEqualTo(first.getResultsList());
+    assertThat(repeated.getBaton()).isNotEqualTo(first.getBaton());
     assertThat(world.awaitFailure(runStored("DELETE FROM t")).code()).isEqualTo(Code.BAD_REQUEST);
   }
 

@@ -100,11 +100,11 @@ class WaitingRequestsTest extends OneDatabase {
 
   @Test
   void aRepeatOutlivesAFirstRequestWhoseClientHasGone() {
+    Query.Builder first = rig.query(database, INSERT).setIdempotencyKey("key");
+    send(first);
     send(rig.query(database, INSERT).setIdempotencyKey("key"));
-    send(rig.query(database, INSERT).setIdempotencyKey("key"));
-    rig.clientsWait = false;
+    rig.unawaited = first.getAttempt();
     assertThat(world.awaitFailure(waiting.getFirst()).code()).isEqualTo(Code.UNAVAILABLE);
-    rig.clientsWait = true;
     commit();
 
     assertThat(world.await(waiting.getLast()).getResults(0).hasOk()).isTrue();
