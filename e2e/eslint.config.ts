@@ -23,6 +23,17 @@ export default defineConfig(
     },
   },
   {
+    files: ["known/**/*.mjs"],
+    extends: [typescript.configs.disableTypeChecked],
+    languageOptions: {
+      globals: Object.fromEntries(
+        ["AbortSignal", "Buffer", "URL", "console", "fetch", "process", "setTimeout"].map(
+          (name) => [name, "readonly"],
+        ),
+      ),
+    },
+  },
+  {
     files: ["**/main/typescript/*.ts"],
     languageOptions: {
       parserOptions: {

@@ -5,6 +5,8 @@ The manual is in [docs/](../docs).
 
 **The baseline** for speed is commit `3f90fb3`: the first whole version, before any work on speed.
 
+**Bugs** have a file each, and [a list](bugs/README.md).
+
 ## The design's key decisions
 
 The figures were taken before Flotilla existed, with throwaway programs on a shared 32-core AMD EPYC virtual machine.
@@ -106,6 +108,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Loading a fleet of many machines](many-machines.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
+- [Where the manual disagreed with itself](manual-disagreements.md)
 - [Tests that were changed, and their review](changed-tests.md)
 - [The figures of the first release](first-release-figures.md)
 - [The first run at full load](first-full-load.md)

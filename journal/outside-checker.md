@@ -192,7 +192,7 @@ None of these loses data. New JVMs compiling on too few cores probably make them
 
 ## The check of the rebuilt data path
 
-The checker was again a model that wrote none of the code under test. `docs/reference/guarantees.md` has the final runs. None was repeated.
+The checker was again a model that wrote none of the code under test. The final runs are [below](#the-results-of-release-020). None was repeated.
 
 Two judges are new, and each caught a bug that was planted for it: a restore that ignores writes made while it compares (2 violations of
 `restores-in-place` in a minute), and a stream that forgets its last row id (128 of `streams`). Their clients add a little load, one site now has client
@@ -282,3 +282,55 @@ Each took 8 or 9 minutes, but seed 413, which took 3.
 - **`SQLITE_BUSY` for a whole batch** (seeds 9205604, 9208242, 10011996 and 10034099) was new in 4e7160f5, and the simulator knew only `SQLITE_INTERRUPT` there.
   The batch must still leave no trace.
 - **A full machine.** Two final soaks ran where failed runs had left 15 GB behind, and only 3 GB were free. The nodes slowed their writers and said so, as they should.
+
+## The results of release 0.2.0
+
+In 12 soaks of 7.8 million operations, on commit 8e4fca6e, no write was lost and no read was stale or wrong.
+**Six passed, which makes 126 minutes, and six failed.** Four of those refused or delayed calls for the [open](#open-at-that-release) reasons below, and two ran out of disk.
+None was repeated.
+
+| `bin/soak` | Minutes | Operations | Outcome |
+|---|---|---|---|
+| Seed 61, `three_sites` | 23 | 644,652 | Passed |
+| Seed 63, `split_roles` | 23 | 733,740 | Passed |
+| Seed 171, `three_sites` | 23 | 654,353 | Passed |
+| Seed 172, `five_sites` | 23 | 719,894 | Passed |
+| Seed 132, `pairs` | 14 | 437,054 | Passed |
+| Seed 302, `two_regions`, `--backup` | 20 | 698,793 | Passed |
+| Seed 52, `five_sites` | 23 | 750,007 | 36 violations of the two `available`s |
+| Seed 64, `pairs` | 21 of 23 | 683,547 | One shard waited for a lost site, which ended the run. Its databases could not be read at the end, so `progress` and `usage-exact` objected, as did `available`. |
+| Seed 301, `five_sites`, `--megabytes 40` | 20 | 775,961 | One read of a 40 MB database took 4.4 s |
+| Seed 303, `three_sites`, `--rate 800` | 15 | 1,266,294 | 7,508 violations of the two `available`s |
+| Seed 171, `split_roles` | 9 of 15 | 281,711 | Earlier runs had nearly filled the machine's disk. A drain did not end, and 25 violations of `known-errors` began with `BLOCKED` writes. |
+| Seed 172, `pairs` | 6 of 15 | 193,825 | On the same disk, the status never became clean. No violation. |
+
+Seeds 301 and 303 had a virtual machine of 8 cores each, at load averages of 10 to 12. The others ran two to such a machine, at 25 to 33.
+A seed does not fix the outcome: seeds 61 and 171 [failed](write-queue.md#the-soaks) with the same program on a slower machine.
+
+On separate machines, `flotilla check` **passed** 30 minutes with the same program: 1,035,954 operations and 100 faults. There were five sites of one node, two control nodes with
+PostgreSQL, a node that joined and was drained three times, and the client, each on 2 cores, with TLS. The faults were real partitions (also one-way), loss and delay, power losses
+(three of the whole fleet), kills, pauses, slow, old and empty disks, an old and an empty store, and clock jumps. Each counts once for each machine, and was timed by the client's clock.
+Those of the network, the disks' speed and the power are listed from just before their order until just after their end.
+
+The simulator ran 85,000 seeds of that program, and caught all 45 planted bugs. Three seeds failed, and a fourth in a batch that was cut short, because it did not expect `SQLITE_BUSY` for
+a whole batch that had waited for the lock. They pass since it does.
+
+Two changes to the program came later: how a node shares out its cores, and restores of a shard during a move. With them, 517f1c22 passed 17,000 further seeds, and 5 minutes of
+seed 451 in `five_sites` with `--backup`.
+
+### Open at that release
+
+None of these loses data. The [journal](#the-last-check-before-release-020) has the evidence.
+
+| What | When |
+|---|---|
+| A new fleet has no sequencer after two and a half minutes. | [1,000 nodes](../docs/operate/scale.md#a-thousand-nodes) of one core start at once, and the hosts' calls keep the routing replicas too busy to answer each other. A fix has been tested only in simulation. |
+| Writers wait 30 s for one database's lock, and get `SQLITE_BUSY` or 429. | Interactive transactions come faster than their round trips let them take turns. In the soaks, that is once starved cores make a read take over about 60 ms for minutes. The [journal](write-queue.md#the-soaks) has those runs. |
+| A shard has no leader until a lost site returns, or an operator overrides. | One of its replicas was moving between two hosts of that site, and the rest of the fleet then lost power. Seen once, with seed 64. |
+| One database refuses writes with 429. | The same queue for its lock holds 512 writes. In the soaks that takes 700 or 800 transactions a second, a third of them on that database. |
+| A long request gets 503, though nothing is broken. It has changed nothing. | Its shard's leader changes while it runs, on starved cores. |
+| An export of 20 to 40 MB takes over 3 s, which `available-without-centre` counts as waiting for the centre. | The cores are busy. Such exports took 1 to 6 s over a whole run. |
+| A create or a delete is answered after 3.3 s. | Its edge is starved of CPU. Seen once, with seed 61 on a slow machine. |
+| After every node restarts under load, queries fail for 15 to 30 s. | The new JVMs are compiling. Seen with 7,000 queries a second, and five nodes on three cores. |
+| A paused leader costs over 1 s. | Up to 1.7 s at [12,000 queries a second](../docs/reference/performance.md#failover), with five nodes and their load on six cores. |
+| A database answers 503 for good, and cannot be deleted. | It was moving, its source was [restored from the backup](../docs/operate/backups.md#a-shard), and its target was founded empty by the override. `flotilla backup restore` still has its data. |

@@ -2,7 +2,7 @@
 
 - **Promise:** S7, S8, O33
 - **State:** partly fixed
-- **Test:** RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn
+- **Test:** RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail
 - **Cost:** one more signing key for each restore; a repeated create gives a token of the new key
 
 An independent test of backups lost a rotation with its fleet. In the restored fleet the next rotation gave out the same generation, so it left a

@@ -2,7 +2,7 @@
 
 - **Promise:** B8, N2
 - **State:** open
-- **Test:** none: it is the documented bound of O27, which the fault harness judges
+- **Test:** `e2e/known/backup-last-seconds.mjs`, expected to fail
 - **Cost:** none
 
 The manual admits it (known bugs 1.4 and 1.5). It takes the loss of all three replicas of a shard.

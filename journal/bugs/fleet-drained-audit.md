@@ -2,7 +2,7 @@
 
 - **Promise:** S26, S27
 - **State:** partly fixed
-- **Test:** `AuditOfFleetTest`
+- **Test:** `AuditOfFleetTest`; for what is left, `e2e/known/fleet-drained-audit.mjs`, expected to fail
 - **Cost:** a drained edge that is off is named as unreachable until it is forgotten.
 
 **Found by** an independent test of fleet operations.

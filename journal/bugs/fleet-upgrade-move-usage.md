@@ -2,7 +2,7 @@
 
 - **Promise:** U9, B11, O17
 - **State:** partly fixed
-- **Test:** Format1MoveTest
+- **Test:** Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgain`, expected to fail
 - **Cost:** A call that meets such a database asks the shards twice. Not measured.
 
 An independent test of the fleet's operations found it: the list had the database twice, with twice its writes and bytes.

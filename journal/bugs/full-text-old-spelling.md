@@ -2,7 +2,7 @@
 
 - **Promise:** O19, D4
 - **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anOlderExternalIndexFindsARealAsItIsNowSpelled`, expected to fail
 - **Cost:** not measured
 
 The journal had admitted it: a search for a real's present spelling missed its row. `FullTextIndexes` now rebuilds an index whose text has a real that

@@ -2,7 +2,7 @@
 
 - **Promise:** U25
 - **State:** open
-- **Test:** none: `HistoryTest.theBoundFallsWithTheAccountsStorage` and `DiskRoomTest` hold the bounds
+- **Test:** `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail
 - **Cost:** none
 
 Known bug 1.9. It is what U25 says: the period holds within bounds in bytes, `history_from` shows what is left, and an earlier time gets 400.

@@ -2,7 +2,7 @@
 
 - **Promise:** P20
 - **State:** open
-- **Test:** `ConversionTest.dumpsOfOtherToolsLoad`, `aReturnThatEndsNoLineIsKept` hold today's choice
+- **Test:** `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail
 - **Cost:** none
 
 The manual admitted it: in a dump whose lines all end in CRLF, a CRLF inside a value becomes LF.

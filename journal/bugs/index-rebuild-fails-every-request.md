@@ -2,7 +2,7 @@
 
 - **Promise:** O19, D8
 - **State:** open
-- **Test:** none
+- **Test:** `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueIndexNoLongerHolds`, expected to fail
 - **Cost:** none
 
 Known bug 4.8. If the rebuild passes a limit, or a unique index no longer holds, each request fails with that cause until the operator raises the limit, or the tenant dumps, mends and imports the database.

@@ -2,7 +2,7 @@
 
 - **Promise:** P7
 - **State:** open
-- **Test:** `RequestsTest` and the end-to-end tests of sockets and Prisma hold the documented behaviour
+- **Test:** `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail
 - **Cost:** none
 
 Known bug 2.10, from a reading of the manual, has two halves. Neither was changed.

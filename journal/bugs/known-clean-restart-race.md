@@ -2,7 +2,7 @@
 
 - **Promise:** none listed; known bug 5.14
 - **State:** open
-- **Test:** none
+- **Test:** `e2e/known/known-clean-restart-race.mjs`, expected to fail
 - **Cost:** none
 
 Known from the design, and seen once. Nothing was changed. A process that exits must close its connections, and neither HTTP/1.1 nor Hrana lets a server tell an idle client to send no more.

@@ -14,4 +14,5 @@ kept the queue full. Each failure in a row now adds 3 s, and doubles the pause, 
 After it, 82 nodes in 40 sites, with all 80 routing replicas of the failed run, were ready in 126 s on twelve such cores, though loops stood still 349 times. Each was run once. Neither
 showed the bug, so they do not measure the change; its two tests failed without it. The simulator's large fleet passes.
 
-**What remains.** No fleet of 1,000 real nodes has been started since, so that start is not known to work.
+**What remains.** No fleet of 1,000 real nodes has been started since, so that start is not known to work. Nor has the lag of usage been measured again at that size: it was up to 47 s, on full cores (known bug 5.8).
+No test on one machine shows either.

@@ -2,7 +2,7 @@
 
 - **Promise:** none listed; known bug 5.15
 - **State:** open
-- **Test:** none
+- **Test:** `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail
 - **Cost:** none
 
 Known from the simulator. A create waits for a sequencer for 1.8 s of its 3 s, and then gets 503, with nothing changed. The vacancy is about six round trips to the sites: the old sequencer's

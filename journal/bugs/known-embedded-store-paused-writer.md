@@ -2,7 +2,7 @@
 
 - **Promise:** none listed; known bug 4.11
 - **State:** open
-- **Test:** none
+- **Test:** `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail
 - **Cost:** none
 
 Known from the design, and not run. SQLite's write lock belongs to the process that holds it, until that one lets go or dies. Only a local cluster has two control nodes on one

@@ -2,7 +2,7 @@
 
 - **Promise:** D8, D9
 - **State:** partly fixed
-- **Test:** `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`
+- **Test:** `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`; for what is left, `session.KnownBugsTest.aTransactionSpillsOnceItHasGrownASmallDatabase`, expected to fail
 - **Cost:** on a worker, one look at a small database's length before each statement outside a transaction; not measured
 
 Known bug 5.13, from [the work on large transactions](../large-transactions.md). It has two parts, and no script.

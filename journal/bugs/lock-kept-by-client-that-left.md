@@ -2,7 +2,7 @@
 
 - **Promise:** D9, D20
 - **State:** partly fixed
-- **Test:** `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`
+- **Test:** `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail
 - **Cost:** one log entry for each such client
 
 Known bug 5.12, which was reasoned and never seen. It has no script.

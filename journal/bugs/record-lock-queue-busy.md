@@ -2,7 +2,7 @@
 
 - **Promise:** D9
 - **State:** open
-- **Test:** none; the script `record-lock-queue-busy` shows it
+- **Test:** `e2e/known/record-lock-queue-busy.mjs`, expected to fail
 - **Cost:** none
 
 Known bug 5.1, reproduced by an independent check of clients' records. Twelve transactions a second each run `BEGIN IMMEDIATE` and a SELECT, then an UPDATE of that row, then `COMMIT`, with 80 ms before each of the last two.

@@ -2,7 +2,7 @@
 
 - **Promise:** C5
 - **State:** open
-- **Test:** none in the project; `DeadlineTest` holds that such a call changes nothing late
+- **Test:** `e2e/known/record-starved-edge-deadline.mjs`, expected to fail
 - **Cost:** none
 
 Known bug 5.5, and shown by an independent record of requests. With the edge at the lowest priority beside a busy process on one core, it has about a seventieth of that core.

@@ -2,7 +2,7 @@
 
 - **Promise:** B8, F12
 - **State:** open
-- **Test:** `KnownBugsTest`, expected to fail
+- **Test:** `consensus.KnownBugsTest.twoOldDisksLoseNoWrite`, expected to fail
 - **Cost:** none
 
 The manual admits it (known bug 1.2). A write is acknowledged on two disks. If both are replaced by older copies before the third has it, no copy of it exists, and nothing that remains records that it was made.

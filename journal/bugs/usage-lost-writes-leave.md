@@ -2,7 +2,7 @@
 
 - **Promise:** B11, U2, U9
 - **State:** partly fixed
-- **Test:** OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays
+- **Test:** OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail
 - **Cost:** None beyond the recount.
 
 The manual stated it (known bug 2.6), against the brief. It also took off writes that a database still held, if that had moved away from the lost shard.
@@ -12,6 +12,6 @@ The manual stated it (known bug 2.6), against the brief. It also took off writes
 **Fix.** In the [recount](ledger-override-uncounted-writes.md) the shard adds what the ledger had counted beyond its own counts at the era's start.
 It files that under the account and the hour, so the sum by database still equals the organization's. Keeping the difference in the ledger was set aside: a later loss of the ledger would lose it.
 
-**What is left.** A write that the shard lost before the ledger had counted it, or that both lost, is recorded nowhere. There is no script.
+**What is left.** A write that the shard lost before the ledger had counted it, or that both lost, is recorded nowhere.
 
 Each test named above was seen to fail with the fix switched off.

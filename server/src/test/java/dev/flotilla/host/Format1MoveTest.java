@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
@@ -34,6 +35,16 @@ class Format1MoveTest {
   private final MemoryStore store = new MemoryStore();
   private final List<ShardState> shards = List.of(shard(0), shard(1), shard(2));
   private long index;
+  private boolean staysAreOfFormat2;
+
+  @Test
+  @ExpectedToFail("the sum by database")
+  void theDatabaseCountsOnceIfRelease020HasMovedItAgain() {
+    theDatabaseCountsOnceAlsoAfterAnotherMove();
+    staysAreOfFormat2 = true;
+
+    assertThat(sum()).as("the sum by database").isEqualTo(ONCE);
+  }
 
   @Test
   void theDatabaseCountsOnceAlsoAfterAnotherMove() {
@@ -89,7 +100,15 @@ class Format1MoveTest {
     return shards.stream()
         .map(it ->
             new StayScan(query.setShard(it.records.shard()).build(), store, it, Map.of()).run())
+        .map(it -> staysAreOfFormat2 ? withoutWhole(it) : it)
         .toList();
+  }
+
+  /** Format 2 did not store whether a stay has the counts of those before it. */
+  private static Breakdown withoutWhole(Breakdown answer) {
+    Breakdown.Builder older = answer.toBuilder();
+    older.getMovedBuilderList().forEach(stay -> stay.clearWhole());
+    return older.build();
   }
 
   private ShardState shard(int number) {

@@ -1,0 +1,312 @@
+# Bugs since 0.2.0
+
+Each file says who found a bug, its cause, its fix, and the tries that failed. The [README](../../README.md#known-issues) tells users of those that are open.
+After the list come the [tests that found them](#independent-tests), and what became of [the bugs that 0.2.0 had admitted](#what-020-had-admitted).
+
+A promise's id is from a list that was made of 0.2.0's brief and manual. Its letter gives the subject: B the brief, D data and transactions, C the catalog, U usage and limits, S security,
+P protocols and clients, O operations, F the fault model, and N where the manual promised less than the brief.
+
+## Every bug
+
+There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
+
+| Bug | Promise | State | Test | Cost |
+|---|---|---|---|---|
+| [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
+| [A bit that flips in memory can spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | open | `consensus.KnownBugsTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy`, expected to fail | none |
+| [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
+| [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
+| [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
+| [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | open | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
+| [After a newer SQLite, a database whose indexes cannot be rebuilt fails every request](index-rebuild-fails-every-request.md) | O19, D8 | open | `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueIndexNoLongerHolds`, expected to fail | none |
+| [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | open | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
+| [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | none listed; known bug 5.14 | open | `e2e/known/known-clean-restart-race.mjs`, expected to fail | none |
+| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
+| [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
+| [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
+| [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | open | `e2e/known/large-restore-refuses-queries.mjs`, expected to fail | none |
+| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | open | `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail | none |
+| [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
+| [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
+| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | open | `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
+| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | open | `consensus.KnownBugsTest.twoOldDisksLoseNoWrite`, expected to fail | none |
+| [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key |
+| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer, so in a central outage it serves only after the override. Shards of three are not touched. |
+| [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
+| [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`; for what is left, `e2e/known/fleet-drained-audit.mjs`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. |
+| [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | partly fixed | Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgain`, expected to fail | A call that meets such a database asks the shards twice. Not measured. |
+| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anOlderExternalIndexFindsARealAsItIsNowSpelled`, expected to fail | not measured |
+| [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
+| [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | partly fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`; for what is left, `session.KnownBugsTest.aTransactionSpillsOnceItHasGrownASmallDatabase`, expected to fail | on a worker, one look at a small database's length before each statement outside a transaction; not measured |
+| [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
+| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo` | not measured |
+| [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
+| [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
+| [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
+| [A new default was refused for rows that already broke a foreign key](alter-column-old-foreign-key.md) | P17 | fixed | `AlterColumnTest.onlyReferencesThatItWouldBreakStopIt` | not measured |
+| [After the override, an export gave a database as it was at its move](backup-export-after-override.md) | O30 | fixed | RestoreTest.databaseThatItsShardLostHasItsLastStateFromTheEraBefore, earlierStayNeverStandsInForOneThatWasLost | none |
+| [A restored fleet kept a database frozen for a move that it had lost](backup-fleet-frozen-move.md) | O33, C2, B4 | fixed | CatchUpTest.freezeForMoveThatTheCatalogLacksIsUndone | none |
+| [A fleet was restored from before a hole in its catalog](backup-fleet-missing-object.md) | O33, B10 | fixed | RestoreTest.markShowsThatTheLastSegmentOfTheCatalogIsMissing | to accept the older state, an operator must move the later objects away |
+| [A restored fleet counted databases that it did not have](backup-fleet-usage.md) | O33, U2 | fixed | OverrideTest.anAccountThatTheShardHasForgottenLosesItsSizes | None beyond the recount. |
+| [`shard restore` failed again with an old error](backup-restore-stale-error.md) | O31 | fixed | backup.test.ts, "shards whose three disks are lost" | a restore that must fail loads the backup twice |
+| [One stalled put halted a shard's backup](backup-stalled-put.md) | O27, O28 | fixed | StoresTest.putThatTheBucketStopsReadingIsMadeAgainWithItsChecksum | a link to the bucket must carry 128 KB a second for each put |
+| [A backup went on into an empty mount point](backup-unmounted-folder.md) | O27, O28, O31 | fixed | StoresTest.nothingIsWrittenToTheMountPointOfAnAbsentDisk, UploaderTest.claimsNothingOnTopOfAnObjectThatHasGone | after a backup disk is emptied, an operator must make the fleet's folder again |
+| [A late repeat of a branch went on from a very old snapshot](branch-repeat-old-snapshot.md) | C18 | fixed | `DatabasesTest.aRepeatThatComesMuchLaterTakesANewSnapshot` | none |
+| [A finished branch got its account's writes blocked for a minute](catalog-branch-blocks-writes.md) | U25, U26, D9 | fixed | `HeldHistoryTest.branchesBlockNoWritesAndHistoryStaysBounded`, `anExportBlocksWritesOnlyWhileItLasts` | beside branches, history can pass twice its bound by what the account writes in 10 s |
+| [A branch into a pinned group said that a source which had moved did not exist](catalog-branch-of-moved-source.md) | C2, C18, C29, F21 | fixed | `DatabasesTest.aCopyForAPinnedGroupFollowsItsSource` | a copy that meets a move starts again. Not measured. |
+| [One account's branches into a pinned group got other accounts' refused](catalog-copies-starve-other-tenants.md) | D9, S15, S16 | fixed | `CopiesTest.anAccountThatHasItsShareOfCopiesLeavesRoomForOthersAndGetsItBack` | a shard may hold up to 512 copies, where it held 256 |
+| [A list showed a database after its delete was acknowledged](catalog-deleted-still-listed.md) | C8 | fixed | `RoutingTest.aListShowsNoDeletedDatabaseThoughItsShardCannotTellItFromOneThatMoved` | one more round for a list that meets such a database. Not measured. |
+| [A lost database with an open move could never be deleted](catalog-lost-database-cannot-be-deleted.md) | C32, O25, C30 | fixed | `MovesTest.theMoveOfALostDatabaseIsCalledOffOnceItsTargetShowsThatItHasNotTakenOver` | none |
+| [A keyed create or delete that was refused was carried out later](catalog-refused-key-applies-later.md) | C6, B22 | fixed | `LateOrdersTest.aRefusedDeleteStaysRefusedUnderItsKeyAcrossSequencers`, `aRefusedCreateStaysRefusedUnderItsKey`; the simulator repeats refused calls | a refusal under a key is a row in the central store and an entry at every replica, for a day. Not measured. |
+| [ALTER COLUMN turned reals into integers](clients-alter-changes-values.md) | P17 | fixed | `AlterColumnPropertyTest` | not measured |
+| [A backup, export or dump could not be imported again](clients-backup-not-restorable.md) | O30, P24, D4 | fixed | `ConversionTest.rowsThatNoLongerFitTheirTableComeBackAsTheyAre`, `fullTextIndexMayDifferFromTheTableOfItsText`, `indexThatLacksRowsIsRefusedUnlessAFleetHeldIt` | a dump runs quick_check first; not measured |
+| [A table of 2,000 columns could not be dumped](clients-dump-widest-table.md) | P22 | fixed | `ConversionTest.widestTableIsDumpedWithItsRowids` | a second scan of tables with a hidden rowid; not measured |
+| [An imported script lost rows beside a virtual table](clients-import-empties-tables.md) | P20, P21 | fixed | `ConversionTest.scriptKeepsTheRowsOfTablesThatOnlyLookLikeAVirtualTables` | not measured |
+| [ALTER COLUMN failed through prepare()](clients-prepare-alter-column.md) | P2, P17 | fixed | `AlterColumnTest.itCanBeDescribed` | none |
+| [ALTER COLUMN corrupted indexes and changed values](clients-retyped-index-corrupt.md) | P17, D4, P2 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest` | every ALTER COLUMN now reads the whole table, and a new affinity or collation rewrites it; not measured |
+| [A failover committed part of a transaction of @tursodatabase/serverless](clients-serverless-half-transaction.md) | D3, D15, P2 | fixed | `TrackedTransactionsTest`; `DeduplicatorTest.onlyATransactionThatIsAskedAboutHasAMarkedBaton`; `e2e/src/api/clients.ts`, "runs no more of a transaction…" | that driver's requests inside a transaction leave the edge's shortcut, and a refusal made from a query's headers waits up to 15 s for the start of its body; not measured |
+| [flotilla shell exited with 0 although its transaction was rolled back](clients-shell-exit-zero.md) | P30, P28 | fixed | `e2e/src/api/cli.ts`, "fails a script whose transaction had expired when it ended" | none |
+| [A keyed repeat got another connection's stream](clients3-repeat-takes-other-stream.md) | D16, D17, D9 | fixed | `DeduplicatorTest.aRepeatFromAnotherStreamTakesNeitherTheFirstsStreamNorItsSettings`, `aRepeatKeepsASettingThatItsOwnStatementsMake` | 9 to 11 bytes in the receipt of a keyed request that has a baton |
+| [A drain had a long script run again with too little time](clients3-resent-script-torn.md) | D7, D9, F21 | fixed | `StreamHandoffTest.aScriptThatHasRunForLongIsNotSentBackToStartAgain` | a hand-over waits for such a script |
+| [A lost transaction's ROLLBACK turned foreign keys on again](clients3-rollback-resets-foreign-keys.md) | D16, D17, P2 | fixed | `DeduplicatorTest.aLostTransactionsStreamGoesOnWithItsForeignKeysOrNotAtAll`, `TrackedTransactionsTest.theRollbackKeepsForeignKeysOffAndFreesTheLock` | none |
+| [The console doubled a write that it called safe to repeat](console-doubled-write.md) | S25 | fixed | `e2e/src/watch/console.ts`, "keeps a write that is in doubt under its key, whatever is touched or left" | none |
+| [The console wrote to a later database of the same name](console-later-database.md) | S25 | fixed | `e2e/src/watch/console.ts`, "does not write to a later database of the same name" | none |
+| [The console showed things that were not so](console-misleading.md) | S25, O13 | fixed | `e2e/src/watch/console.ts` | the overview asks for the fullest accounts every 2 s, not every 30 s; not measured |
+| [An account over its limit could have databases copied](copy-over-limit.md) | U12 | fixed | `CopiesTest.anAccountOverItsLimitGetsNoCopy` | none |
+| [A write was applied twice if its host's clock ran faster than its edge's](core-fast-host-writes-twice.md) | D2, D7, F15 | fixed | `RecentWritesTest.whetherAReceiptMayHaveBeenDroppedDoesNotRestOnClocks`; `DeduplicatorTest.aRestartedReplicaDoesNotVouchForWhatCameBeforeIt` | a map update for each commit, and a record for each edge at a checkpoint; not measured |
+| [A host whose disk hung left the status clean while nothing was written](core-hung-disk-clean-status.md) | O10, O9 | fixed | `HungDiskTest` | One sync every 5 s on each node |
+| [After a failover in a large commit, the database could not be moved](core-move-after-cut-commit.md) | C30, D28, O8 | fixed | `MovesTest.theStagedPartsOfACommitThatWasCutShortKeepNoDatabaseFromMoving` | none |
+| [Two hosts that started with a fast wall clock destroyed history at once](core-restart-fast-clock-expires-history.md) | U25 | fixed | `HistoryTest.hostsThatStartWithFastClocksExpireNothingEarly`, `historyStillExpiresAfterTheFleetHasBeenOff` | After two of a shard's hosts have been down, history outstays its period by that time, or by one period at most |
+| [A restore to a time kept a write that was sent just after that time](core-restore-same-millisecond.md) | C16, C20 | fixed | `HistoryTest.aTimeBetweenAnAnswerAndTheNextWriteTellsThemApartEvenWithinAMillisecond` | A write that is stored within the millisecond in which it committed waits 1 ms for its answer |
+| [With a leader's wall clock steadily off, a restore to a time gave another state](core-skewed-leader-restore.md) | C16, C17, C20 | fixed | `HistoryTest.aLeaderWhoseClockIsOffTimesCommitsByItsPeers` | Nothing beyond [routing-slow-clock-expires-history](routing-slow-clock-expires-history.md) |
+| [Branches counted at full size, so a drain never found room](core3-branches-stop-repair.md) | O4, O7, F21 | fixed | `FullDisksTest.pagesThatBranchesShareNeedRoomOnlyOnce` | One estimate by RocksDB every 4 s, off the loop, for each shard of over 64 MiB that a host leads. |
+| [A drain put two members in one site for want of room](core3-drain-crowds-site.md) | O7, F8, F9 | fixed | `FullDisksTest.aDrainWaitsForRoomRatherThanPutTwoMembersInOneSite` | Such a drain waits, and the status says so. |
+| [A leader's drain waited for good, and the status said nothing](core3-drain-waits-silently.md) | O4, O9, F21 | fixed | `FullDisksTest.aLeaderIsDrainedToAnotherSiteIfItsNeighbourLacksRoom` | none |
+| [A fast control node's clock left new databases without history](core3-fast-sequencer-hides-history.md) | C17, U25 | fixed | `BirthTimeTest` | Three small calls from the sequencer every 2 s |
+| [A move lost the answer of a keyed pipeline that went on after its last commit](core3-move-drops-late-answer.md) | C29, D24, D25 | fixed | `MovesTest.anAnswerThatIsLoggedAfterItsCommitWasCopiedGoesAlong` | after the source changes leader, one round of a move copies all of the database's receipts again; two fields of a move's progress |
+| [With a slow leader's clock, a branch had writes sent 0.6 s after its time](core3-slow-leader-restore.md) | C16, C20 | fixed | `CommitTimeTest` | none |
+| [Hosts that started with a slow clock lost history when it was put right](core3-slow-start-expires-history.md) | U25, F2 | fixed | `CommitTimeTest.hostsThatStartWithSlowClocksLoseNoHistoryWhenThoseArePutRight` | none |
+| [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
+| [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
+| [An export broke off when its database changed leader or moved](disk-export-failover.md) | P23, C29, F21, U26 | fixed | `HeldHistoryTest.anExportOutlasts`, `theHistoryOfAnExportWhoseEdgeIsSilentGoesInTheEnd` | an export of over 512 KiB makes a call every 5 s, and two small log entries. After a failover or a move during an export, that database keeps all its history for a minute. A new call, two new commands and a field of the volume. |
+| [The override brought a deleted database back](disk-known-override-delete.md) | B10, C3, C12, C32 | fixed | OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer | After an override or a restore, a data shard answers 503 until a sequencer answers it. The time was not measured. |
+| [A leader whose clock stood still in a pause answered a stale read](disk-known-stopped-clock.md) | B9, D1 | fixed | `ElectionTest.aLeaderWhoseClockStoodStillConfirmsNoRead`, `aReadWaitsForAQuorumButNotForAHeartbeat` | Each read takes a round trip to a follower, and none is answered off the node's loop. Over loopback, against 923f892 in alternating runs: 21% fewer queries a second with 32 clients, as many with 256, 14% fewer hot reads, and a read's p50 of 2.1 ms for 0.76. A warm read allocates about 2,000 bytes, not under 500. |
+| [In a locale with digits of its own, a restart set every store aside](disk-locale-digits.md) | B8, D2, F1, O22 | fixed | `RecoveryTest.localeWithDigitsOfItsOwnChangesNothing`, `logThatWasNamedInOtherDigitsOpens` | One more listing and three folder syncs at each start; not measured |
+| [A deleted database's space did not come back after a restart soon after the delete](disk-space-after-restart.md) | O21, O20 | fixed | `DiskSpaceTest.deletedRecordsGiveTheirSpaceBack`, with `afterRestart` | One more small record in a checkpoint that deletes something; not measured |
+| [A leader whose disk stalled took writes into its heap until it died](disk-stalled-leader.md) | F3, O26 | fixed | `HealingTest.aLeaderWhoseDiskStallsKeepsLittleUnsyncedAndHandsOver` | Writes wait while 24 MiB are unsynced. A node where that lasts 1.5 s gives its shards away for 5 minutes. |
+| [A dump with a bare Infinity was refused](dump-bare-infinity.md) | P20 | fixed | `ConversionTest.bareInfinityIsAReal` | none |
+| [A WebSocket handshake with a wrong Connection header got no answer](edge-bad-handshake-hangs.md) | D10, P13 | fixed | `RequestFuzzTest.http`, seed 134 | none |
+| [Commands exited with 0 when their output could not be written](edge-cli-full-output.md) | P28 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
+| [Abandoned HTTP/1.0 dumps kept an edge's places for transfers](edge-dump-slots-leak.md) | P25, D9, S15 | fixed | `HttpServerTest.aDownloadWhoseClientLeftBeforeItBeganIsClosed` | none |
+| [A host name with a final dot did not name its database](edge-host-with-final-dot.md) | P6 | fixed | `ApiTest.aQueryNeedsATokenThatFitsItsUrl` | none |
+| [One account's large reads on a slow link gave other accounts 504](edge-link-backlog-fails-others.md) | S15, D7, D9 | fixed | `NettyNetworkTest.anAccountsAnswersNeitherHoldUpNorCrowdOutAnothers` | a connection may have 64 MiB more waiting |
+| [On a full link, one account's answers starved another's larger ones](edge-link-starves-larger.md) | S15, D9 | fixed | `NettyNetworkTest.anAccountsAnswersNeitherHoldUpNorCrowdOutAnothers` | an account's own messages of over 8 KiB keep their order on a full link, and each is copied once more; not measured |
+| [When a leader could not dial an edge, that edge's slower queries all got 503](edge-one-way-cut-drops-queries.md) | B7 | fixed | `NettyNetworkTest.aCallGoesBackToACallerThatCannotBeDialled` | a paused edge's queued requests are dropped after 1 s, not 0.7 s; the protocol between nodes has calls in both directions |
+| [Streams with a baton passed an account's share of a host](edge-open-streams-take-host.md) | S15, S16 | fixed | `WaitingRequestsTest.aStreamWithNoTransactionHasNoMoreRoomThanANewOne` | a request on an open stream can get 429 when its own account has its share of the host |
+| [Exports, dumps and cursors went on after a rotation, a block or a delete](edge-reads-after-revocation.md) | S7, C3, C12, B10 | fixed | `LongTransfersTest.aDownloadEndsWithItsDatabasesRotation`; `SocketTest.aCursorGivesNoMoreOnceItsDatabaseIsDeleted` | a call to the leader every 500 ms of a download, and one for each later fetch of a WebSocket's cursor; a download breaks off if its token expires, or its leader is away for 30 s; not measured |
+| [A 400 inside a transaction of @tursodatabase/serverless committed part of it](edge-serverless-refusal-splits-transaction.md) | D3, P2 | fixed | `TrackedTransactionsTest.aBodyThatCannotBeReadIsRefusedSoToo` | see the main entry |
+| [Waiting writes on a WebSocket kept their own transaction's COMMIT from being read](edge-socket-starves-commit.md) | D9, S16, D20 | fixed | `SocketTest.butNotWhileTheLocksHolderHasYetToCommit`, `aStreamThatFailsWithTheLockGivesItUp` | none |
+| [Over HTTPS, a client that shut down its sending side got no answer](edge-tls-half-close.md) | P10 | fixed | `e2e/src/deployment.test.ts`, "answers a client that ends its side of TLS after the request" | clients' TLS runs on the JDK's engine, not BoringSSL; not measured |
+| [Half an emoji in a cursor closed the whole WebSocket](edge-unusable-cursor.md) | P7 | fixed | `SocketTest.orItsOwnCursor` | none |
+| [A rotated group token could still fill a database by upload](edge-upload-after-rotation.md) | S8 | fixed | `LongTransfersTest.noPartPassesAfterAGroupsRotation`, `norAfterItsTokensExpiry` | an upload fails if its token expires before its last part |
+| [Three routing replicas in one or two sites could not spare one](fleet-clean-status-no-spare.md) | O10, F8 | fixed | `QuorumsTest` | in one site a create waits for two disks, not one. In two sites of which one has a single replica, an entry can be published without reaching that one, so it cannot answer a list alone. Not measured. |
+| [A forgotten routing node captured the edge of its site](fleet-forgotten-replica.md) | S8, O4, O6, O9 | fixed | `StaleRoutingTest.anEdgeTurnsToTheNextReplicaForRotationsAndRevocations`, `aNodeHearsOfTheFleetFromACurrentReplicaAndThenAsksThatFirst` | while replicas are out of date, a question about an account or the shards goes to up to three. Not measured. |
+| [In a fleet that grew from one host, the first did not heal a corrupt store](fleet-grown-corrupt-store.md) | O22, O6 | fixed | See [disk-corrupt-old-file](disk-corrupt-old-file.md) | The same |
+| [A node that was down while the routing nodes were readdressed never found the fleet](fleet-missed-readdress.md) | O6, O4 | fixed | `NettyNetworkTest.aKnownNodeShowsItsRecordTooSinceItsAddressMayBeNew` | none |
+| [A restarted edge refused API tokens just after it was ready](fleet-ready-before-tokens.md) | B7 | fixed | `StaleRoutingTest`, as in [the main entry](routing-revoked-token-after-pause.md) | none of its own |
+| [A refused fleet apply had been half carried out](fleet-refused-apply.md) | O5, O4 | fixed | `e2e/src/elastic.alone.ts` | none |
+| [One site's loss stopped a shard for good, if a replica was moving between two of its hosts](fleet-site-lost-in-move.md) | F8, F9, B7 | fixed | `HealingTest.aLeaverAndItsReplacementMayFailTogether`, `MembershipsTest`, the simulator's `OUTLASTS_A_SITE` | A new field in a shard's membership, which older releases would misread: one reason for protocol 3 and store format 3 |
+| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo` | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured |
+| [A second routing node in one of three sites made that site's loss stop all changes](fleet-uneven-sites.md) | F8, F9, O4 | fixed | `VotersTest.aSecondReplicaInOneOfThreeSitesDoesNotMakeThatSiteIndispensable`, `thatReplicaTakesTheVoteOfItsNeighbourWhenThatIsAway`, `QuorumsTest` | none |
+| [The systemd unit did not let a control node write the embedded store](fleet-unit-embedded-store.md) | none listed; the default of `catalog_url` | fixed | none: it takes a machine that runs systemd | a node may write its own folder in `/etc/flotilla` |
+| [flotilla up overwrote an operator's fleet folder](fleet-up-in-fleet-folder.md) | O2, O5 | fixed | `e2e/src/elastic.alone.ts`, "keeps `flotilla up` out of its folder" | none |
+| [A database that 0.1.0 moved was missing from the usage by database](fleet-upgrade-moved-unlisted.md) | U9, U10, O17 | fixed | None of its own. OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf covers the edge. | A new leader reads one record for each account, off the loop. Not measured. |
+| [A write that was resent with its baton was applied twice](history-baton-twice.md) | D2, D22 | fixed | `DeduplicatorTest.aBatonThatHasWrittenIsRefusedByEveryLaterLeader`, `norDoesAHandOverThatWasGivenUpBringItBack` | each replica reads and writes one small record for a write on an open stream outside a transaction, and keeps it for up to two days; not measured |
+| [A site's loss during a drain stopped shards until it returned](history-site-lost-in-move.md) | F8, F9, B7, F21 | fixed | See [fleet-site-lost-in-move](fleet-site-lost-in-move.md) | The same |
+| [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
+| [Two leads about streams, both closed by other fixes](leads-of-streams.md) | S18, D22 | fixed | `SqlFuzzTest`, `DeduplicatorTest.norDoesAHandOverThatWasGivenUpBringItBack` | none |
+| [On a full disk, deletes were judged by what they could do](ledger-delete-blocked-on-full-disk.md) | O20, F20, B17 | fixed | `UsageTest.fullDiskJudgesADeleteByWhatItDid` | not measured |
+| [History stayed far over its bound after the account's storage fell](ledger-history-keeps-old-bound.md) | U25 | fixed | `HistoryTest.theBoundFallsWithTheAccountsStorage` | None seen |
+| [After the override of a ledger shard, usage and blocks were wrong for good](ledger-override-of-ledger.md) | B11, B13, B15, B16, U2, U12, O25 | fixed | OverrideTest.anOverriddenLedgerShardGetsItsTotalsBackAndFreesWhomItHadBlocked, OverrideTest.anOverriddenLedgerShardNeverGivesOutWhatItsOldCopyHad | For 3 s after the override or restore of a ledger shard, its calls for usage wait and its blocks do not change. |
+| [After the override of a data shard, later writes were not counted](ledger-override-uncounted-writes.md) | B11, B12, B15, U1, U2, U12 | fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce | Once in each new era, a data shard has every ledger shard scan its totals. Not measured. |
+| [A ledger shard that was founded anew never got its totals back](ledger-recount-never-sent.md) | O25, B11, B13, U2, U10 | fixed | OverrideTest.anOverriddenLedgerShardGetsItsTotalsBackAndFreesWhomItHadBlocked, LongOutageTest.aLedgerShardThatIsFoundedAnewCountsAndBlocksAgain | See the main entry. |
+| [A drain gave a host a replica that was larger than its free room, and the host stopped](ledger-replica-overfills-host.md) | O20, F21, F3 | fixed | `FullDisksTest.aDrainWaitsForAHostThatHasTheRoom`, `HealingTest.aSnapshotWaitsForRoomOnTheDisk` | A drain or a repair waits while no host has the room |
+| [A restore in place that shrank a database by over 256 MiB could not be undone](ledger-restore-cannot-be-undone.md) | C21, U25 | fixed | `HistoryTest.whatALargeDropAndVacuumCutOffCanBeBroughtBack` | A pass of the trimmer makes about 500 more look-ups for each database with over 64 MiB of history; not measured |
+| [A temporary full-text table was billed as writes](ledger-temp-index-counts-as-write.md) | U2, U3, U4 | fixed | `UsageTest.temporaryTablesCountForNothingHoweverTheyAreWritten` | an upcall for each changed row, on a stream with temporary tables; not measured |
+| [One account's temporary tables filled every host's disk](ledger-temp-tables-fill-disk.md) | O20, F20 | fixed | `LimitsTest.temporaryTablesOfAllAnAccountsStreamsStayOutOfTheDisksReserve`, `DiskRoomTest` | with under a quarter of the reserve free, a sort that spills fails; time not measured |
+| [A database whose move had lost its target answered 503 for good](move-to-shard-founded-anew.md) | C30, C32, O25 | fixed | `MovesTest.aRestoredSourceServesAgainIfItsTargetHasLostTheDatabase`, `soDoesAFrozenOne`, `LongOutageTest.aMoveToAShardThatIsFoundedAnewIsCalledOff` | none |
+| [An only copy lost its last frame silently](only-copy-last-frame.md) | B8, F3 | fixed | `RecoveryTest.onlyCopyTakesNoSyncedFrameForATornTailAfterAReboot` | A second synchronous write of 4 KiB for each sync, on a node whose shards have no peers to refill them. Fleets of three hosts pay nothing. Not timed. |
+| [A gap in the catalog's backup gave another database](operator-catalog-gap.md) | O28 to O30 | fixed | RestoreTest.gapInTheCatalogIsNamedAndRefused | a time in such a gap is refused for every database, and so is the last state of one that was deleted before the gap's end, until `--at` is given |
+| [Restores stopped at a hole in the backup, and reported success](operator-missing-segment.md) | O27 to O31, O33 | fixed | RestoreTest.missingSegmentRefusesAllAfterIt, timeAfterTheLastMarkIsRefused, branchThatFailedDoesNotHideTheDeletedDatabaseOfItsName, catalogIsWrittenAgainOverAnAttemptOfTheSameFleetOnly; UploaderTest.mendsTheLossOfObjects, snapshotThatLacksPartNeverReplacesWholeOne; StoresTest | an idle shard makes a put, a look-up and a delete every 4 s, and about five lists every 20 s; `backed_up_as_of` of an idle fleet is up to 4 s old; time not measured |
+| [A paused leader dated its backup too late](operator-paused-leader.md) | O27, O30 | fixed | UploaderTest.leaderThatNoMajorityConfirmsUploadsAndClaimsNothing, RestoreTest.segmentThatDeposedLeaderOfTheFirstReleaseDatedTooLateHidesNoWrite | a wait for one heartbeat before each upload; not measured |
+| [backup restore refused a database with a NULL in a NOT NULL column](operator-restore-altered-column.md) | O30, D4 | fixed | `ConversionTest.rowsThatNoLongerFitTheirTableComeBackAsTheyAre` | not measured |
+| [A deleted database outstayed the retention on a quiet shard](operator-retention-idle.md) | O34 | fixed | UploaderTest.dataLeavesInTimeThoughTheLogIsIdle | snapshots by age come 8 s sooner |
+| [Nodes that started empty took over a lost fleet's backup](ops-empty-fleet-takes-backup.md) | O30, O33, O34 | fixed | UploaderTest.fleetThatWasSetBackLeavesItsBackupAloneHoweverFarItGoesOn | see the main entry |
+| [An upload through an upgraded edge was accepted, and then could not be queried](ops-import-during-sqlite-upgrade.md) | B4, D9, P19 | fixed | `CopiesTest.anUploadThatANewerSqliteHasCheckedIsRefused` | such an upload is refused until the leader is upgraded |
+| [Renewing certificates overwrote a restored fleet's central store](ops-renewal-overwrites-catalog.md) | O2, O3, O33, F7 | fixed | FleetFileTest.restoredCatalogNeverReplacesTheLiveOne | none |
+| [A fleet's restore dropped every write since a central outage began](ops-restore-after-central-outage.md) | O27, O33, B7, B8 | fixed | RestoreTest.writesPastTheCatalogAreKeptAndSoAreThePagesOfDatabaseThatStays, hostUploadsThePublishedEntriesThatTheSequencerHasLeft, shardVouchesForItsDatabaseDuringCentralOutage | three hosts ask a routing replica every 2 s, and list the end of the catalog's log when it has changed; not measured |
+| [A node that a restore added could never be drained](ops-restored-extra-node.md) | O4, O5, O33 | fixed | RestoreTest.restoredCatalogHasTheNodesThatTheNewFleetAdds | none |
+| [A fleet on older or empty disks replaced its own later backup](ops-set-back-fleet-takes-backup.md) | O27, O30, O33, O34 | fixed | UploaderTest.fleetThatWasSetBackLeavesItsBackupAloneHoweverFarItGoesOn | two more lists in each review; such a fleet has no backup until an operator acts |
+| [After a shard's restore, a branch got a lost commit's content](ops-stale-template.md) | C13, D1 | fixed | DatabasesTest.aTemplateOfALostCommitDoesNotServeTheNextOfItsVersion | none |
+| [An API token of a drill, or of a restore's lost seconds, could not be revoked](ops-unlisted-api-token.md) | S9, C10, O33 | fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn | see the main entry |
+| [After an override, written databases were served empty](ops3-override-serves-empty.md) | C32, O25 | fixed | `OverrideTest.aLostCreateThatOnlyAnEarlierSequencerAcknowledgedIsNotMadeAgainEmpty` | A create that an earlier sequencer had not yet delivered to the overridden shard is marked as lost, and must be deleted and made again. It was never acknowledged. |
+| [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
+| [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
+| [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
+| [A database's 513th waiting writer got 429](record-lock-queue-full.md) | D9, D12 | fixed | `WriteLockTest.transactionsWaitInTheirThousandsAndNeverTakeTheRoomOfBriefWrites` | one hot database can take 3,276 of its account's 4,096 places on a host, where it took 1,024 |
+| [A drain refused writes that had run for over 40 ms](record-long-request-at-handover.md) | D9, F21 | fixed | `DeliveryTest.aHeavyRequestIsSentAgainIfItsLeaderOutlivedIt`, `StreamHandoffTest.aLeaderThatStepsDownWithAWriteInDoubtSaysThatItLives` | none |
+| [A drain ended streams with stored SQL once the idle ones passed 1 MiB](record-many-idle-streams.md) | D17, D18, C30, F21 | fixed | `ManyIdleStreamsTest.allStoredSqlFollowsAMove`, `allStoredSqlFollowsAHandOver` | a move or a hand-over holds requests for one more round trip for each 4 MiB of stored SQL; two new fields in the protocol of moves |
+| [A keyed write that was repeated at once got 503](record-repeat-dies-with-first.md) | D9, D6 | fixed | `WaitingRequestsTest.aRepeatOutlivesAFirstRequestWhoseClientHasGone` | none |
+| [A short restore in place refused the queries that were under way](record-restore-refuses-queries.md) | C22 | fixed | `RestoreTest.aWriteThatWaitsForTheLockIsToBeSentAgainAndThenRuns` | a long read that a restore stops runs again from its start |
+| [A keyed write was applied twice if its repeat was spelled otherwise](record2-key-depends-on-argument-order.md) | D24, D6 | fixed | `FingerprintsTest`; `DeduplicatorTest.aRepeatIsKnownByItsFormerKeyAndWithoutItsClose` | a second hash and look-up for each keyed request; not measured |
+| [Another transaction's COMMIT under the same key was acknowledged, and lost](record2-keyed-commit-of-other-transaction.md) | B8, D2, D3 | fixed | `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame`, `norDoesAStatementRepeatOneWhoseStoredTextWasAnother` | a hash of each request that leaves a transaction open; not measured |
+| [One account's large answers pushed out the receipts of another's writes](record2-neighbour-evicts-receipts.md) | O14, D7, S15 | fixed | `RecentWritesTest.largeAnswersPushOutNoOtherReceipt` | up to 2 MiB more for each replica of a shard |
+| [A planned change of leader rolled back a transaction that had just begun](record2-queued-transaction-at-handover.md) | D20, D9, F21 | fixed | `StreamHandoffTest.aWriteThatWaitsForTheLockIsSentBackAndKeepsItsStoredSql` | the writers that wait lose their order at a hand-over |
+| [After an upload was refused halfway, its database refused reads for 10 s](record2-refused-upload-blocks-reads.md) | B17, D9 | fixed | `CopiesTest.anUploadThatIsRefusedHalfwayLetsQueriesInAtOnce` | none |
+| [A planned change of leader cut a running script in half](record2-script-torn-at-handover.md) | D7, D9, F21 | fixed | `StreamHandoffTest.aRequestThatHasMadeSomeOfItsCommitsIsWaitedFor` | batches and scripts that may write are now held during a hand-over too, and a request that is half done can prolong that by 2 s, or longer at later attempts; not measured |
+| [A planned change of leader ended a stream with stored SQL whose write was waiting](record2-waiting-stored-sql.md) | D18, F21 | fixed | `StreamHandoffTest.aWriteThatWaitsForTheLockIsSentBackAndKeepsItsStoredSql` | none |
+| [One tenant's long script stalled its whole shard at a hand-over](record3-handover-stalls-shard.md) | D9, F21, S15, S16 | fixed | `StreamHandoffTest.otherDatabasesDoNotWaitWithARequestThatIsHalfDone` | a hand-over can wait for a request's whole time before it holds anything back |
+| [A write that waited at a hand-over outlived its token and its client](record3-held-write-outlives-token.md) | S8, D30, F21 | fixed | `StreamHandoffTest.aWriteThatWasHeldBackRunsOnlyIfItsEdgeStillAwaitsIt` | one round trip to its edge for a request that has waited over 50 ms before its database |
+| [A keyed write took the answer of a twin that committed nothing](record3-keyed-twin-not-committed.md) | B8, B9, D2, D24 | fixed | `DeduplicatorTest.aWriteDoesNotTakeTheAnswerOfATwinInATransaction` | A keyed read that overlaps its twin runs a second time. |
+| [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
+| [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
+| [A region that was cut off expired history by the old period, after a longer one was acknowledged](routing-history-expires-after-raise.md) | U27, U25, C17 | fixed | `HistoryTest.aStaleRoutingReplicaExpiresOnlyWhatWasDueWhenItWasCurrent` | History does not expire by its period while the nearest routing replica is cut off. The bounds in bytes still hold. |
+| [A delete that had timed out deleted a later database of the same name](routing-late-delete-kills-new-database.md) | C2, B4, B8 | fixed | `LateOrdersTest`; the simulator's faults `LATE_ORDERS` and `LONG_PAUSE` | one more round trip to the centre for an edge's first change, and after some 10 s without one; a 504 for a lost answer comes at 2.3 s and no sooner. Not measured. |
+| [A paused edge carried out old settings and restores](routing-paused-edge-late-changes.md) | C24, C12, B8, B9 | fixed | `DeadlineTest`, `RestoreTest.oneThatItsClientHasGivenUpReplacesNothing`, `LateOrdersTest.aLateChangeSetsNoExpiry` | a restore makes two round trips to its edge, one of them while queries wait, and ends if its client hangs up. Not measured. |
+| [One account's 16 restores got other accounts' refused](routing-restores-shared-limit.md) | S15, S16, D9 | fixed | `RestoreTest.anAccountThatHasItsShareOfRestoresLeavesRoomForOthers` | a shard may run up to 31 restores, where it ran 16 |
+| [After a pause, a revoked API token worked again](routing-revoked-token-after-pause.md) | S9, S10 | fixed | `StaleRoutingTest.aHeartbeatFromBeforeAPauseMakesNoReplicaCurrent`, `aSequencerThatHasBeenReplacedMakesNoReplicaCurrent`, `anEdgeThatFindsItsPeersAMomentLateDoesNotGoByAnOldAnswer` | a few bytes in the feed's messages, and history expires about a second later. Not measured. |
+| [An edge forgot a rotation, and took the rotated token again](routing-rotation-undone.md) | S8 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAGroupDoesNotUndoItsRotation` | none |
+| [A leader's clock that was behind for two seconds made history expire early](routing-slow-clock-expires-history.md) | U25, F2 | fixed | `HistoryTest.aLeadersSlowClockExpiresNothingEarly` | Each host asks the members of one shard for the time every 2 s |
+| [An edge stuck to a stale replica, and refused databases on newer shards](routing-stale-replica-hides-shard.md) | B7, B4 | fixed | `StaleRoutingTest.aNodeHearsOfTheFleetFromACurrentReplicaAndThenAsksThatFirst` | not measured |
+| [A move whose target was out of reach got its account's writes blocked](routing-stuck-move-blocks-writes.md) | B7, F5, C29, C30 | fixed | `HistoryTest.aMoveWhoseTargetIsSilentIsCalledOffBeforeItBlocksWrites` | a move during which an account's history reaches twice its bound is called off, where it used to go on while writes were refused. |
+| [A write that needed a scratch file on a full disk got an I/O error](scratch-file-on-full-disk.md) | D8 | fixed | `SpillTest.writeThatGetsNoScratchFileOnAFullDiskIsBlocked` | none |
+| [One hung follower stopped all of a leader's scrubs](scrub-waits-for-ever.md) | O23, F3 | fixed | `HealingTest.aFollowerThatNeverFinishesItsHashHoldsUpNoOtherShardsScrub` | a second scrub may start beside one that has taken over an hour |
+| [Three more bounds could be used up by one or two accounts](shared-places.md) | S15, S16, D9 | fixed | `SharedPlacesTest`, `LookupsTest` | an account gets fewer than 4 of an edge's uploads and dumps while others run some; twice as many names may wait for a look-up |
+| [A shell argument that starts with a comment was taken for an option](shell-argument-starts-with-comment.md) | P30 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
+| [ALTER COLUMN changed what old rows read as](sql-alter-changes-old-values.md) | P17 | fixed | `AlterColumnPropertyTest` | not measured |
+| [A new default rewrote other columns' values](sql-alter-default-rewrites-rows.md) | P17, D4 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
+| [A new default fired temporary triggers](sql-alter-fires-temp-trigger.md) | P17 | fixed | `AlterColumnTest.newTypeConvertsRowsAndKeepsWhatHangsOnThem` | not measured |
+| [PRAGMA data_version missed other streams' commits](sql-data-version.md) | P16, D16 | fixed | `RequestsTest.dataVersionChangesWithTheCommitsOfOtherStreamsAlone` | a stream that has read it keeps its connection, so it ends with its leader and holds a move off |
+| [A refused ALTER COLUMN made inserts fail in other databases](sql-refused-alter-lingers.md) | D8, D16 | fixed | `UndoneSchemaTest` | see [streams-failed-add-column](streams-failed-add-column.md) |
+| [An undone ALTER COLUMN corrupted indexes, in other databases too](sql-undone-alter-corrupts.md) | D3, D4, D16 | fixed | `UndoneSchemaTest` | see [streams-failed-add-column](streams-failed-add-column.md) |
+| [A full database refused every statement after the upgrade](sql2-full-database-never-opens.md) | O19, B17 | fixed | `IndexUpgradeTest.databaseThatWasInUseOpensEvenIfNothingCanBeCommitted` | none |
+| [A used connection called a sound FTS5 table corrupt](sql2-pooled-fts-integrity.md) | D4, D16 | fixed | `ConnectionPoolTest.integrityCheckSeesNoIndexThatAFullTextTableRemembers`, `ReuseDifferentialTest` | a check of a database with virtual tables or statistics loads the schema again; not measured |
+| [Computing stored columns again corrupted an ordinary index](sql2-second-look-breaks-index.md) | D4 | fixed | `ConversionTest.storingColumnsAnewHarmsNothingElse` | none |
+| [Computing stored columns again orphaned rows](sql2-stored-column-orphans.md) | D4, P19 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.storingColumnsAnewHarmsNothingElse` | none |
+| [The fix for old spellings rebuilt sound full-text indexes](sql2-upgrade-rebuilds-app-fts.md) | D2, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo` | none |
+| [One flipped bit in RocksDB's manifest made an only host delete its tables](store-manifest-bit.md) | O22, F3 | fixed | `RecoveryTest.onlyCopyLosesNoFileToAnyManifestRecordThatRunsPastTheEnd`, `folderInUseIsLeftAlone` | A start opens the tables and reads the log (up to 192 MiB) twice; not measured |
+| [A new database got another's auto_vacuum](streams-auto-vacuum.md) | D16, P16 | fixed | `UndoneSchemaTest.newDatabaseInheritsNoAutoVacuum` | see [streams-failed-add-column](streams-failed-add-column.md) |
+| [SQLite's own SQLITE_BUSY was taken for the write lock](streams-busy-is-not-the-lock.md) | D8, D20 | fixed | `LockingTest.busyOfSqlitesOwnIsAnErrorAndNoReasonToWait` | not measured |
+| [A clean stop of the leader ended streams with stored SQL](streams-clean-stop-stored-sql.md) | D18, D20, X5 | fixed | `StreamHandoffTest.aLeaderThatIsStoppedWaitsForATransactionAndPassesStoredSqlOn` | a stop takes a second longer if a transaction stays open, and up to 3.5 s longer for a request that is half done |
+| [A deposed leader said that a live transaction had expired](streams-deposed-leader-expires.md) | D21, D15 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
+| [A pooled connection kept a schema that was never committed](streams-failed-add-column.md) | D1, D4, D16 | fixed | `UndoneSchemaTest`, `ReuseDifferentialTest`, `LockingTest.writeThatWaitedIsJudgedByTheSchemaThatItMeets` | a new database with a migration, a seed and a query takes 204 µs of a session's CPU (157 to 226), against 163 (136 to 172); a warm read 1.95 µs against 1.64. The machine was busy |
+| [A transaction's first write got SQLITE_BUSY_SNAPSHOT on a virtual table](streams-fts-first-write.md) | D12, D13 | fixed | `LockingTest.connectingAVirtualTableTakesNoSnapshot`, `ReuseDifferentialTest` | two more statements when a transaction connects a virtual table; not measured |
+| [An integrity check tied its stream to the leader](streams-integrity-check-ties-stream.md) | D17 | fixed | `RequestsTest.checkingADatabaseDoesNotTieAStreamToItsConnection` | not measured |
+| [A deposed leader denied a commit that its successor had made](streams-keyed-commit-expired.md) | D24, D6, D21, D15 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | `STREAM_EXPIRED` waits for the proof of leadership that a read needs; not measured |
+| [A keyed request that went on after its last commit lost its answer](streams-keyed-repeat-409.md) | D24, D25 | fixed | `DeduplicatorTest.aRequestThatWentOnAfterItsLastCommitHasItsAnswerKept` | one more log entry for such a request, of a new kind |
+| [A keyed repeat inherited the 503 of a first request whose client had gone](streams-keyed-retry-dropped.md) | D9, D30, D6 | fixed | `WaitingRequestsTest.aRepeatOutlivesAFirstRequestWhoseClientHasGone` | none |
+| [A sound database failed its integrity check on the loop](streams-like-on-the-loop.md) | D4, D8, P16 | fixed | `BriefTurnTest.checksGoToAWorkerSinceTheyWouldTakeARefusedLikeForDamage` | inspecting PRAGMAs always go to a worker; not measured |
+| [A long SELECT kept the write lock that its request had used](streams-read-holds-write-lock.md) | D11, D8 | fixed | `WriteLockTest.aLongReadAfterAWriteLetsTheNextWriterIn`, `aLongReadBeforeAWriteIsNotRunAgainUnderTheLock` | a worker reads the clock once more at each report of progress; a request that has given up the lock gets 504 if its leader is lost during its read; not measured |
+| [A rollback could break the limit on a transaction](streams-rollback-hits-limit.md) | D8, D20 | fixed | `LimitsTest.noLimitStopsARollback` | none measured; a rollback writes less |
+| [A rolled-back migration stayed in a pooled connection](streams-rolled-back-migration.md) | D3, D16 | fixed | `UndoneSchemaTest` | see [streams-failed-add-column](streams-failed-add-column.md) |
+| [A tenant's SELECT halted the node](streams-select-halts-node.md) | S18, D9, B7 | fixed | `SqlFuzzTest` | part of the cost of a warm read in [streams-failed-add-column](streams-failed-add-column.md) |
+| [A statement that met value_bytes kept the rows it had changed](streams-toobig-keeps-rows.md) | U16 | fixed | `LimitsTest.limitNeverLeavesAStatementHalfDone`, `LimitsTest.valueThatIsRefusedBeforeAnyRowHasChangedLeavesTheTransactionOpen` | such a statement now loses its transaction; time not measured |
+| [Streams that were not closed got every move called off](streams-unclosed-streams.md) | D17, C30 | fixed | `ManyIdleStreamsTest.plainOnesDoNotHoldAMoveOff` | none |
+| [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
+| [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
+| [A small cursor kept the large buffer that it was built in](tenant-cursor-pins-answer.md) | S15, O26 | fixed | `SocketTest.aCursorKeepsOnlyItsOwnPartOfAnAnswer`, which measures the heap | one copy of a cursor that fills under two thirds of its buffer; not measured |
+| [Short errors were counted nowhere, and ran a leader out of memory](tenant-errors-uncounted.md) | S15, U17, O26 | fixed | `LimitsTest.shortErrorsCountTowardsTheAnswerInBytes` | an error that finds no room loses its message |
+| [Each waiting repeat got its own copy of a large answer](tenant-repeats-copy-answer.md) | S15, O26 | fixed | `WaitingRequestsTest.repeatsGetNoCopyOfALargeAnswer` | a repeat that waited gets 409 for an answer over 64 KiB, as a later one always did |
+| [VACUUM INTO '' was not refused](tenant-vacuum-into-nothing.md) | S13 | fixed | `GuardTest.vacuumIntoNoFileIsRefusedToo` | not measured |
+| [One tenant's waiting writes took all of an edge's room for requests](tenant-waiting-requests-fill-edge.md) | S15, D9 | fixed | `BudgetTest.accountWhoseRequestsWaitLeavesRoomForItsOwnSmallOnesAndAnothersLarge` | one account may hold 85 MiB of requests at an edge, each counted once; it was 128 MiB, each counted twice over HTTP |
+| [A write that waited for the lock outlived its token](tenant-waiting-write-outlives-rotation.md) | S7, S8, C12 | fixed | `WaitingRequestsTest.aWriteThatWaitsDoesNotOutliveItsToken`; `SocketTest.aHostLearnsThatAQueuedWritesGroupHasBeenRotated` | a long or waiting request now ends when its token expires; not measured |
+| [Writers that waited for the lock kept their answers, and killed the leader](tenant-waiting-writers-keep-answers.md) | S15, O26 | fixed | `WaitingRequestsTest.aWriterDoesNotKeepWhatItHadRead`, which measures the heap | none |
+| [A waiting request's stored SQL was charged to nobody](tenant-waiting-writers-keep-stored-sql.md) | S15, O26 | fixed | `WaitingRequestsTest.storedSqlCountsAgainstTheAccountButLeavesRoomForTheCommit`, which measures the heap; `StreamHandoffTest.whatIsHeldBackCountsAgainstItsAccount` | a request on an open stream can get 429 when its own account has its share of the host |
+| [Small answers piled up on WebSockets, outside their account's share](tenant-ws-slow-reader.md) | S15 | fixed | `SocketTest.aClientThatTakesNoAnswersHasNoMoreOfItsRequestsRun`; `BudgetTest.smallAnswersThatPileUpOnOneConnectionCountAgainstTheirAccount` | two updates of a shared map for each message and answer; not measured |
+| [A WebSocket's stored SQL was multiplied outside the edge's budget](tenant-ws-stored-sql.md) | S15, O26 | fixed | `SocketTest.storedTextsAreChargedForEachUse` | not measured |
+| [An unfinished commit's parts were removed in one step](unfinished-commit-one-step.md) | F3, D28 | fixed | `SpilledCommitTest.whatALostLeaderLeftOfItGoesInSteps` | that database's next write waits one round of the log for each 16 MiB that was left; a new command |
+| [Over the limit, a DELETE that took a page was refused](usage-delete-blocked.md) | U13, U14 | fixed | `UsageTest.deleteThatTakesPagesWorksUnderEveryRestriction`, `UsageTest.deleteIsNoCoverForGrowth` | an account over its limit can grow by what its deletes take |
+| [Sizes stayed wrong after a shard forgot a move](usage-forgotten-move.md) | U2, U12 | fixed | OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays | After a loss, each shard of each affected account scans that account's records twice, and again when the account reaches a new shard. Not measured. |
+| [Usage by database fell in the wrong hours after a true jump of the clock](usage-hours-after-sleep.md) | U7, U9 | fixed | BillingTest.hoursFollowAJumpThatEveryClockHasMade | If all of a shard's clocks jump ahead wrongly and come back, usage by database stays in the later hour until that comes. |
+| [The usage by database left out a new database](usage-new-database-unlisted.md) | U9, U10 | fixed | OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf, and the simulator's audit | Each such call has a routing replica make a round and scan the account's names, and gets 503 if too few sites answer. Not measured. |
+| [One account's calls for usage got other accounts 429](usage-scans-shared.md) | D9 | fixed | BillingTest.oneAccountsScansRefuseNoOthers | An account's scans of one shard run one after another. Not measured. |
+
+## Independent tests
+
+Each was made by a model that had written none of the code, on real processes.
+
+| Round | Part | Bugs | Covered | Left |
+|---|---|---|---|---|
+| Before the fixes, on 923f892 | Sixteen tests of under an hour | Over 100, with no digit after their name's first word | | |
+| First, on 923f892, an hour each | The core | 6, `core-*` | Branches, restores and moves under faults; scrubs; hung disks; a database of 1.2 GB | A scrub with a hung follower; a restore beside a cut-over |
+| | The operator's tools | 8, `ops-*` | Restores with PostgreSQL; paged S3 lists; certificates; SQLite's upgrade; files as people save them | A set-back fleet with equal terms; a move onto an older SQLite; `fleet init` with a changed `node_tls` |
+| | A record of clients | 7, `record2-*` | 1.1 million requests through 100 faults, with no lost write or stale read | |
+| After it | The fixes of SQL and imports | 5, `sql2-*` | | |
+| Second, on 01b3841, an hour each | The core and its fixes | 10, `core3-*` | 13 minutes of load with 1,600 restores, 550 branches and 550 moves under kills, pauses, one-way cuts, hung syncs, lost marks and drains, with no violation; 22 rounds of kills of a lone host. Only read: stale routing, readdressing, the disk probe, deleting a corrupt copy. | Scrubs with a hung follower; a lost host's repair without room; a snapshot refused for room; a fast leader that restarts while a member is down |
+| | Clients and connectors | 6, `clients3-*` | 51,000 operations of `@libsql/client`, the serverless driver, Drizzle, Kysely and Prisma under kills, pauses, moves and drains; 370 uploads under 12 faults; the shell; the console in Chromium | Partitions; a WebSocket's unread answer on a slow link; a refused head whose body comes over 1 s late |
+| | The operator's tools | 10, `ops3-*` | Upgrades from 0.1.0 and 0.2.0 with `kill -9` before and during, with TLS, PostgreSQL and a drain; restoring 0.2.0's backups; restores during a drain; 32 odd schemas; the README's and the manual's examples | S3; real systemd; `fleet restore` killed midway; a drill beside a running fleet |
+
+The first round's scripts were lost with their machine; the project's tests remain. Changed tests and judges had [a review](../changed-tests.md) too.
+
+## What 0.2.0 had admitted
+
+The files call these *known bugs*, by these numbers. They were read from that release's manual and journal.
+
+| | Bug | Outcome |
+|---|---|---|
+| 1.1 | A lone host's old disk | [Partly fixed](disk-known-lone-old-disk.md) |
+| 1.2 | Two old disks | [Open](two-old-disks.md) |
+| 1.3 | The override undoes deletes, and loses writes | Deletes are [fixed](disk-known-override-delete.md). The writes break no promise: no copy of them is in reach, and the operator orders it with `--accept-data-loss`. |
+| 1.4 | A restore loses the last 10 s | [Open](backup-last-seconds.md) |
+| 1.5 | Backups are off by default | No promise: a region's loss takes all three disks, and only the operator can name a place elsewhere. |
+| 1.6 | A disk that its node has left | [Partly fixed](disk-known-old-mark.md) |
+| 1.7 | An only copy's last frame | [Fixed](only-copy-last-frame.md) |
+| 1.8 | A flipped bit spreads | [Open](flipped-record-spreads.md) |
+| 1.9 | History's bounds in bytes | [Open](history-bound-in-bytes.md) |
+| 1.10 | CRLF in a dump's values | [Open](import-line-ends-in-values.md) |
+| 1.11 | The audit list loses entries | [Partly fixed](fleet-drained-audit.md). A crash's last 100 ms and a fleet's restore are as promised (S27, O33). |
+| 2.1 | A stale read after a suspension | [Fixed](disk-known-stopped-clock.md) |
+| 2.2 | A resent baton writes twice | [Fixed](history-baton-twice.md) |
+| 2.3 | `ALTER COLUMN` checks no row | [Fixed](alter-column-not-null.md) |
+| 2.4 | Old spellings in a full-text index | [Partly fixed](full-text-old-spelling.md) |
+| 2.5 | Sizes after a shard's restore | [Fixed](usage-forgotten-move.md) |
+| 2.6 | Writes leave the usage | [Partly fixed](usage-lost-writes-leave.md) |
+| 2.7 | `rows_read` is too low | [Partly fixed](usage-reads-lost-in-failover.md) |
+| 2.8 | Hours after a clock's jump | [Fixed](usage-hours-after-sleep.md) |
+| 2.9 | The sum lacks a new database | [Fixed](usage-new-database-unlisted.md) |
+| 2.10 | Bad text, and Prisma's codes | [Open](known-bad-text-and-prisma-codes.md) |
+| 3.1 | A crash in SQLite would kill hosts | No such crash is known. Quarantine (S18) is promised for a database, and not against a tenant who uses many. |
+| 3.2 | A partition delays a group's rotation | No promise: the 5 s are excused there (F18), so that queries go on (B7). |
+| 3.3 | A fleet's restore revives tokens | [Partly fixed](backup-fleet-rotation.md). That a drill takes production's tokens is promised (O33). |
+| 3.4 | A revoked API token's own tokens stay valid | It is what S9 promises. A rotation ends them. |
+| 3.5 | Backups are not encrypted | No promise: the manual leaves that to the bucket, and gives the retention (O34). |
+| 3.6 | Nodes trust each other | No promise: nodes are assumed not to lie (F14). |
+| 3.7 | An edge's memory is not shared by account | [Fixed](known-edge-memory-by-account.md) |
+| 4.1 | 503 for good after a move | [Fixed](move-to-shard-founded-anew.md) |
+| 4.2 | A site lost during a replica's move | [Fixed](fleet-site-lost-in-move.md) |
+| 4.3 | Overlaps that stop a shard | Open: [a power cut](history-power-cut-after-loss.md) and [a second fault](history-second-fault-no-vote.md). Two lost disks, or one beside a reboot, are outside the fault model (F12, F13). |
+| 4.4 | 1,000 nodes get no sequencer | [Partly fixed](known-cold-fleet-redials.md), and not run again |
+| 4.5 | The catalog waits for a destroyed node | [Open](history-second-fault-no-vote.md). The test shows the same wait in a shard. |
+| 4.6 | A statement outlives its deadline | [Open](statement-outlives-deadline.md) |
+| 4.7 | A drain did not end on a full disk | No promise: all nodes shared a disk with 3 GB free, and a drain [waits for room](ledger-replica-overfills-host.md). That cause is inferred, and the runs were not repeated. |
+| 4.8 | Indexes that cannot be rebuilt | [Open](index-rebuild-fails-every-request.md) |
+| 4.9 | A node stops at a failed write | It is what O21 and O22 promise, and loses nothing. |
+| 4.10 | An unfinished commit is removed in one step | [Fixed](unfinished-commit-one-step.md) |
+| 4.11 | A paused writer of the embedded store | [Open](known-embedded-store-paused-writer.md) |
+| 5.1 | 30 s for the write lock | [Open](record-lock-queue-busy.md) |
+| 5.2 | A queue of 512 writers | [Fixed](record-lock-queue-full.md) |
+| 5.3 | A restart of everything under load | [Open](known-cold-restart.md) |
+| 5.4, 5.10, 5.11, 5.19 | The brief's load, failover under load, nodes of one core, slowdowns | Missed targets of speed, which the manual states. One failover of 2.3 s on a busy machine was over the promised 2 s, and was not looked into. |
+| 5.5 | A starved edge's late create | [Open](record-starved-edge-deadline.md) |
+| 5.6 | 503 for a long request at a hand-over | [Fixed](record-long-request-at-handover.md) |
+| 5.7 | Reads of 20 to 40 MB take over 3 s | Speed. The 3 s stand for "never waits on the centre" (B1), and such reads took 1 to 6 s over a whole run. |
+| 5.8 | Usage lagged on 1,000 nodes | [Not run again](known-cold-fleet-redials.md) |
+| 5.9 | A second fault after a site's loss | [Open](history-second-fault-no-vote.md) where two replicas are up. With two of three down, no service is promised (F11). |
+| 5.12 | A lock that its client has left | [Partly fixed](lock-kept-by-client-that-left.md) |
+| 5.13 | A large statement fails | [Partly fixed](large-statement-within-limits.md) |
+| 5.14 | A clean restart fails a request | [Open](known-clean-restart-race.md) |
+| 5.15 | A distant sequencer's handover | [Open](known-distant-sequencer-handover.md) |
+| 5.16 | Drains of over 90 s | No promise gives a drain a time. The 90 s are the fault harness's. |
+| 5.17 | 409 or 429 past the bounds on keys | It is what D25 and D26 promise, and no write is applied twice. |
+| 5.18 | Other refusals by design | Each comes only under a fault that excuses it (S10, F18, F20). Only releases of one protocol are promised a rolling upgrade (O16). |
+| 5.20 | The manual on quarantine | [Fixed](../manual-disagreements.md) |

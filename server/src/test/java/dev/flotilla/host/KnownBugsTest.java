@@ -1,0 +1,88 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.known.ExpectedToFail;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class KnownBugsTest extends OneDatabase {
+  private static final String NUMBERS =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) ";
+
+  @Override
+  Limits limits() {
+    return HistoryTest.SHORT_HISTORY;
+  }
+
+  @Test
+  @ExpectedToFail("history_from")
+  void historyLastsForItsPeriodHoweverMuchIsRewritten() {
+    rig.run(database, "INSERT INTO t VALUES (randomblob(100000))");
+    world.runFor(Duration.ofSeconds(1));
+    long before = world.context("a").loop().wallMillis();
+    for (int i = 0; i < 30; i++) {
+      rig.run(database, "UPDATE t SET v = randomblob(100000)");
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(rig.describe(database).getHistoryFromMillis())
+        .as("history_from")
+        .isLessThanOrEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("rows_read")
+  void theLastSecondsReadsOutliveTheirLeader() {
+    rig.run(database, fill(10));
+    world.runFor(Duration.ofSeconds(2));
+    long before = rig.describe(database).getUsage().getRowsRead();
+    rig.run(database, "SELECT length(v) FROM t");
+
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(rig.describe(database).getUsage().getRowsRead())
+        .as("rows_read")
+        .isEqualTo(before + 10);
+  }
+
+  @Test
+  @ExpectedToFail("the next writer's wait")
+  void aClientThatHasLeftKeepsNoWriteLock() {
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    long start = world.nanos();
+
+    rig.run(database, INSERT);
+
+    assertThat(Duration.ofNanos(world.nanos() - start))
+        .as("the next writer's wait")
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedToFail("disk is almost full")
+  void aLargeSortWorksOnANearlyFullDisk() {
+    fillDisk("a");
+
+    rig.run(
+        database,
+        NUMBERS.formatted(4_000)
+            + "SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)");
+  }
+
+  @Test
+  @ExpectedToFail("nearly full")
+  void aLargeDeleteWorksOnANearlyFullDisk() {
+    rig.run(database, NUMBERS.formatted(115_000) + "INSERT INTO t SELECT randomblob(780) FROM n");
+    fillDisk("c");
+
+    rig.run(database, "DELETE FROM t WHERE rowid % 4 != 0");
+  }
+
+  private void fillDisk(String host) {
+    world.machine(host).disk().setRoom(50 << 20, 1_000 << 20);
+    world.runFor(Duration.ofSeconds(2));
+  }
+}

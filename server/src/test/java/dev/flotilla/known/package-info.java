@@ -1,0 +1,2 @@
+/** The mark on the tests of bugs that are still open. */
+package dev.flotilla.known;

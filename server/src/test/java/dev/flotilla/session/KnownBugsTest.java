@@ -1,0 +1,94 @@
+package dev.flotilla.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Resources;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.known.ExpectedToFail;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class KnownBugsTest extends SessionFixture {
+  private static final int MIB = 1 << 20;
+
+  @Test
+  @ExpectedToFail("missing from index")
+  void anUpdateKeepsAnOlderStoredColumnInItsIndex() throws IOException {
+    Client client = open("sqlite-3.40-named.db");
+    client.run("UPDATE stock SET count = 4");
+
+    assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("rows found")
+  void anOlderExternalIndexFindsARealAsItIsNowSpelled() throws IOException {
+    Client client = open("sqlite-3.40-named.db");
+    String spelled = client.query("SELECT x || '' FROM sums");
+
+    assertThat(client.query("SELECT count(*) FROM search(?)", '"' + spelled + '"'))
+        .as("rows found")
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("UNIQUE")
+  void aDatabaseOpensThoughAnOlderUniqueIndexNoLongerHolds() throws IOException {
+    assertThat(open("sqlite-3.40-unique.db").query("SELECT count(*) FROM item")).isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail("rows read")
+  void rowsReadHasACountInsideALargerStatement() {
+    Client client = connect("CREATE TABLE t AS " + NUMBERS.formatted(1000) + "SELECT i FROM n");
+
+    assertThat(client.execute("SELECT 1, (SELECT count(*) FROM t)").getRowsRead())
+        .as("rows read")
+        .isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedToFail("on a stream's memory")
+  void aTransactionSpillsOnceItHasGrownASmallDatabase() {
+    limits =
+        new Limits(MIB, MIB, MIB, MIB, 100, 100, 30_000, 1, 1, 200 * MIB, 200 * MIB, 12 * MIB, MIB);
+    Client client = connect("CREATE TABLE t (n NOT NULL, padding)");
+
+    client.run(
+        "BEGIN",
+        NUMBERS.formatted(20_000) + "INSERT INTO t SELECT 1, randomblob(1000) FROM n",
+        "UPDATE t SET n = n + 1",
+        "COMMIT");
+
+    assertThat(client.query("SELECT sum(n) FROM t")).isEqualTo("40000");
+  }
+
+  @Test
+  @ExpectedToFail("time to stop")
+  void manySlowCallsWithNoLoopCanBeStopped() {
+    String calls = String.join(", ", Collections.nCopies(1_500, "length(x)"));
+    Client client = connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS x");
+    Run run = client.start(Requests.execute("SELECT " + calls + " FROM t"));
+    CompletableFuture<Void> interrupt =
+        CompletableFuture.runAsync(
+            run::interrupt, CompletableFuture.delayedExecutor(500, MILLISECONDS));
+
+    Stopwatch watch = Stopwatch.createStarted();
+    run.advance();
+    Duration taken = watch.elapsed();
+    interrupt.join();
+    run.release();
+
+    assertThat(taken).as("time to stop").isLessThan(Duration.ofMillis(1_500));
+  }
+
+  private Client open(String stored) throws IOException {
+    database.load(Resources.toByteArray(Resources.getResource("stored/" + stored)));
+    return connect();
+  }
+}
