@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import dev.flotilla.sqlite.ComputedIndexes;
 import dev.flotilla.sqlite.FullTextIndexes;
+import dev.flotilla.sqlite.UpkeepSql;
 import dev.flotilla.sqlite.WriterMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +36,13 @@ final class IndexUpgrade {
     this.runner = runner;
     this.terms = terms;
     this.sql = new OwnStatements(runner, terms);
-    this.computed = new ComputedIndexes(sql::column, runner::runUnchecked);
-    this.fullText = new FullTextIndexes(sql::column, runner::runUnchecked);
+    UpkeepSql upkeep =
+        new UpkeepSql(
+            sql::column,
+            runner::runUnchecked,
+            error -> error instanceof SqlFailure failure && failure.isAboutData());
+    this.computed = new ComputedIndexes(upkeep);
+    this.fullText = new FullTextIndexes(upkeep);
   }
 
   /** False if the write lock is busy, and it has to be run again. */
@@ -102,7 +108,12 @@ final class IndexUpgrade {
   }
 
   private void rebuild() {
-    computed.rebuildStale();
+    if (!computed.rebuildStale()) {
+      LOG.warn(
+          "Rows in a database of account {} keep their old stored columns: the new values break a"
+              + " constraint",
+          terms.account());
+    }
     fullText.rebuildStale();
   }
 }

@@ -100,6 +100,11 @@ final class SqlFailure extends RuntimeException {
     return reason.startsWith("near ") && reason.endsWith(": syntax error");
   }
 
+  /** Whether a definition or a row is the cause, and no limit. */
+  boolean isAboutData() {
+    return code.equals(Code.SQLITE_ERROR.name()) || code.equals(Code.SQLITE_CONSTRAINT.name());
+  }
+
   /** Whether the same work may well succeed in another request. */
   boolean mayPass() {
     return Stream.of(Code.SQLITE_INTERRUPT, Code.SQLITE_BUSY, Code.SQLITE_IOERR)

@@ -69,6 +69,34 @@ public record TableText(String head, String column, String tail) {
     return withColumn(name + " " + type + constraints);
   }
 
+  /** With the column generated as NULL, and nothing else to it. */
+  public TableText blank() {
+    return withColumn(new SqlTokens(column).next() + " AS (NULL)");
+  }
+
+  /** Whether the column's definition has this name, after its own. */
+  public boolean mentions(String name) {
+    SqlTokens tokens = new SqlTokens(column);
+    tokens.next();
+    while (!tokens.isAt("")) {
+      String token = tokens.next();
+      if (!token.startsWith("'") && Ascii.equalsIgnoreCase(SqlTokens.unquote(token), name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static String withoutStrict(String createTable) {
+    SqlTokens tokens = atFirstColumn(createTable);
+    skipRestOfBracket(tokens);
+    String body = createTable.substring(0, tokens.previousEnd());
+    while (!tokens.isAt("") && !tokens.isAt("WITHOUT")) {
+      tokens.next();
+    }
+    return tokens.isAt("") ? body : body + " WITHOUT ROWID";
+  }
+
   /** The column's, in upper case. */
   String collation() {
     String collation = "BINARY";

@@ -46,17 +46,18 @@ final class DumpWriter implements Closeable {
 
   private void plan() {
     add("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
-    MisfitValues misfits = new MisfitValues(database);
     List<List<String>> tables =
         database.rows(
             """
             SELECT name, sql, rootpage FROM sqlite_schema WHERE type = 'table'
             ORDER BY name = 'sqlite_sequence', rowid
             """);
+    MisfitValues misfits = new MisfitValues(database);
     // A row may have outlived its CHECK, such as one against the current time.
     boolean hasChecks = tables.stream().anyMatch(table -> hasCheck(table.get(1)));
     add(hasChecks ? "PRAGMA ignore_check_constraints=ON;\n" : "");
     boolean hasVirtualTables = false;
+    StringBuilder forIndexes = new StringBuilder();
     StringBuilder trueDefinitions = new StringBuilder();
     for (List<String> table : tables) {
       if (table.get(2).equals("0")) {
@@ -64,29 +65,38 @@ final class DumpWriter implements Closeable {
         hasVirtualTables = true;
         planVirtualTable(table.get(0), table.get(1));
       } else {
-        String loose = misfits.definitionFor(table.get(0), table.get(1));
-        planTable(table.get(0), loose);
-        if (!loose.equals(table.get(1))) {
-          trueDefinitions.append(
-              "UPDATE sqlite_schema SET sql=%s WHERE type='table' AND name=%s;\n"
-                  .formatted(literal(table.get(1)), literal(table.get(0))));
-        }
+        var loose = misfits.definitionsFor(table.get(0), table.get(1));
+        planTable(table.get(0), loose.forRows());
+        forIndexes.append(redefinition(table.get(0), loose.forRows(), loose.forIndexes()));
+        trueDefinitions.append(redefinition(table.get(0), loose.forIndexes(), table.get(1)));
       }
     }
-    if (!trueDefinitions.isEmpty()) {
-      add("PRAGMA writable_schema=ON;\n" + trueDefinitions + "PRAGMA writable_schema=RESET;\n");
-    }
+    planRedefinitions(forIndexes);
     add(hasChecks ? "PRAGMA ignore_check_constraints=OFF;\n" : "");
     // After the rows, so that no trigger fires for them.
     database
         .column(
             "SELECT sql FROM sqlite_schema WHERE type != 'table' AND sql NOTNULL ORDER BY rowid")
         .forEach(sql -> add(terminated(sql)));
+    planRedefinitions(trueDefinitions);
     for (String pragma : List.of("user_version", "application_id")) {
       long value = database.number("PRAGMA " + pragma);
       add(value == 0 ? "" : "PRAGMA " + pragma + "=" + value + ";\n");
     }
     add(hasVirtualTables ? "PRAGMA writable_schema=OFF;\nCOMMIT;\n" : "COMMIT;\n");
+  }
+
+  private static String redefinition(String table, String from, String to) {
+    return from.equals(to)
+        ? ""
+        : "UPDATE sqlite_schema SET sql=%s WHERE type='table' AND name=%s;\n"
+            .formatted(literal(to), literal(table));
+  }
+
+  private void planRedefinitions(StringBuilder updates) {
+    if (!updates.isEmpty()) {
+      add("PRAGMA writable_schema=ON;\n" + updates + "PRAGMA writable_schema=RESET;\n");
+    }
   }
 
   private static boolean hasCheck(String definition) {

@@ -6,7 +6,6 @@ import dev.flotilla.sqlite.ComputedIndexes;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.FullTextIndexes;
 import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.WriterMark;
@@ -35,6 +34,7 @@ final class Integrity {
   private final String subject;
   private final boolean isAFleets;
   private final boolean isUpToDate;
+  private boolean needsReindex;
 
   Integrity(Scratch scratch, DiskFile file, String subject, WriterMark writer) {
     this.scratch = scratch;
@@ -54,12 +54,12 @@ final class Integrity {
         throw corrupt(finding);
       }
       if (!isUpToDate) {
-        mend(
-            database,
-            new ComputedIndexes(database::column, database.connection()::executeUnchecked)
-                ::rebuildStale);
+        mend(database, new ComputedIndexes(database.upkeep())::rebuildStale);
       }
-      if (!finding.equals("ok") && judgeEveryFinding(database)) {
+      if (!finding.equals("ok")) {
+        judgeEveryFinding(database);
+      }
+      if (needsReindex) {
         reindex(database);
       }
     }
@@ -78,7 +78,9 @@ final class Integrity {
         return findingOf(check);
       } catch (SqliteException e) {
         // The b-trees come first, and have passed. Then an expression failed for some row.
-        tolerate(e);
+        if (!LocalDatabase.isAboutData(e)) {
+          throw e;
+        }
         return e.getMessage();
       }
     }
@@ -88,10 +90,27 @@ final class Integrity {
     return new String(check.getText(0), StandardCharsets.UTF_8);
   }
 
-  /** Says whether indexes need rebuilding. */
-  private boolean judgeEveryFinding(LocalDatabase database) {
-    boolean needsReindex = false;
-    try (Statement check = database.prepare("PRAGMA integrity_check(" + Integer.MAX_VALUE + ")")) {
+  private void judgeEveryFinding(LocalDatabase database) {
+    if (database.upkeep().succeeds(() -> judge(database, String.valueOf(Integer.MAX_VALUE)))) {
+      return;
+    }
+    // An expression failed for some row, which ended the check.
+    for (String table : database.tables()) {
+      try {
+        judge(database, Quote.text(table));
+      } catch (SqliteException e) {
+        if (!LocalDatabase.isAboutData(e) || database.upkeep().failingColumns(table).isEmpty()) {
+          tolerate(e);
+        } else {
+          // Plain SQL can leave a virtual column so. What cannot be checked is made anew.
+          mend(database, () -> new ComputedIndexes(database.upkeep()).rebuildAll(table));
+        }
+      }
+    }
+  }
+
+  private void judge(LocalDatabase database, String argument) {
+    try (Statement check = database.prepare("PRAGMA integrity_check(" + argument + ")")) {
       while (check.step() == Statement.Step.ROW) {
         String finding = findingOf(check);
         if (isAFleets && ABOUT_AN_INDEX.matcher(finding).lookingAt()) {
@@ -100,15 +119,11 @@ final class Integrity {
           throw corrupt(finding);
         }
       }
-    } catch (SqliteException e) {
-      tolerate(e);
     }
-    return needsReindex;
   }
 
   private void reindex(LocalDatabase database) {
-    for (String table :
-        database.column("SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0")) {
+    for (String table : database.tables()) {
       mend(database, () -> database.connection().execute("REINDEX main." + Quote.name(table)));
     }
   }
@@ -128,14 +143,13 @@ final class Integrity {
   }
 
   private void tolerate(SqliteException error) {
-    boolean isAboutRows = error.code() == ResultCode.ERROR || error.code() == ResultCode.CONSTRAINT;
-    if (!isAFleets || !isAboutRows || error.getCause() != null) {
+    if (!isAFleets || !LocalDatabase.isAboutData(error)) {
       throw error;
     }
   }
 
   void checkVirtualTables(LocalDatabase database) {
-    var fullText = new FullTextIndexes(database::column, database.connection()::executeUnchecked);
+    var fullText = new FullTextIndexes(database.upkeep());
     if (!isUpToDate) {
       mend(database, fullText::rebuildStale);
     }

@@ -13,10 +13,12 @@ import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Supervisor;
+import dev.flotilla.sqlite.UpkeepSql;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -117,6 +119,22 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   Connection connection() {
     return connection;
+  }
+
+  UpkeepSql upkeep() {
+    return new UpkeepSql(this::column, connection::executeUnchecked, LocalDatabase::isAboutData);
+  }
+
+  /** Whether a definition or a row is the cause, and no limit. */
+  static boolean isAboutData(RuntimeException failure) {
+    return failure instanceof SqliteException error
+        && (error.code() == ResultCode.ERROR || error.code() == ResultCode.CONSTRAINT)
+        && error.getCause() == null;
+  }
+
+  /** The ordinary ones. */
+  List<String> tables() {
+    return column("SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0");
   }
 
   /** A journal in memory would grow with the database. */

@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -73,6 +74,43 @@ class IndexUpgradeTest extends SessionFixture {
     client.run("CREATE TABLE later (x)");
     connect().run("SELECT 1");
     assertThat(database.commits).containsExactly(Backing.UPKEEP, 5L, 0L);
+  }
+
+  @Test
+  void whatCannotBeReadOrComputedIsLeftAlone() throws IOException {
+    load("sqlite-3.40-odd.db", 3_040_001);
+    Client client = connect();
+
+    assertThat(client.query("SELECT rowid FROM short('prepared')")).isEqualTo("1");
+    assertThat(client.query("SELECT a FROM typed INDEXED BY by_b WHERE b = 2")).isEqualTo("2");
+    assertThat(client.query("SELECT count(*) FROM docs")).isEqualTo("2");
+    client.run("DROP TABLE papers", "DROP INDEX by_b", "DELETE FROM typed WHERE a = 'x'");
+    assertThat(client.query("SELECT a, b FROM typed")).isEqualTo("2|2");
+  }
+
+  @Test
+  void fullTextTableWithoutItsTokenizerIsLeftAlone() throws IOException {
+    byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-odd.db"));
+    String changed = new String(file, ISO_8859_1).replace("(x, cont = sums)", "(x,tokenize=icu)");
+    database = new MemoryDatabase();
+    database.load(changed.getBytes(ISO_8859_1));
+
+    assertThat(connect().query("SELECT count(*) FROM sums")).isEqualTo("1");
+    assertThat(connect().error("SELECT * FROM short('a')")).contains("tokenizer");
+  }
+
+  @Test
+  void onlyARowWhoseNewValueIsTakenKeepsItsOldOne() throws IOException {
+    load("sqlite-3.40-odd.db", 3_040_001);
+    Client client = connect();
+
+    assertThat(client.query("SELECT count(*) FROM shifted WHERE cents = round(x, 2)"))
+        .isEqualTo("2");
+    for (String table : List.of("merged", "merged_too")) {
+      assertThat(client.query("SELECT x, cents FROM " + table + " WHERE cents != round(x, 2)"))
+          .isEqualTo("2.675|2.68");
+      assertThat(client.query("PRAGMA integrity_check(" + table + ")")).isEqualTo("ok");
+    }
   }
 
   @Test

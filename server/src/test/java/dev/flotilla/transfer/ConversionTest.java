@@ -499,6 +499,69 @@ class ConversionTest {
         .containsExactly("String ok", "String A");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void whatCannotBeReadOrComputedComesBack(int writer) throws Exception {
+    byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-odd.db"));
+    ByteBuffer.wrap(file).putInt(96, writer);
+    List<String> queries =
+        List.of(
+            "SELECT sql FROM sqlite_schema ORDER BY name",
+            "SELECT rowid FROM short('prepared')",
+            "SELECT a, free FROM typed",
+            "SELECT a FROM keyed",
+            "SELECT a FROM typed INDEXED BY by_b WHERE b > 0",
+            "SELECT * FROM kept",
+            "SELECT doc, size FROM docs");
+    assertThat(read(load(file), queries)).isEqualTo(read(file, queries));
+
+    // The rows whose new values are taken are the tenant's to mend.
+    String dump = new String(convert.dump(file), UTF_8).replaceAll("INSERT INTO .merged.*", "");
+    assertThat(read(load(dump), queries)).isEqualTo(read(file, queries));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a INT"})
+  void virtualColumnThatFailsHidesNoMisfit(String column) throws Exception {
+    byte[] file =
+        create(
+            """
+            CREATE TABLE t (doc, zip TEXT); CREATE TABLE u (zip TEXT); CREATE INDEX i ON t (zip);
+            INSERT INTO t VALUES ('', NULL), ('{"a":1}', '007'); INSERT INTO u VALUES ('007');
+            ALTER TABLE t ADD COLUMN %s AS (doc ->> 'a');
+            CREATE INDEX sound ON t (a) WHERE doc != '';
+            PRAGMA writable_schema = ON;
+            UPDATE sqlite_schema SET sql = replace(sql, 'zip TEXT', 'zip INT');
+            """
+                .formatted(column));
+    List<String> queries =
+        List.of(
+            "SELECT sql FROM sqlite_schema ORDER BY name",
+            "SELECT doc, zip FROM t",
+            "SELECT a FROM t INDEXED BY sound WHERE doc != '' AND a = 1",
+            "SELECT * FROM u");
+
+    assertThat(read(load(convert.dump(file)), queries)).isEqualTo(read(file, queries));
+  }
+
+  @Test
+  void virtualColumnThatFailsHidesNoTornIndex() throws Exception {
+    String script =
+        """
+        CREATE TABLE t (doc, b, c); INSERT INTO t VALUES ('', 1, 0), ('{}', 2, 0);
+        ALTER TABLE t ADD COLUMN a INT AS (doc ->> 'a');
+        CREATE TABLE u (b, c); INSERT INTO u VALUES (1, 0);
+        CREATE INDEX i ON %s (c);
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, '(c)', '(b)');
+        """;
+    byte[] beside = create(script.formatted("u"));
+    refuses(ByteBuffer.wrap(beside).putInt(96, 3_045_001).array(), "corrupt", "index i");
+
+    byte[] within = ByteBuffer.wrap(create(script.formatted("t"))).putInt(96, 3_045_001).array();
+    assertThat(read(load(within), List.of("SELECT b FROM t INDEXED BY i WHERE b > 0"))).hasSize(2);
+  }
+
   @Test
   void bareInfinityIsAReal() throws Exception {
     String dump =

@@ -1,8 +1,8 @@
 package dev.flotilla.sqlite;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * The indexes that hold what SQLite has computed: those on expressions or on generated columns, and
@@ -19,36 +19,29 @@ public final class ComputedIndexes {
         WHERE x.cid = -2 OR c.hidden))
       """;
 
-  private final Function<String, List<String>> sql;
-  private final Consumer<String> unchecked;
+  /** A row's new value may be the old one of another, which a pass frees. */
+  private static final int PASSES_OVER_CONFLICTS = 4;
 
-  /**
-   * @param sql runs a statement, and gives its first column as text
-   * @param unchecked runs one as {@link Connection#executeUnchecked} does
-   */
-  public ComputedIndexes(Function<String, List<String>> sql, Consumer<String> unchecked) {
+  private final UpkeepSql sql;
+
+  public ComputedIndexes(UpkeepSql sql) {
     this.sql = sql;
-    this.unchecked = unchecked;
   }
 
   public boolean exist() {
     return !tables().isEmpty();
   }
 
-  public void rebuildStale() {
+  /** False if a row keeps its stored columns, because their new values would break a constraint. */
+  public boolean rebuildStale() {
+    boolean isWhole = true;
     for (String table : tables()) {
       rebuildStale(table);
-      if (!storeAnew(table)) {
-        continue;
-      }
-      if (passes("integrity_check", table)) {
-        rebuildStale(table);
-      } else {
-        // Any index may have suffered, since the UPDATE also rounds a large integer in a REAL
-        // column.
-        var _ = sql.apply("REINDEX main." + table);
+      if (mayStoreAnew(table) && !storeAnew(table)) {
+        isWhole &= storeAnewAroundConflicts(table);
       }
     }
+    return isWhole;
   }
 
   /**
@@ -57,42 +50,106 @@ public final class ComputedIndexes {
    */
   private void rebuildStale(String table) {
     String which = passes("integrity_check", table) ? " AND i.partial" : "";
-    for (String index :
-        sql.apply(LIST.formatted("quote(s.name)", "s.tbl_name = " + table + which))) {
-      var _ = sql.apply("REINDEX main." + index);
+    rebuild(
+        table, sql.apply(LIST.formatted("s.name", "s.tbl_name = " + Quote.text(table) + which)));
+  }
+
+  /** Rebuilds all of a table's indexes, whether computed or not. */
+  public void rebuildAll(String table) {
+    rebuild(
+        table,
+        sql.apply(
+            "SELECT name FROM main.sqlite_schema WHERE type = 'index' AND tbl_name = "
+                + Quote.text(table)));
+  }
+
+  /** One on a virtual column that fails for some row stays as it is. */
+  private void rebuild(String table, List<String> indexes) {
+    for (String index : indexes) {
+      try {
+        sql.run("REINDEX main." + Quote.name(index));
+      } catch (RuntimeException e) {
+        boolean hasDuplicates = String.valueOf(e.getMessage()).startsWith("UNIQUE");
+        if (hasDuplicates || !sql.isAboutData().test(e) || sql.failingColumns(table).isEmpty()) {
+          throw e;
+        }
+      }
     }
+  }
+
+  /** Not where an UPDATE would fail, or convert values of the wrong type. */
+  private boolean mayStoreAnew(String table) {
+    String name = Quote.text(table);
+    return !sql.apply(
+                "SELECT '' FROM temp.pragma_table_xinfo(" + name + ", 'main') WHERE hidden = 3")
+            .isEmpty()
+        && !mayBeCopied(table)
+        && passes("quick_check", table)
+        && sql.failingColumns(table).isEmpty()
+        // It may need a function of the app's, so that nobody can update the table here.
+        && sql.succeeds(
+            () -> sql.run("EXPLAIN " + update("ABORT", table, columns(table).subList(0, 1))));
   }
 
   /**
    * Any UPDATE computes a row's stored columns again, but leaves their indexes alone unless it sets
    * what they depend on. So one is made now. It rewrites only the rows that change, if it can set a
-   * column that is in no index. It is left out where it would convert values of the wrong type.
+   * column that is in no index. False, with nothing changed, if a new value breaks a constraint.
    */
   private boolean storeAnew(String table) {
-    List<String> column =
-        sql.apply(
-            """
-            SELECT quote(name) FROM temp.pragma_table_info(%1$s, 'main')
-            WHERE EXISTS (SELECT 1 FROM temp.pragma_table_xinfo(%1$s, 'main') WHERE hidden = 3)
-            ORDER BY pk > 0, name IN (
-              SELECT x.name FROM temp.pragma_index_list(%1$s, 'main') i,
-                temp.pragma_index_info(i.name, 'main') x WHERE x.name NOTNULL)
-            LIMIT 1
-            """
-                .formatted(table));
-    if (column.isEmpty() || mayBeCopied(table) || !passes("quick_check", table)) {
-      return false;
+    sql.run("SAVEPOINT anew");
+    boolean isDone =
+        sql.succeeds(() -> {
+          sql.unchecked().accept(update("ABORT", table, columns(table).subList(0, 1)));
+          rebuildAfterUpdate(table);
+        });
+    if (!isDone) {
+      sql.run("ROLLBACK TO anew");
     }
-    String update =
-        "UPDATE OR IGNORE main.%s SET %s = %1$s.%2$s".formatted(table, column.getFirst());
-    try {
-      var _ = sql.apply("EXPLAIN " + update);
-    } catch (RuntimeException e) {
-      // It needs a function of the app's, so nobody can update the table here.
-      return false;
+    sql.run("RELEASE anew");
+    return isDone;
+  }
+
+  /** Sets every column, so that each row meets every constraint. False if some row does not. */
+  private boolean storeAnewAroundConflicts(String table) {
+    List<String> all = columns(table);
+    boolean isDone = false;
+    for (int pass = 0; pass < PASSES_OVER_CONFLICTS && !isDone; pass++) {
+      isDone =
+          sql.succeeds(() -> {
+            sql.unchecked().accept(update("IGNORE", table, all));
+            sql.unchecked().accept(update("ABORT", table, all));
+          });
     }
-    unchecked.accept(update);
-    return true;
+    rebuildAfterUpdate(table);
+    return isDone;
+  }
+
+  private void rebuildAfterUpdate(String table) {
+    if (passes("integrity_check", table)) {
+      rebuildStale(table);
+    } else {
+      // Any index may have suffered, since the UPDATE also rounds a large integer in a REAL column.
+      sql.run("REINDEX main." + Quote.name(table));
+    }
+  }
+
+  /** The columns that can be set, from the cheapest. */
+  private List<String> columns(String table) {
+    return sql.apply(
+        """
+        SELECT name FROM temp.pragma_table_info(%1$s, 'main')
+        ORDER BY pk > 0, name IN (
+          SELECT x.name FROM temp.pragma_index_list(%1$s, 'main') i,
+            temp.pragma_index_info(i.name, 'main') x WHERE x.name NOTNULL)
+        """
+            .formatted(Quote.text(table)));
+  }
+
+  private static String update(String onConflict, String table, List<String> columns) {
+    String settings =
+        columns.stream().map(Quote::name).map("%1$s = %1$s"::formatted).collect(joining(", "));
+    return "UPDATE OR %s main.%s SET %s".formatted(onConflict, Quote.name(table), settings);
   }
 
   /** Whether a foreign key, trigger or virtual table may rest on a stored column's old values. */
@@ -110,18 +167,18 @@ public final class ComputedIndexes {
                   OR (lower(f."table") = lower(%1$s) AND lower(f."to") = lower(c.name))) END
             LIMIT 1
             """
-                .formatted(table))
+                .formatted(Quote.text(table)))
         .isEmpty();
   }
 
-  /** As literals, which SQLite also takes for names. */
   private List<String> tables() {
-    return sql.apply(LIST.formatted("quote(s.tbl_name)", "1"));
+    return sql.apply(LIST.formatted("s.tbl_name", "1"));
   }
 
   private boolean passes(String check, String table) {
     try {
-      return sql.apply("PRAGMA main." + check + "(" + table + ")").equals(List.of("ok"));
+      return sql.apply("PRAGMA main." + check + "(" + Quote.text(table) + ")")
+          .equals(List.of("ok"));
     } catch (RuntimeException e) {
       // It also runs CHECK constraints. If the cause lies elsewhere, what follows meets it too.
       return false;

@@ -3,8 +3,6 @@ package dev.flotilla.sqlite;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -14,22 +12,23 @@ import java.util.regex.Pattern;
  */
 public final class FullTextIndexes {
   private static final Pattern MODULE = Pattern.compile("(?i)\\busing\\W+fts([345])\\b");
-  private static final Pattern CONTENT_OPTION = Pattern.compile("(?i)\\bcontent\\s*=");
+
+  /** FTS5 takes any start of an option's name. */
+  private static final Pattern TEXT_IS_THE_APPS =
+      Pattern.compile("(?i)\\b(c|co|con|cont|conte|conten|content|uncompress)\\s*=");
 
   /**
    * One full-text table.
    *
-   * @param keepsContent false if its text is in a table of the user's, or nowhere
+   * @param keepsContent false if its text is in a table of the user's, or nowhere, or takes a
+   *     function of the user's to read
    */
   public record Table(String name, boolean isFts5, boolean keepsContent) {}
 
-  private final Function<String, List<String>> sql;
-  private final Consumer<String> unchecked;
+  private final UpkeepSql sql;
 
-  /** See {@link ComputedIndexes} for the arguments. */
-  public FullTextIndexes(Function<String, List<String>> sql, Consumer<String> unchecked) {
+  public FullTextIndexes(UpkeepSql sql) {
     this.sql = sql;
-    this.unchecked = unchecked;
   }
 
   public List<Table> tables() {
@@ -41,7 +40,7 @@ public final class FullTextIndexes {
           String definition = definitions.next();
           var module = MODULE.matcher(definition);
           if (module.find()) {
-            boolean keepsContent = !CONTENT_OPTION.matcher(definition).find();
+            boolean keepsContent = !TEXT_IS_THE_APPS.matcher(definition).find();
             found.accept(new Table(name, module.group(1).equals("5"), keepsContent));
           }
         })
@@ -51,7 +50,7 @@ public final class FullTextIndexes {
   public void rebuildStale() {
     for (Table table : tables()) {
       if (isStale(table)) {
-        unchecked.accept(command(table, "", "'rebuild'"));
+        sql.unchecked().accept(command(table, "", "'rebuild'"));
       }
     }
   }
@@ -61,17 +60,30 @@ public final class FullTextIndexes {
       return false;
     }
     try {
-      unchecked.accept(
-          table.isFts5()
-              ? command(table, ", rank", "'integrity-check', 1")
-              : command(table, "", "'integrity-check'"));
+      sql.unchecked()
+          .accept(
+              table.isFts5()
+                  ? command(table, ", rank", "'integrity-check', 1")
+                  : command(table, "", "'integrity-check'"));
       return false;
     } catch (RuntimeException e) {
       return true;
     }
   }
 
+  /** A table that cannot be read, as for want of its tokenizer, is left alone. */
   private boolean hasLongReals(Table table) {
+    try {
+      return findsLongReal(table);
+    } catch (RuntimeException e) {
+      if (!sql.isAboutData().test(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private boolean findsLongReal(Table table) {
     String anyIs =
         sql
             .apply(

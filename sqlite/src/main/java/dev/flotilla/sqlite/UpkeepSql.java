@@ -1,0 +1,63 @@
+package dev.flotilla.sqlite;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * How statements of ours are run on a tenant's tables.
+ *
+ * @param query runs a statement, and gives its first column as text
+ * @param unchecked runs one as {@link Connection#executeUnchecked} does
+ * @param isAboutData whether a failure is due to the database's definitions or rows, and not to a
+ *     limit or the disk
+ */
+public record UpkeepSql(
+    Function<String, List<String>> query,
+    Consumer<String> unchecked,
+    Predicate<RuntimeException> isAboutData) {
+  List<String> apply(String sql) {
+    return query.apply(sql);
+  }
+
+  void run(String sql) {
+    var _ = apply(sql);
+  }
+
+  /** False if the work fails because of the data. Any other failure is thrown. */
+  public boolean succeeds(Runnable work) {
+    try {
+      work.run();
+      return true;
+    } catch (RuntimeException e) {
+      if (!isAboutData.test(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /**
+   * The virtual columns of a table that cannot be computed for some row, in their order. SQLite
+   * adds such a column without trying it, and once did not hold it to a STRICT table's type.
+   */
+  public List<String> failingColumns(String table) {
+    List<String> virtual =
+        apply(
+            "SELECT name FROM temp.pragma_table_xinfo(%s, 'main') WHERE hidden = 2"
+                .formatted(Quote.text(table)));
+    return virtual.isEmpty() || computes(table, virtual)
+        ? List.of()
+        : virtual.stream().filter(column -> !computes(table, List.of(column))).toList();
+  }
+
+  private boolean computes(String table, List<String> columns) {
+    String counts =
+        columns.stream().map(it -> "count(" + Quote.name(it) + ") || ''").collect(joining(", "));
+    String source = StoredTable.of(query, table).source();
+    return succeeds(() -> run("SELECT " + counts + " FROM " + source));
+  }
+}
