@@ -25,6 +25,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.session.DeleteCeilings;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.shard.Shard;
@@ -75,6 +76,7 @@ final class Leadership implements ShardPort, ShardLeader {
   private final Shard shard;
   private final ShardState state;
   private final SharedRun<Long> catchUp;
+  private final DeleteCeilings deleteCeilings = new DeleteCeilings();
   private final Unstaging unstaging = new Unstaging(this, this::log);
 
   /** By the sequence number of the create. */
@@ -233,6 +235,7 @@ final class Leadership implements ShardPort, ShardLeader {
 
   void onDeleted(ObjectRecord last) {
     billing.onDeleted(last);
+    deleteCeilings.lift(sequenceOf(last));
     DatabaseObject object = awake.remove(sequenceOf(last));
     if (object != null) {
       object.stop(ObjectRecords.notFound(), last.getVolume().getHead().getVersion());
@@ -307,6 +310,11 @@ final class Leadership implements ShardPort, ShardLeader {
   @Override
   public @Nullable Restriction restriction(long account) {
     return restrictions.on(account);
+  }
+
+  @Override
+  public DeleteCeilings deleteCeilings() {
+    return deleteCeilings;
   }
 
   @Override

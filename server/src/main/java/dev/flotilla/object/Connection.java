@@ -263,6 +263,16 @@ final class Connection implements Backing {
   }
 
   @Override
+  public long deleteCeiling(long pagesInUse) {
+    return database.shard.deleteCeilings().of(database.record.getRoute().getSequence(), pagesInUse);
+  }
+
+  @Override
+  public void liftDeleteCeiling() {
+    database.shard.deleteCeilings().lift(database.record.getRoute().getSequence());
+  }
+
+  @Override
   public long diskReserveBytes() {
     return database.shard.diskReserveBytes();
   }

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.session.DeleteCeilings;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.wire.catalog.Database;
@@ -23,6 +24,9 @@ public interface ShardPort {
 
   /** What keeps the account's databases here from taking every commit, or null. For any thread. */
   @Nullable Restriction restriction(long account);
+
+  /** For any thread. */
+  DeleteCeilings deleteCeilings();
 
   /** The time to give a commit. For any thread. */
   long commitMillis();

@@ -89,6 +89,12 @@ public interface Backing {
   /** What keeps the database from growing, or from being written but for deletes; or null. */
   @Nullable Restriction restriction();
 
+  /** The most pages in use to which deletes may bring the database. See {@link DeleteCeilings}. */
+  long deleteCeiling(long pagesInUse);
+
+  /** A commit is made while the database may grow. */
+  void liftDeleteCeiling();
+
   /** What the disk that takes scratch files and temporary files tries to keep free. */
   default long diskReserveBytes() {
     return 0;

@@ -24,6 +24,7 @@ final class Guard {
 
   private @Nullable Traits compiling;
   private ImmutableSet<String> virtualTables = ImmutableSet.of();
+  private ImmutableSet<Unindexing> unindexings = ImmutableSet.of();
   private boolean foreignKeysOn = true;
   private boolean appliesSettings = true;
   private boolean tiesStream;
@@ -34,9 +35,15 @@ final class Guard {
   /** Until {@link #endCompiling}, actions are the tenant's own, and are noted in the result. */
   Traits beginCompiling(boolean applySettings, Schema loaded) {
     virtualTables = loaded.virtualTables();
+    unindexings = loaded.unindexings();
     appliesSettings = applySettings;
-    compiling = new Traits();
+    compiling = new Traits(this::unindexes);
     return compiling;
+  }
+
+  private boolean unindexes(String trigger, String table) {
+    Unindexing write = new Unindexing(Ascii.toLowerCase(trigger), Ascii.toLowerCase(table));
+    return virtualTables.contains(write.table()) && unindexings.contains(write);
   }
 
   void endCompiling() {

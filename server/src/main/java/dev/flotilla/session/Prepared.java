@@ -42,7 +42,7 @@ final class Prepared {
     this.explain = statement.isExplain();
     this.readOnly = statement.isReadOnly();
     // An EXPLAIN does none of what it explains.
-    this.traits = explain ? new Traits() : traits;
+    this.traits = explain ? new Traits((_, _) -> false) : traits;
     this.beginsReadOnly = kind() == Kind.BEGIN && saysReadOnly(statement.sql());
     // FTS5 asks for it too, while a statement of any other kind compiles.
     this.readsDataVersion =

@@ -239,16 +239,25 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   private void checkGrowth(Tally.Effect effect) {
     Restriction restriction = backing.restriction();
-    if (restriction != null && effect.breaks(restriction, file.pagesInUseAdded())) {
+    long limitBytes = backing.sizeLimitBytes();
+    boolean oversized = file.size() > limitBytes && file.bytesInUse() > limitBytes;
+    if (restriction == null && !oversized) {
+      backing.liftDeleteCeiling();
+      return;
+    }
+    int added = file.pagesInUseAdded();
+    if (restriction != null && (effect.breaks(restriction, added) || passesCeiling(added))) {
       throw BLOCKED.because(restriction.reason());
     }
-    long limitBytes = backing.sizeLimitBytes();
-    if (file.size() > limitBytes
-        && file.bytesInUse() > limitBytes
-        && effect.grows(file.pagesInUseAdded())) {
+    if (oversized && (effect.grows(added) || passesCeiling(added))) {
       throw BLOCKED.because(
           "the database would grow past its size_limit of " + SqlFailure.size(limitBytes));
     }
+  }
+
+  private boolean passesCeiling(int pagesAdded) {
+    long pagesInUse = file.bytesInUse() / Backing.PAGE_BYTES;
+    return pagesAdded > 0 && pagesInUse > backing.deleteCeiling(pagesInUse - pagesAdded);
   }
 
   @Override

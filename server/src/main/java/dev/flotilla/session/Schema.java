@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hash null unless the schema is plain
  * @param virtualTables their names, in lower case
+ * @param unindexings of its triggers
  * @param isRemembered whether a page belongs to one of those other tables
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 record Schema(
     @Nullable HashCode hash,
     ImmutableSet<String> virtualTables,
+    ImmutableSet<Unindexing> unindexings,
     IntPredicate isRemembered,
     boolean mayHavePartialIndex,
     boolean mayIgnoreCase) {
   /** One that is malformed or too large to read, so that any page may matter. */
-  static final Schema UNKNOWN = new Schema(null, ImmutableSet.of(), _ -> true, true, true);
+  static final Schema UNKNOWN =
+      new Schema(null, ImmutableSet.of(), ImmutableSet.of(), _ -> true, true, true);
 
   boolean isPlain() {
     return hash != null;

@@ -40,6 +40,7 @@ final class SchemaReader {
   /** By the table's name in lower case. That of a virtual table is 0. */
   private final Map<String, Integer> rootPages = new HashMap<>();
 
+  private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
   private boolean mayHavePartialIndex;
   private boolean mayIgnoreCase;
 
@@ -82,6 +83,7 @@ final class SchemaReader {
     return new Schema(
         plain ? hasher.hash() : null,
         virtualTables,
+        unindexings.build(),
         ImmutableSet.copyOf(pagesRead)::contains,
         mayHavePartialIndex,
         mayIgnoreCase);
@@ -107,6 +109,10 @@ final class SchemaReader {
     String text = Ascii.toUpperCase(charset.decode(row.slice(sql, row.limit() - sql)));
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayIgnoreCase |= text.contains("NOCASE");
+    if (kind.equals("trigger") && text.contains("'DELETE'")) {
+      String trigger = Ascii.toLowerCase(charset.decode(row.slice(name, table - name)));
+      unindexings.addAll(Unindexing.in(trigger, text));
+    }
     if (kind.equals("table")) {
       int rootPage = 0;
       // Serial types 1 to 4 are integers of that many bytes, and 0 and 8 stand for NULL and zero.

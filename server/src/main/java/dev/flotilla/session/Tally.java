@@ -22,7 +22,7 @@ final class Tally {
     static final Effect FAILED = new Effect(0, Change.FAILED, Change.NONE);
 
     /** Enough to split a page at each level of a dozen indexes. */
-    private static final int PAGES_FOR_ANY_DELETE = 64;
+    static final int PAGES_FOR_ANY_DELETE = 64;
 
     Effect plus(Effect other) {
       return new Effect(

@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Action;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ final class Traits {
     }
   }
 
+  private final BiPredicate<String, String> unindexes;
+  private String trigger = "";
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
   private boolean hasPragma;
@@ -70,6 +73,11 @@ final class Traits {
   private boolean hasDeferredSetting;
   private @Nullable String substitute;
   private boolean usesVirtualTable;
+
+  /** {@code unindexes} says whether a trigger's inserts into a table are an {@link Unindexing}. */
+  Traits(BiPredicate<String, String> unindexes) {
+    this.unindexes = unindexes;
+  }
 
   void useVirtualTable() {
     usesVirtualTable = true;
@@ -175,6 +183,7 @@ final class Traits {
       case TRIGGERED_WRITE -> {
         hasTriggeredWrites = true;
         inTrigger = true;
+        trigger = subject;
       }
       case FUNCTION -> {
         callsCount |= detail.equals("count");
@@ -198,7 +207,7 @@ final class Traits {
     decide(write);
     // An update of a virtual table, or of a view, can insert too.
     mayInsert |= write == Kind.INSERT || kind == Kind.UPDATE;
-    triggersMayInsert |= byTrigger && write == Kind.INSERT;
+    triggersMayInsert |= byTrigger && write == Kind.INSERT && !unindexes.test(trigger, table);
     triggersMayUpdate |= byTrigger && write == Kind.UPDATE;
     writesMain |= schema.equals("main");
     writesTemporary |= schema.equals("temp");

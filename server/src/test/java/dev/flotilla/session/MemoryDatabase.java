@@ -36,6 +36,7 @@ final class MemoryDatabase {
   boolean rationed;
   boolean awaited;
   long account;
+  private final DeleteCeilings ceilings = new DeleteCeilings();
   private Backing writer;
   private int readers;
 
@@ -203,6 +204,16 @@ final class MemoryDatabase {
     @Override
     public long account() {
       return database.account;
+    }
+
+    @Override
+    public long deleteCeiling(long pagesInUse) {
+      return database.ceilings.of(0, pagesInUse);
+    }
+
+    @Override
+    public void liftDeleteCeiling() {
+      database.ceilings.lift(0);
     }
 
     @Override

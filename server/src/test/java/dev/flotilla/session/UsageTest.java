@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageTest extends SessionFixture {
   private static final String SCHEMA =
@@ -283,9 +284,7 @@ class UsageTest extends SessionFixture {
     for (int restriction = 0; restriction < 3; restriction++) {
       database = new MemoryDatabase();
       Client client = connect(schema.formatted(NUMBERS.formatted(3000)));
-      database.overLimit = restriction == 0;
-      database.takesOnlyDeletes = restriction == 1;
-      database.sizeLimitBytes = restriction == 2 ? 1 : Long.MAX_VALUE;
+      restrict(restriction);
       String pagesInUse =
           "SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count";
       int before = Integer.parseInt(client.query(pagesInUse));
@@ -317,6 +316,71 @@ class UsageTest extends SessionFixture {
     // SQLite keeps the first row.
     client.error("INSERT OR IGNORE INTO typed VALUES (5, ?), ('text', NULL)", new byte[20_000]);
     assertThat(client.error("COMMIT")).startsWith("BLOCKED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void whatDeletesTakeIsBoundedInSum(int restriction) {
+    Client client =
+        connect(
+            """
+            CREATE TABLE p (id INTEGER PRIMARY KEY); %s INSERT INTO p SELECT i FROM n;
+            CREATE TABLE c (p REFERENCES p ON DELETE SET NULL, a AS (zeroblob(iif(p, 0, 200000))) STORED);
+            INSERT INTO c SELECT id FROM p;
+            """
+                .formatted(NUMBERS.formatted(20)));
+    restrict(restriction);
+    client.run("DELETE FROM p WHERE id = 1");
+    client.run("DELETE FROM c WHERE p = 20");
+    database.sleep();
+    assertThat(connect().error("DELETE FROM p WHERE id = 2")).startsWith("BLOCKED");
+
+    restrict(-1);
+    client.run("DELETE FROM p WHERE id = 20");
+    restrict(restriction);
+    client.run("DELETE FROM p WHERE id = 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void rowsCanBeDeletedFromUnderAnExternalContentIndex(int restriction) {
+    Client client =
+        connect(
+            """
+            CREATE TABLE notes (id INTEGER PRIMARY KEY, body);
+            CREATE VIRTUAL TABLE Search USING fts5 (body, content=notes, content_rowid=id);
+            CREATE TRIGGER Gone AFTER DELETE ON notes BEGIN
+              INSERT INTO "search" (search, rowid, body) VALUES ('delete', old.id, (old.body)); END;
+            %s INSERT INTO notes SELECT i, concat(i * 7919, 'a ', i * 104729, 'b') FROM n;
+            INSERT INTO search (search) VALUES ('rebuild');
+            """
+                .formatted(NUMBERS.formatted(1000)));
+    restrict(restriction);
+    for (int id = 1; id <= 1000; id++) {
+      client.run("DELETE FROM notes WHERE id = " + (id * 7 % 1000 + 1));
+    }
+    assertThat(client.query("SELECT count(*) FROM search ('7919a')")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"; INSERT INTO f (rowid, a) VALUES (2, 'new')", ", (NULL, 2, 'new')"})
+  void theDeleteCommandIsNoCoverForAnInsert(String more) {
+    Client client =
+        connect(
+            """
+            CREATE VIRTUAL TABLE f USING fts5 (a, content=''); INSERT INTO f VALUES ('old');
+            CREATE VIEW v AS SELECT 1; CREATE TRIGGER t INSTEAD OF DELETE ON v BEGIN
+              INSERT INTO f (f, rowid, a) VALUES ('delete', 1, 'old') %s; END;
+            """
+                .formatted(more));
+    database.takesOnlyDeletes = true;
+    assertThat(client.error("DELETE FROM v")).startsWith("BLOCKED");
+  }
+
+  private void restrict(int restriction) {
+    database.overLimit = restriction == 0;
+    database.takesOnlyDeletes = restriction == 1;
+    database.sizeLimitBytes = restriction == 2 ? 1 : Long.MAX_VALUE;
   }
 
   @Test

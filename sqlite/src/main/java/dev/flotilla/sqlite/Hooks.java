@@ -28,7 +28,7 @@ final class Hooks {
       boolean writes =
           action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;
       if (writes && trigger != Memory.NULL) {
-        supervisor.authorize(Action.TRIGGERED_WRITE, "", "", "");
+        supervisor.authorize(Action.TRIGGERED_WRITE, Memory.getString(trigger), "", "");
       }
       // A statement reads many columns, and only their table matters.
       boolean wanted =
