@@ -1,15 +1,22 @@
 package dev.flotilla.transfer;
 
 import static dev.flotilla.session.Backing.PAGE_BYTES;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.shard.Grant;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -56,13 +63,57 @@ public final class Upload {
               DiskFile file = DatabaseCheck.pagesOf(scratch, scratch.input());
               return new Checked(file, (int) (file.size() / PAGE_BYTES));
             })
-        .thenCompose(checked -> leaders.persist(() -> new Attempt(checked).run()))
+        .thenCompose(this::store)
         .thenApply(_ -> databaseId)
         .whenComplete((_, _) -> job.end());
   }
 
   public void abort() {
     job.end();
+  }
+
+  /**
+   * An attempt whose last part was lost may have committed. Another does no harm, since only an
+   * empty database takes it. If that fails, the database's content tells.
+   */
+  private CompletableFuture<Void> store(Checked checked) {
+    return leaders
+        .persist(() -> new Attempt(checked).run())
+        .exceptionallyCompose(thrown -> {
+          Failure first = Failure.of(thrown);
+          if (first.code() != Code.OUTCOME_UNKNOWN) {
+            return failedFuture(first);
+          }
+          return leaders
+              .persist(() -> Futures.unavailableIfLost(new Attempt(checked).run()))
+              .exceptionallyCompose(_ -> requireStored(checked))
+              .exceptionallyCompose(_ -> failedFuture(first));
+        });
+  }
+
+  /** Fails unless the database holds exactly the file. */
+  private CompletableFuture<Void> requireStored(Checked checked) {
+    TakeSnapshot.Builder take = TakeSnapshot.newBuilder().setGrant(grant);
+    return database
+        .call(route -> leaders.read(route, CopyCalls.SNAPSHOT, take.setRoute(route).build()))
+        .thenCompose(snapshot -> {
+          requireSame(snapshot.getRevision().getPageCount() == checked.pageCount());
+          Pieces stored = new SnapshotReader(leaders, database, snapshot, random.nextLong());
+          AtomicLong offset = new AtomicLong();
+          return Futures.whileTrue(
+                  stored::hasNext,
+                  () ->
+                      job.run(_ -> checked.file().read(offset.getAndAdd(PART_BYTES), PART_BYTES))
+                          .thenCombine(stored.next(), Arrays::equals)
+                          .thenAccept(Upload::requireSame))
+              .whenComplete((_, _) -> stored.close());
+        });
+  }
+
+  private static void requireSame(boolean isSame) {
+    if (!isSame) {
+      throw Code.CONFLICT.because("the database does not hold the file");
+    }
   }
 
   /** A new leader knows nothing of an unfinished attempt, so the next one starts from page 1. */
