@@ -47,6 +47,10 @@ export class Fleet {
     return child?.exitCode;
   }
 
+  signal(name: string, signal: NodeJS.Signals): void {
+    assert.ok(this.processes.get(name)?.kill(signal));
+  }
+
   /** Runs a command that must succeed, and gives its output. */
   async succeeds(...args: string[]): Promise<string> {
     const { status, stdout, stderr } = await run(args, { env: this.env });

@@ -242,7 +242,7 @@ final class DatabaseApi {
             name,
             new NewDatabase.Source(requireNonNullElse(body.source(), name), at),
             call.deadline(),
-            call.request()::isAwaited)
+            call.request().sender()::isWaiting)
         .thenApply(_ -> Json.object("database", name));
   }
 

@@ -8,6 +8,7 @@ import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Request;
 import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Sender;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.wire.audit.AuditEntry;
@@ -132,13 +133,18 @@ final class Routes {
         body -> {
           Supplier<CompletableFuture<Response>> answer =
               () -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body));
-          if (!call.endpoint().method().equals("GET")) {
-            call.deadline().begin(call.request()::age);
-          }
-          return call.endpoint().is(Trait.HARMLESS) || call.endpoint().is(Trait.SLOW)
-              ? answer.get()
-              : call.deadline().keep(answer);
+          return call.endpoint().is(Trait.HARMLESS) ? answer.get() : change(call, answer);
         });
+  }
+
+  private static CompletableFuture<Response> change(
+      Call call, Supplier<CompletableFuture<Response>> answer) {
+    Sender sender = call.request().sender();
+    Deadline deadline = call.deadline();
+    deadline.begin(sender::age);
+    Supplier<CompletableFuture<Response>> verified =
+        () -> sender.verify().thenAccept(deadline::backdate).thenCompose(_ -> answer.get());
+    return call.endpoint().is(Trait.SLOW) ? verified.get() : deadline.keep(verified);
   }
 
   static Service.Handler wrongMethod(Request request, String allowed) {

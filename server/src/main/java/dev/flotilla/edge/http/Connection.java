@@ -5,6 +5,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -58,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   private int position;
   private boolean consuming;
   private boolean readingPaused;
+  private long backlogSinceNanos;
   private boolean inputEnded;
   private @Nullable HangUpProbe probe;
 
@@ -156,6 +158,38 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     if (!consuming && (unread != null || inputEnded)) {
       consumeLater();
     }
+  }
+
+  Sender senderOf(Request request) {
+    return new Sender(server.loop(), this, request);
+  }
+
+  /** Whether the current request was read while an earlier one was being answered. */
+  boolean hasBacklog() {
+    return readingPaused;
+  }
+
+  /** Whether anything has been read after the current request, if only the end of input. */
+  boolean hasMoreInput() {
+    return inputEnded || unread != null;
+  }
+
+  /** The request that has just been read had not reached this machine whole before this time. */
+  long earliestArrivalNanos() {
+    return hasBacklog() ? backlogSinceNanos : server.pulse().readUpToNanos();
+  }
+
+  /** Keeps the probe's few bytes for the caller: the end of input no longer sets it off. */
+  HangUpProbe reserveProbe() {
+    if (probe == null) {
+      probe = new HangUpProbe(server.loop(), channel);
+    }
+    return probe;
+  }
+
+  /** Sends one more byte of the answer to {@code request} ahead. Null if that cannot be done. */
+  @Nullable ChannelFuture probe(Request request) {
+    return current != null && current.owesAnswerTo(request) ? reserveProbe().sendNext() : null;
   }
 
   /** Gives the number of a response's bytes that could go straight to the kernel. */
@@ -319,7 +353,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   /** Gives the offset up to which it has used the input. */
   private int skipHead(RefusedHead head, Buffer input, int from) {
     int end = head.onBytes(input.array(), from, input.size());
-    if (server.service().refuser(new Request(head.toHead(), channel)) == null) {
+    if (server.service().refuser(new Request(head.toHead(), this)) == null) {
       refuseAtOnce();
       return input.size();
     }
@@ -354,6 +388,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
   private void pauseReading(boolean paused) {
     if (readingPaused != paused) {
       readingPaused = paused;
+      backlogSinceNanos = server.pulse().readUpToNanos();
       channel.config().setAutoRead(!paused);
     }
   }
@@ -366,7 +401,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
       }
       close();
     } else if (probe == null && (current == null ? !holdsMemory() : current.awaitsAnswer())) {
-      probe = new HangUpProbe(server.loop(), channel);
+      reserveProbe().repeat();
     }
   }
 }

@@ -59,7 +59,7 @@ final class Exchange {
     this.server = server;
     this.connection = connection;
     this.head = head;
-    this.request = new Request(head, connection.channel());
+    this.request = new Request(head, connection);
     this.decoder = new BodyDecoder(head);
     this.keepAlive = head.keepsAlive() && connection.isAdmitted();
   }
@@ -75,6 +75,10 @@ final class Exchange {
 
   boolean awaitsAnswer() {
     return !receiving && !responding;
+  }
+
+  boolean owesAnswerTo(Request asked) {
+    return request.equals(asked) && awaitsAnswer();
   }
 
   void begin() {

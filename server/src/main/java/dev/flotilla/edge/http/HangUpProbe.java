@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.flotilla.runtime.Loop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a client that has hung up from one that has only finished sending, and waits for its
@@ -26,7 +29,6 @@ final class HangUpProbe {
   HangUpProbe(Loop loop, Channel channel) {
     this.loop = loop;
     this.channel = channel;
-    sendNext();
   }
 
   /** Gives the number of the response's bytes that have been sent already. */
@@ -35,11 +37,21 @@ final class HangUpProbe {
     return sentBytes;
   }
 
-  private void sendNext() {
-    if (sentBytes < START_OF_RESPONSE.length && channel.isActive()) {
-      timer = loop.schedule(FIRST_PAUSE.multipliedBy(1L << sentBytes), this::sendNext);
-      channel.writeAndFlush(
-          Unpooled.wrappedBuffer(START_OF_RESPONSE, sentBytes++, 1), channel.voidPromise());
+  /** Sends bytes until the channel closes, or there are none left. */
+  void repeat() {
+    Duration pause = FIRST_PAUSE.multipliedBy(1L << sentBytes);
+    if (sendNext() != null) {
+      timer = loop.schedule(pause, this::repeat);
     }
+  }
+
+  /** Null if no byte can be sent. */
+  @Nullable ChannelFuture sendNext() {
+    if (sentBytes == START_OF_RESPONSE.length || !channel.isActive()) {
+      return null;
+    }
+    return channel
+        .writeAndFlush(Unpooled.wrappedBuffer(START_OF_RESPONSE, sentBytes++, 1))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 }

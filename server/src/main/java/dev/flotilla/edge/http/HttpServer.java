@@ -7,6 +7,7 @@ import dev.flotilla.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class HttpServer {
   private final Service service;
   private final RequestLog log;
 
+  private final Pulse pulse;
   private final Connections connections;
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
 
@@ -51,6 +53,7 @@ public final class HttpServer {
     this.context = context;
     this.outbox = new Outbox(context.loop());
     this.service = service;
+    this.pulse = new Pulse(context.loop());
     this.log = new RequestLog(context);
 
     this.connections = new Connections(context, service.budget(), connectionLimit);
@@ -62,6 +65,9 @@ public final class HttpServer {
     if (connections.isOverflowing()) {
       channel.close();
       return;
+    }
+    if (channel instanceof EpollSocketChannel) {
+      pulse.start();
     }
     Connection connection = new Connection(this, channel, admitted);
     connections.add(connection);
@@ -95,6 +101,10 @@ public final class HttpServer {
 
   Loop loop() {
     return context.loop();
+  }
+
+  Pulse pulse() {
+    return pulse;
   }
 
   Service service() {

@@ -18,14 +18,22 @@ final class Patience {
   private boolean awaitingClient;
   private long deadlineNanos;
   private long awaitedSinceNanos;
+  private long requestAwaitedNanos;
 
   Patience(Loop loop) {
     this.loop = loop;
     awaitClient(SENDING);
+    requestAwaitedNanos = awaitedSinceNanos;
   }
 
   void awaitRequest() {
     awaitClient(IDLE);
+    requestAwaitedNanos = awaitedSinceNanos;
+  }
+
+  /** When the connection was ready for its current request. */
+  long requestAwaitedNanos() {
+    return requestAwaitedNanos;
   }
 
   void awaitBody() {

@@ -5,7 +5,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -15,7 +14,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,35 +32,27 @@ public final class Request {
 
   private final Head head;
   private final HttpHeaders headers = new DefaultHttpHeaders();
+  private final Connection connection;
   private final Channel channel;
   private final QueryStringDecoder uri;
   private final List<String> path;
 
-  Request(Head head, Channel channel) {
-    this.channel = channel;
+  Request(Head head, Connection connection) {
+    this.connection = connection;
+    this.channel = connection.channel();
     this.head = head;
     this.uri = new QueryStringDecoder(head.target());
     head.forEachField(headers::add);
     this.path = SEGMENTS.splitToList(uri.rawPath());
   }
 
-  /** False once the client has hung up. */
+  /** False once the client is known to have hung up. A change needs more: see {@link Sender}. */
   public boolean isAwaited() {
     return channel.isActive();
   }
 
-  /**
-   * How long ago the kernel received the client's latest bytes. They wait there, unseen, while the
-   * connection has not been accepted or its loop is busy. A socket that has closed cannot tell, so
-   * its request counts as too old for anything.
-   */
-  public Duration age() {
-    if (!channel.isOpen()) {
-      return Duration.ofDays(1);
-    }
-    return channel instanceof EpollSocketChannel socket
-        ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
-        : Duration.ZERO;
+  public Sender sender() {
+    return connection.senderOf(this);
   }
 
   /** A {@code HEAD} reads as a {@code GET}. The server leaves the answer's body out. */

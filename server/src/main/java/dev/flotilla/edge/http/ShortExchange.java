@@ -81,7 +81,7 @@ final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
 
   @Override
   public Request request() {
-    return new Request(ownHead(), connection.channel());
+    return new Request(ownHead(), connection);
   }
 
   @Override

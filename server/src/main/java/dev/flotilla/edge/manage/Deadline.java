@@ -46,6 +46,11 @@ public final class Deadline {
     arrivedNanos = now - age.get().toNanos();
   }
 
+  /** The call turns out to be at least this old. */
+  public void backdate(Duration age) {
+    arrivedNanos -= Math.max(0, age.toNanos() - (loop.nanoTime() - arrivedNanos));
+  }
+
   /** Makes the call, and answers in time. Use it on the connection's loop. */
   public <T> CompletableFuture<T> keep(Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> answer = call.get();

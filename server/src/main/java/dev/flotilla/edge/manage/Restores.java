@@ -20,8 +20,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Gives a database the content of an earlier moment, or of another database, in place.
@@ -42,7 +42,7 @@ public final class Restores {
   private final Locator locator;
 
   /** For each restore under way, whether its client still waits. */
-  private final Map<Requester, BooleanSupplier> running = new HashMap<>();
+  private final Map<Requester, Supplier<CompletableFuture<Boolean>>> running = new HashMap<>();
 
   Restores(NodeContext context, Reads reads, Locator locator) {
     this.context = context;
@@ -57,7 +57,7 @@ public final class Restores {
       String name,
       NewDatabase.Source from,
       Deadline deadline,
-      BooleanSupplier isAwaited) {
+      Supplier<CompletableFuture<Boolean>> isAwaited) {
     deadline.check();
     Requester requester =
         Requester.newBuilder().setEdge(context.name()).setCall(context.random().nextLong()).build();
@@ -67,10 +67,17 @@ public final class Restores {
   }
 
   private CompletableFuture<Empty> confirm(Requester requester) {
-    if (!running.getOrDefault(requester, () -> false).getAsBoolean()) {
-      throw Code.UNAVAILABLE.because("its client no longer waits");
-    }
-    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    return running
+        .getOrDefault(requester, () -> CompletableFuture.completedFuture(false))
+        .get()
+        .thenApplyAsync(
+            waits -> {
+              if (!waits) {
+                throw Code.UNAVAILABLE.because("its client no longer waits");
+              }
+              return Empty.getDefaultInstance();
+            },
+            context.loop());
   }
 
   /** A snapshot is pinned only where it was taken, so a source that has moved gives a new one. */

@@ -63,7 +63,7 @@ class RestoresTest {
             "target",
             new NewDatabase.Source("source", Optional.empty()),
             new Deadline(rig.edge.context().loop()),
-            () -> true);
+            () -> completedFuture(true));
   }
 
   private void moveSource() {
