@@ -44,6 +44,16 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
+      public boolean hasForeignKeysOff() {
+        return session.hasForeignKeysOff();
+      }
+
+      @Override
+      public boolean isTied() {
+        return session.isTied();
+      }
+
+      @Override
       public long rowsRead() {
         return session.rowsRead();
       }
