@@ -201,12 +201,19 @@ describe("the console", () => {
         "/* a */ begin",
         "SAVEPOINT a",
         "PRAGMA foreign_keys = OFF",
+        'PRAGMA "foreign_keys" = OFF',
+        "pragma[main].'foreign_keys'(0)",
+        'CREATE VIEW"temp".u AS SELECT 1',
         "CREATE TEMP TABLE u (a)",
         "CREATE TABLE IF NOT EXISTS temp.u (a)",
       ]) {
         await runSql(page, sql);
         await page.getByText("Each run commits by itself").waitFor();
       }
+      await runSql(page, "CREATE TABLE z AS SELECT temp.a FROM t temp");
+      await page.getByText("To run it again").waitFor();
+      await runSql(page, 'PRAGMA main."table_info"(t)');
+      await page.getByText("1 row in").waitFor();
       await runSql(page, "PRAGMA main.table_info(t)");
       await page.getByText("1 row in").waitFor();
       await runSql(page, "SELECT -0.0, 'a' || char(0) || 'b'");

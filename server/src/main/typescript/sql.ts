@@ -21,8 +21,9 @@ const COMMENT = /--.*|\/\*[^]*?\*\//g;
 /** What would seem to work, and end with the run's connection. */
 const PASSING = [
   /^(BEGIN|SAVEPOINT|COMMIT|END|RELEASE|ROLLBACK)\b/i,
-  /^CREATE\s+(TEMP\b|TEMPORARY\b|(\w+\s+)+?\W?temp\W?\s*\.)/i,
-  /^PRAGMA\s+(\w+\s*\.\s*)?(?!user_version|application_id|table_|index_|foreign_key_|\w+_check\b|incremental_vacuum|optimize|wal_checkpoint)\w+\s*[=(]/i,
+  /^CREATE\s+(TEMP|TEMPORARY)\b/i,
+  /^CREATE\s+(\w+\s+)?(TABLE|VIEW|INDEX|TRIGGER)\b\s*(IF\s+NOT\s+EXISTS\b\s*)?["'`[]?temp["'`\]]?\s*\./i,
+  /^PRAGMA\b\s*(["'`[]?\w+["'`\]]?\s*\.\s*)?["'`[]?(?!user_version|application_id|table_|index_|foreign_key_|\w+_check\b|incremental_vacuum|optimize|wal_checkpoint)\w+["'`\]]?\s*[=(]/i,
 ];
 
 export function sqlBox(target: Target, onRun: () => void) {
