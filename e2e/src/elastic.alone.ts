@@ -105,6 +105,16 @@ describe("a running fleet", () => {
     assert.match(await apply(a, b, c), /No node has changed/);
   });
 
+  it("goes back to the earlier file after one that was refused halfway", async () => {
+    const far = { ...node("far", 4, "nyc"), region: "america" };
+    assert.match(await refusal(a, b, { ...c, drain: true }, far), /Already changed: far/);
+
+    assert.match(await apply(a, b, c), /far is removed/);
+    const { nodes, stuck } = await settled();
+    assert.deepEqual(nodes.map(({ name }) => name).sort(), ["a", "b", "c"]);
+    assert.deepEqual(stuck, []);
+  });
+
   it("keeps `flotilla up` out of its folder", async () => {
     const { stderr } = await run(["up", "--port", String(a.port), "--dir", fleet.dir]);
     assert.match(stderr, /holds a fleet of `flotilla fleet init`/);

@@ -1,9 +1,13 @@
 package dev.flotilla.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Stopwatch;
 import dev.flotilla.control.placement.Nodes;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;
@@ -11,7 +15,7 @@ import dev.flotilla.node.NodeEntry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,33 +28,47 @@ import java.util.TreeSet;
 
 /** Takes a running fleet and its folder from one fleet file to the next, with a call a node. */
 record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile fleet) {
+  private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(2);
+
   /** Each step can be repeated. Gives the answers for the nodes that it changed. */
-  List<JsonNode> apply() throws IOException {
-    Map<String, State> running = new TreeMap<>();
-    for (JsonNode node : admin.at("status").get().path("nodes")) {
-      running.put(
-          node.path("name").asText(),
-          State.valueOf(Ascii.toUpperCase(node.path("state").asText())));
-    }
+  List<JsonNode> apply() throws IOException, InterruptedException {
+    UnfinishedApply unfinished = folder.unfinishedApply();
+    Map<String, State> running = running();
+    Set<String> hadFolders = earlier.nodes().stream().map(NodeEntry::name).collect(toSet());
     Set<String> gone = new TreeSet<>(running.keySet());
-    earlier.nodes().forEach(node -> gone.add(node.name()));
+    gone.addAll(hadFolders);
     fleet.nodes().forEach(node -> gone.remove(node.name()));
-    // After an attempt that broke off, the folder does not say which addresses the fleet has.
-    Set<NodeEntry> known =
-        Files.exists(folder.unfinishedApply()) ? Set.of() : Set.copyOf(earlier.nodes());
-    // Drains come last, since they may need the newcomers.
+    // An attempt that broke off added these. They got no folder, so they have never run.
+    ObjectNode newcomers = unfinished.newcomers().remove(hadFolders);
+    List<String> abandoned = gone.stream().filter(newcomers::has).toList();
+    abandoned.forEach(gone::remove);
+    // After such an attempt, the folder does not say which addresses the fleet has.
+    Set<NodeEntry> known = unfinished.exists() ? Set.of() : Set.copyOf(earlier.nodes());
+    // Drains come last, since they may need the newcomers. A drained node may be forgotten already.
     List<NodeEntry> differing =
         fleet.nodes().stream()
             .filter(node -> !known.contains(node) || !hasState(node, running))
+            .filter(node ->
+                !node.drains()
+                    || running.containsKey(node.name())
+                    || !hadFolders.contains(node.name()))
             .sorted(comparing(NodeEntry::drains))
             .toList();
     rehearse(running, gone, differing);
 
-    Files.write(folder.unfinishedApply(), new byte[0]);
+    differing.stream()
+        .filter(node -> !running.containsKey(node.name()) || newcomers.has(node.name()))
+        .forEach(node -> newcomers.set(node.name(), body(node)));
+    unfinished.begin(newcomers);
     List<JsonNode> changed = new ArrayList<>();
     try {
       gone.forEach(name -> changed.add(admin.at("nodes", name).delete()));
-      differing.forEach(node -> changed.add(admin.at("nodes", node.name()).put(body(node))));
+      differing.stream().filter(node -> !node.drains()).forEach(node -> changed.add(put(node)));
+      for (String name : abandoned) {
+        changed.add(takeBack(name, newcomers.withObjectProperty(name)));
+      }
+      differing.stream().filter(NodeEntry::drains).forEach(node -> changed.add(put(node)));
     } catch (RuntimeException e) {
       if (!changed.isEmpty()) {
         System.err.printf(
@@ -60,8 +78,37 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
       throw e;
     }
     folder.write(fleet);
-    Files.delete(folder.unfinishedApply());
+    unfinished.finish();
     return changed;
+  }
+
+  private Map<String, State> running() {
+    Map<String, State> running = new TreeMap<>();
+    for (JsonNode node : admin.at("status").get().path("nodes")) {
+      running.put(
+          node.path("name").asText(),
+          State.valueOf(Ascii.toUpperCase(node.path("state").asText())));
+    }
+    return running;
+  }
+
+  private JsonNode put(NodeEntry node) {
+    return admin.at("nodes", node.name()).put(body(node));
+  }
+
+  /** By a drain, which is short for a node that has never run, and safe for any. */
+  private JsonNode takeBack(String name, ObjectNode sent) throws InterruptedException {
+    Api node = admin.at("nodes", name);
+    var _ = node.put(sent.put("revision", fleet.revision()).put("drain", true));
+    Stopwatch waited = Stopwatch.createStarted();
+    while (!State.DRAINED.equals(running().get(name))) {
+      checkState(
+          waited.elapsed().compareTo(DRAIN_PATIENCE) < 0,
+          "%s is still draining; apply this file again once the status says that it is drained",
+          name);
+      Thread.sleep(POLL);
+    }
+    return node.delete();
   }
 
   private static boolean hasState(NodeEntry node, Map<String, State> running) {

@@ -122,7 +122,7 @@ final class FleetCommand {
       @Parameters(paramLabel = "TOPOLOGY", description = "A JSON file of nodes and settings.")
           Path topology,
       @Mixin Target target)
-      throws IOException {
+      throws IOException, InterruptedException {
     FleetFolder folder = new FleetFolder(target.dir());
     FleetFile earlier = folder.read();
     checkArgument(earlier != null, "%s holds no fleet; make one with `fleet init`", folder.dir());

@@ -46,9 +46,8 @@ record FleetFolder(Path dir) {
     return dir.resolve("nodes").resolve(node.name());
   }
 
-  /** It exists while the fleet may have changes that the folder lacks. */
-  Path unfinishedApply() {
-    return dir.resolve("apply.unfinished");
+  UnfinishedApply unfinishedApply() {
+    return new UnfinishedApply(dir.resolve("apply.unfinished"));
   }
 
   /** The fleet that a topology file describes, as the next revision of {@code earlier}. */
