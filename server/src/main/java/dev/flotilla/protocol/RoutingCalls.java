@@ -42,9 +42,16 @@ public final class RoutingCalls {
       new Method<>(
           202, "routing.list", Lane.REQUEST, ListDatabases.parser(), DatabasePage.parser());
 
-  /** The shards of an account's databases. {@code UNAVAILABLE} short of a full round. */
+  /**
+   * The shards that have, or have had, an account's databases. {@code UNAVAILABLE} short of a full
+   * round.
+   */
   public static final Method<UsageQuery, Sources> SHARDS =
       new Method<>(687, "routing.shards", Lane.REQUEST, UsageQuery.parser(), Sources.parser());
+
+  /** Only those that its databases have left, which takes no scan of its names. */
+  public static final Method<UsageQuery, Sources> VACATED =
+      new Method<>(207, "routing.vacated", Lane.REQUEST, UsageQuery.parser(), Sources.parser());
 
   /** Every shard that the replica knows. A round that falls short is no failure. */
   public static final Method<PlacementsQuery, Placements> PLACEMENTS =

@@ -40,13 +40,16 @@ final class Listings {
   private final Rounds rounds;
   private final Freshness freshness;
   private final ShardRounds shardRounds;
+  private final VacatedShards vacated;
 
   Listings(
       CatalogLog log,
       Rounds rounds,
       ShardRounds shardRounds,
       Freshness freshness,
-      ShardClient shards) {
+      ShardClient shards,
+      VacatedShards vacated) {
+    this.vacated = vacated;
     this.freshness = freshness;
     this.shardRounds = shardRounds;
     this.shards = shards;
@@ -78,16 +81,28 @@ final class Listings {
 
   CompletableFuture<Sources> shardsOf(long account) {
     Set<Integer> found = new TreeSet<>();
-    return rounds
-        .join()
-        .thenCompose(complete -> {
-          if (!complete) {
-            throw Rounds.tooFewSites();
-          }
+    return vacatedBy(account)
+        .thenCompose(left -> {
+          found.addAll(left.getShardsList());
           return map.databases(
               account, "", it -> found.add(it.getRoute().getShard()), Integer.MAX_VALUE);
         })
         .thenApply(_ -> Sources.newBuilder().addAllShards(found).build());
+  }
+
+  CompletableFuture<Sources> vacatedBy(long account) {
+    return rounds
+        .join()
+        .thenApply(complete -> {
+          if (!complete) {
+            throw Rounds.tooFewSites();
+          }
+          List<Integer> placed =
+              vacated.of(account).stream()
+                  .filter(it -> map.placementEntries().containsKey(it))
+                  .toList();
+          return Sources.newBuilder().addAllShards(placed).build();
+        });
   }
 
   /** A parent that has been deleted is known only by its id. */

@@ -115,18 +115,23 @@ public final class RoutingReplica {
   private void serveEdgesAndHosts() {
     Lookups lookups = new Lookups(context.loop(), log.map(), hints, rounds, shardRounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
-    Listings listings = new Listings(log, rounds, shardRounds, freshness, shards);
+    VacatedShards vacated = new VacatedShards(context.store());
+    Listings listings = new Listings(log, rounds, shardRounds, freshness, shards, vacated);
     AccountViews accounts =
         new AccountViews(log, hints, rounds, shardRounds, freshness, new Announcer(context, log));
 
     Heartbeats heartbeats = new Heartbeats(context, log, inspector);
-    log.onEntry(lookups::onEntry);
+    log.onEntry(entry -> {
+      vacated.onEntry(entry);
+      lookups.onEntry(entry);
+    });
     shardRounds.onEntry(lookups::onEntry);
     serve(RoutingCalls.LOOKUP, (_, query) -> lookups.lookup(query));
     serve(RoutingCalls.ACCOUNT, (_, query) -> accounts.account(query));
     serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(accounts.accounts(query)));
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
     serve(RoutingCalls.SHARDS, (_, query) -> listings.shardsOf(query.getAccount()));
+    serve(RoutingCalls.VACATED, (_, query) -> listings.vacatedBy(query.getAccount()));
     serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
     Search search = new Search(context, Space.ROUTING);
     serve(RoutingCalls.SEARCH_ACCOUNTS, (_, query) -> search.accounts(query));

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -40,16 +41,25 @@ public final class Bills {
     return reads.fromShard(period.getLedgerShard(), LedgerCalls.PERIOD, period);
   }
 
-  /** Routing knows the shards of new databases, which the ledger may not have heard from yet. */
+  /** Routing knows of shards that the ledger may not have heard from yet. */
   public CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
-    UsageQuery account = UsageQuery.newBuilder().setAccount(query.getPeriod().getAccount()).build();
     return reads
-        .fromRouting(RoutingCalls.SHARDS, account)
-        .thenCompose(live -> breakdown(query, Set.copyOf(live.getShardsList())));
+        .fromRouting(RoutingCalls.SHARDS, accountOf(query))
+        .thenCompose(known -> gather(query, Set.copyOf(known.getShardsList())));
   }
 
-  /** {@code alsoAsked} are the shards of the live databases that match. */
-  public CompletableFuture<Breakdown> breakdown(BreakdownQuery query, Set<Integer> alsoAsked) {
+  /** {@code live} are the shards of the live databases that match. */
+  public CompletableFuture<Breakdown> breakdown(BreakdownQuery query, Set<Integer> live) {
+    return reads
+        .fromRouting(RoutingCalls.VACATED, accountOf(query))
+        .thenCompose(left -> gather(query, Sets.union(live, Set.copyOf(left.getShardsList()))));
+  }
+
+  private static UsageQuery accountOf(BreakdownQuery query) {
+    return UsageQuery.newBuilder().setAccount(query.getPeriod().getAccount()).build();
+  }
+
+  private CompletableFuture<Breakdown> gather(BreakdownQuery query, Set<Integer> alsoAsked) {
     return partsOf(query, alsoAsked)
         .thenCompose(parts -> {
           List<String> inDoubt = Ranking.inDoubt(parts);

@@ -205,6 +205,24 @@ class OverrideTest {
     assertThat(byDatabase(account).getDatabases()).isOne();
   }
 
+  @Test
+  void usageByDatabaseHasShardsThatWereLeftBeforeTheLedgerHeardOfThem() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    world.network().dropIf(it -> it.method().name().equals("relay.report"));
+    Database deleted = create("site-7-a", account, "app");
+    write(deleted, 2);
+    world.await(home().databases().delete(account, "app", "", now()));
+    Database moved = create("site-4-a", account, "app");
+    write(moved, 3);
+    long writes = byDatabase(account).getWrites();
+
+    move(account, "app", create(HOME, account, "other").getRoute().getShard());
+    world.runFor(ofSeconds(60));
+
+    assertThat(writes).isGreaterThanOrEqualTo(5);
+    assertThat(byDatabase(account).getWrites()).isEqualTo(writes);
+  }
+
   private void stopOneMember() {
     world.runFor(ofSeconds(1));
     world.machine(BEHIND).crash();

@@ -1,0 +1,60 @@
+package dev.flotilla.routing;
+
+import dev.flotilla.catalog.Changes;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The shards that an account's databases have left, by a delete or a move. Such a shard keeps their
+ * usage, and the ledger may not have heard from it yet, however long ago the log forgot them.
+ */
+final class VacatedShards {
+  /** Then the account and the shard. */
+  private static final char TAG = 'V';
+
+  private static final byte[] NOTHING = {};
+
+  private final Store store;
+
+  VacatedShards(Store store) {
+    this.store = store;
+  }
+
+  /** An entry that is never published only adds a shard that has a live database anyway. */
+  void onEntry(Entry entry) {
+    Route left = Changes.leaving(entry);
+    if (left == null) {
+      return;
+    }
+    Database database = Changes.database(entry);
+    boolean neverArrived = entry.hasMoveEnded() && !database.getMoveCalledOff().isEmpty();
+    if (!neverArrived) {
+      byte[] key = keyOf(database.getAccount()).int32(left.getShard()).bytes();
+      store.write(new Batch().put(Space.ROUTING, key, NOTHING));
+    }
+  }
+
+  List<Integer> of(long account) {
+    byte[] prefix = keyOf(account).bytes();
+    List<Integer> shards = new ArrayList<>();
+    try (View.Scan scan = store.scanPrefix(Space.ROUTING, prefix)) {
+      while (scan.next()) {
+        shards.add(ByteBuffer.wrap(scan.key()).getInt(prefix.length));
+      }
+    }
+    return shards;
+  }
+
+  private static Key keyOf(long account) {
+    return new Key().tag(TAG).int64(account);
+  }
+}
