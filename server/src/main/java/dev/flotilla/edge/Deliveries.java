@@ -80,6 +80,12 @@ final class Deliveries implements EdgeInquiries.Edge {
   }
 
   @Override
+  public boolean isRevoked(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    return delivery != null && delivery.isRevoked();
+  }
+
+  @Override
   public void onHeavy(Attempt attempt) {
     Delivery delivery = deliveryOf(attempt);
     if (delivery != null) {

@@ -132,7 +132,11 @@ final class Delivery extends QueryCall implements Call {
   }
 
   boolean isAwaited() {
-    return sender.isAwaited() && sender.revocation() == null;
+    return sender.isAwaited() && !isRevoked();
+  }
+
+  boolean isRevoked() {
+    return sender.revocation() != null;
   }
 
   void markHeavy() {

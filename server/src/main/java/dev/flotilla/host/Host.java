@@ -14,6 +14,7 @@ import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
+import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Workers;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
@@ -198,6 +199,7 @@ public final class Host {
         (_, settle) -> leader(settle.getRoute().getShard()).deduplicator.settle(settle));
     network.serve(
         ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.descriptions.at(route)));
+    network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,
         (_, find) -> leader(find.getShard()).descriptions.named(find.getAccount(), find.getName()));
@@ -251,6 +253,18 @@ public final class Host {
         .gate
         .await(route.getSequence())
         .thenCompose(_ -> call.apply(leader(route.getShard())));
+  }
+
+  /** A database that sleeps, or has left, has nothing under way here. */
+  private CompletableFuture<Empty> enforce(Route route) {
+    Leadership leader = leader(route.getShard());
+    return leader
+        .awake(route.getSequence())
+        .map(DatabaseObject::enforceConfiguration)
+        .orElseGet(() -> completedFuture(null))
+        .thenCompose(_ -> leader.confirmLeadership())
+        .thenRun(leader::checkLeading)
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<Cursor> follow(Follow follow) {

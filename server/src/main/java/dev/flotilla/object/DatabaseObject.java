@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ public final class DatabaseObject {
 
   /** Left for replicating a commit, and for the answer's way back. */
   private static final long REPLY_MILLIS = 2_000;
+
+  /** How long the answer to a change waits for the requests that the change has overtaken. */
+  private static final long CHANGE_GRACE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final Duration CHANGE_POLL = Duration.ofMillis(5);
 
   private final Node node;
   private final Consumer<DatabaseObject> onGone;
@@ -103,14 +109,42 @@ public final class DatabaseObject {
   public void reconfigure(Database changed, BiConsumer<Grant, Database> checkAccess) {
     database.record = changed;
     for (Request request : List.copyOf(requests)) {
-      if (request.state != State.HELD && request.state != State.ENDED) {
+      if (request.state != State.ENDED) {
         try {
           checkAccess.accept(request.call.grant, changed);
         } catch (Failure refusal) {
-          engine.drop(request, refusal);
+          request.permit.withdraw(refusal);
+          if (request.state != State.HELD) {
+            engine.drop(request, refusal);
+          }
         }
       }
     }
+  }
+
+  /**
+   * Completes once no commit that the configuration now forbids can yet be stored. The requests
+   * that are under way have a moment to store what they committed before it changed, and lose the
+   * rest.
+   */
+  public CompletableFuture<Void> enforceConfiguration() {
+    List<Request> earlier = List.copyOf(requests);
+    long sinceNanos = node.resources.loop.nanoTime();
+    return waitWhile(() ->
+            node.resources.loop.nanoTime() - sinceNanos < CHANGE_GRACE_NANOS
+                && earlier.stream()
+                    .anyMatch(it ->
+                        it.state == State.ON_WORKER
+                            || (it.state != State.ENDED && it.permit.unsentCommits > 0)))
+        .thenCompose(_ -> {
+          earlier.forEach(it -> it.permit.enforce());
+          long sent = gate.lastSentVersion();
+          return waitWhile(() -> !gate.hasSettled(sent));
+        });
+  }
+
+  private CompletableFuture<Void> waitWhile(BooleanSupplier condition) {
+    return Futures.whileTrue(condition, () -> Futures.delay(node.resources.loop, CHANGE_POLL));
   }
 
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
@@ -332,13 +366,15 @@ public final class DatabaseObject {
     long runningMillis = Math.min(node.resources.context.limits().requestMillis(), patience);
     long nowNanos = node.resources.loop.nanoTime();
     long deadlineNanos = nowNanos + MILLISECONDS.toNanos(runningMillis);
+    Permit permit = new Permit(database, node.resources.loop);
     if (stream != null && stream.connection != null) {
-      Request request = new Request(call, stream.connection, nowNanos, deadlineNanos);
+      Request request = new Request(call, stream.connection, permit, nowNanos, deadlineNanos);
       request.dependOn(stream.unshownVersion);
       return request;
     }
     Request request =
-        new Request(call, node.resources.connections.take(database), nowNanos, deadlineNanos);
+        new Request(
+            call, node.resources.connections.take(database), permit, nowNanos, deadlineNanos);
     request.restartable = true;
     if (stream != null) {
       request.carried = stream.state;
@@ -355,7 +391,7 @@ public final class DatabaseObject {
 
     if (stopped != null) {
       fail(request, orUnknown(request, stopped));
-    } else if (request.state != State.HELD) {
+    } else if (request.state != State.HELD || request.permit.unsentCommits > 0) {
       node.watchdog.watch(request, engine, () -> abandon(request));
     }
   }
@@ -560,6 +596,15 @@ public final class DatabaseObject {
     @Override
     public void onUnsendable(Version version, Failure cause) {
       stop(cause, version.number - 1);
+    }
+
+    @Override
+    public void onRefused(Request request, Version version, Failure cause) {
+      if (stopped == null && !request.restartable && request.firstCommit == version.number) {
+        fail(request, cause);
+      }
+      // Later turns have built on the commit. Their edges send again what has changed nothing.
+      stop(Code.FENCED.because(cause.getMessage()), version.number - 1);
     }
 
     @Override

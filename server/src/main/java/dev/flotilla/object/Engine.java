@@ -182,6 +182,7 @@ final class Engine {
       request.requests = request.requests.share();
     }
     request.state = State.ON_WORKER;
+    request.permit.watchRestriction();
     request.pinnedVersion = Math.min(request.connection.heldVersion(), beginTurn(request));
     node.workers.of(database.account).execute(() -> work(request));
   }
@@ -213,6 +214,10 @@ final class Engine {
     Object keeper = new Object();
     lock.passTo(keeper);
     node.loop.execute(() -> {
+      Failure refusal = refusal(request, commits);
+      if (refusal != null) {
+        drop(request, refusal);
+      }
       if (request.dropped == null) {
         request.restartable = false;
         request.granted = false;
@@ -267,6 +272,7 @@ final class Engine {
     request.state = request.state == State.ENDED ? State.ENDED : State.READY;
     DamagedPageException damage = connection.damage();
     Throwable broken = damage != null ? damage : bug instanceof OlderSqliteException ? bug : null;
+    Failure refusal = refusal(request, connection.commits);
     if (request.dropped != null) {
       close(connection);
       reportDropped(request);
@@ -276,6 +282,8 @@ final class Engine {
     } else if (bug != null) {
       // All that the turn did is in its connection, so the other streams go on.
       drop(request, Failure.of(bug));
+    } else if (refusal != null) {
+      drop(request, refusal);
     } else if (progress == Progress.FINISHED) {
       finish(request);
     } else if (request.shouldWaitAfresh(node.loop.nanoTime())) {
@@ -289,6 +297,14 @@ final class Engine {
       endTurn(connection);
       park(request);
     }
+  }
+
+  /** One that has left no trace is sent again, so that each statement gets its own verdict. */
+  private static @Nullable Failure refusal(Request request, List<Commit> unpublished) {
+    Failure refusal = request.permit.refusal(unpublished);
+    return refusal != null && request.restartable
+        ? Code.FENCED.because(refusal.getMessage())
+        : refusal;
   }
 
   private void finish(Request request) {

@@ -26,6 +26,9 @@ final class OutputGate {
     /** A commit cannot be sent whole, so neither it nor a later one will ever be applied. */
     void onUnsendable(Version version, Failure cause);
 
+    /** The same, for a commit that has lost its permit. All earlier ones are stored. */
+    void onRefused(Request request, Version version, Failure cause);
+
     /** The gate has been closed, and the log has settled all that it was given. */
     void onDrained();
   }
@@ -38,12 +41,17 @@ final class OutputGate {
   /** A disk's reserve has room for this much of a commit, but may have none for the rest. */
   private static final long UNCHECKED_BYTES = 16 << 20;
 
-  private sealed interface Unsent {}
+  private sealed interface Unsent {
+    Request request();
 
-  /** {@code completes} is set for the last part of a commit. */
-  private record Part(ByteString command, @Nullable Version completes) implements Unsent {}
+    Commit commit();
+  }
 
-  private record OnDisk(Version version, Spill spill, Spill.Extent extent) implements Unsent {}
+  private record Part(Request request, Commit commit, ByteString command, boolean isLast)
+      implements Unsent {}
+
+  private record OnDisk(Request request, Commit commit, Spill spill, Spill.Extent extent)
+      implements Unsent {}
 
   private final NodeContext context;
   private final OpenDatabase database;
@@ -52,7 +60,11 @@ final class OutputGate {
   private final Deque<Request> held = new ArrayDeque<>(1);
 
   private long bytesInLog;
-  private boolean fetching;
+  private long lastSentVersion;
+
+  /** The first unsent part is being fetched or refused. */
+  private boolean paused;
+
   private boolean closed;
 
   OutputGate(NodeContext context, OpenDatabase database, Listener listener) {
@@ -67,7 +79,9 @@ final class OutputGate {
    */
   void submit(Request request, List<Commit> commits) {
     for (int i = 0; i < commits.size(); i++) {
-      Version version = commits.get(i).version();
+      Commit commit = commits.get(i);
+      Version version = commit.version();
+      request.permit.unsentCommits++;
       database.pages.publish(version);
       database.lock.addBacklog(version.weightBytes);
       request.firstCommit = Math.min(request.firstCommit, version.number);
@@ -75,13 +89,12 @@ final class OutputGate {
       boolean hasAnswer = request.state == Request.State.HELD && i == commits.size() - 1;
       Spill spill = version.spill;
       if (spill != null) {
-        spill.parts.forEach(extent -> unsent.addLast(new OnDisk(version, spill, extent)));
+        spill.parts.forEach(extent -> unsent.addLast(new OnDisk(request, commit, spill, extent)));
       }
-      for (CommitEntry part : commits.get(i).parts()) {
-        unsent.addLast(
-            part.hasMore()
-                ? new Part(part.command(), null)
-                : new Part(ReceiptWriter.attach(part, request, hasAnswer), version));
+      for (CommitEntry part : commit.parts()) {
+        ByteString command =
+            part.hasMore() ? part.command() : ReceiptWriter.attach(part, request, hasAnswer);
+        unsent.addLast(new Part(request, commit, command, !part.hasMore()));
       }
     }
     send();
@@ -94,6 +107,16 @@ final class OutputGate {
     } else {
       held.addLast(request);
     }
+  }
+
+  /** The last commit that the log has been given whole, which nothing can call back. */
+  long lastSentVersion() {
+    return lastSentVersion;
+  }
+
+  /** Whether the log has stored or lost all commits up to one that it has been given. */
+  boolean hasSettled(long version) {
+    return bytesInLog == 0 || version <= database.pages.stored().number;
   }
 
   /** Drops what is held or unsent. */
@@ -116,12 +139,22 @@ final class OutputGate {
   }
 
   private void send() {
-    while (!unsent.isEmpty() && bytesInLog < WINDOW_BYTES) {
-      if (!(unsent.getFirst() instanceof Part part)) {
-        fetch((OnDisk) unsent.getFirst());
+    while (!paused && !unsent.isEmpty() && bytesInLog < WINDOW_BYTES) {
+      Unsent first = unsent.getFirst();
+      Failure refusal = first.request().permit.refusal(first.commit());
+      if (refusal != null) {
+        refuseOnceDrained(first, refusal);
+        return;
+      }
+      if (!(first instanceof Part part)) {
+        fetch((OnDisk) first);
         return;
       }
       unsent.removeFirst();
+      if (part.isLast) {
+        part.request.permit.unsentCommits--;
+        lastSentVersion = part.commit.version().number;
+      }
       bytesInLog += part.command().size();
       database
           .shard
@@ -130,32 +163,39 @@ final class OutputGate {
     }
   }
 
+  /** The listener stops the object, so it is not called from within a turn's end. */
+  private void refuseOnceDrained(Unsent part, Failure cause) {
+    if (bytesInLog == 0) {
+      paused = true;
+      context
+          .loop()
+          .execute(() -> listener.onRefused(part.request(), part.commit().version(), cause));
+    }
+  }
+
   /** Brings the first unsent part into memory, and goes on. */
   private void fetch(OnDisk part) {
-    if (fetching) {
-      return;
-    }
-    fetching = true;
+    paused = true;
     context
         .offload(() -> part.spill.readPart(part.extent))
         .whenCompleteAsync((command, thrown) -> onFetched(part, command, thrown), context.loop());
   }
 
   private void onFetched(OnDisk part, @Nullable ByteString command, @Nullable Throwable thrown) {
-    fetching = false;
+    paused = false;
     if (closed) {
       return;
     }
     if (command == null) {
-      listener.onUnsendable(part.version, Failure.of(requireNonNull(thrown)));
+      listener.onUnsendable(part.commit.version(), Failure.of(requireNonNull(thrown)));
     } else if (part.extent.offset() > UNCHECKED_BYTES && database.shard.isOutOfDisk()) {
       listener.onUnsendable(
-          part.version,
+          part.commit.version(),
           Code.UNAVAILABLE.because(
               "a disk that holds the database is nearly full, so a large commit was dropped"));
     } else {
       unsent.removeFirst();
-      unsent.addFirst(new Part(command, null));
+      unsent.addFirst(new Part(part.request, part.commit, command, /* isLast= */ false));
       send();
     }
   }
@@ -165,8 +205,8 @@ final class OutputGate {
    */
   private void onSettled(Part part, boolean stored) {
     bytesInLog -= part.command().size();
-    if (stored && !closed && part.completes() != null) {
-      database.pages.markStored(part.completes());
+    if (stored && !closed && part.isLast) {
+      database.pages.markStored(part.commit.version());
     }
     leaveBacklog(part);
     if (closed) {
@@ -174,7 +214,7 @@ final class OutputGate {
         listener.onDrained();
       }
     } else if (stored) {
-      if (part.completes() != null) {
+      if (part.isLast) {
         listener.onStored();
       }
       while (!held.isEmpty() && mayLeave(held.getFirst())) {
@@ -185,8 +225,8 @@ final class OutputGate {
   }
 
   private void leaveBacklog(Part part) {
-    Version version = part.completes();
-    if (version != null) {
+    if (part.isLast) {
+      Version version = part.commit.version();
       database.lock.addBacklog(-version.weightBytes);
       if (version.spill != null) {
         context.background().execute(version.spill::close);

@@ -34,6 +34,7 @@ final class Request {
   final QueryCall call;
 
   final Connection connection;
+  final Permit permit;
   final long admittedNanos;
   final long deadlineNanos;
   final boolean readOnly;
@@ -95,7 +96,13 @@ final class Request {
   private @Nullable CompletableFuture<ByteString> outcome;
   private @Nullable Boolean closesStream;
 
-  Request(QueryCall call, Connection connection, long admittedNanos, long deadlineNanos) {
+  Request(
+      QueryCall call,
+      Connection connection,
+      Permit permit,
+      long admittedNanos,
+      long deadlineNanos) {
+    this.permit = permit;
     this.admittedNanos = admittedNanos;
     this.call = call;
     this.connection = connection;

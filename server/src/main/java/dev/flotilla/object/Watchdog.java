@@ -25,7 +25,8 @@ import java.util.TreeMap;
  *       send it again if this node is lost.
  *   <li>The edges are asked which requests anyone still waits for, and the others are dropped if
  *       they have committed nothing. A queued {@code BEGIN} whose client has gone would get the
- *       lock, and hold it for the whole idle limit while more clients gave up behind it.
+ *       lock, and hold it for the whole idle limit while more clients gave up behind it. One whose
+ *       token is dead is dropped in any case, with the commits that it has yet to log.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
  * </ul>
@@ -52,7 +53,8 @@ final class Watchdog {
     }
 
     boolean isOver() {
-      return request.state == State.HELD || request.state == State.ENDED;
+      return request.state == State.ENDED
+          || (request.state == State.HELD && request.permit.unsentCommits == 0);
     }
   }
 
@@ -84,6 +86,7 @@ final class Watchdog {
     long nowNanos = context.loop().nanoTime();
     Map<String, List<Watched>> inDoubt = new TreeMap<>();
     for (Watched it : List.copyOf(watched)) {
+      it.request.permit.watchRestriction();
       if (it.request.state == State.PARKED) {
         it.engine.grantIfFree();
         it.engine.checkDeadline(it.request, nowNanos);
@@ -135,18 +138,29 @@ final class Watchdog {
         .thenAcceptAsync(
             answer -> {
               asked.remove(edge);
-              dropAllBut(new HashSet<>(answer.getAttemptsList()), requests);
+              dropUnwanted(answer, requests);
             },
             context.loop());
   }
 
-  private static void dropAllBut(Set<Attempt> awaited, List<Watched> requests) {
+  private static void dropUnwanted(Attempts answer, List<Watched> requests) {
+    Set<Attempt> awaited = new HashSet<>(answer.getAttemptsList());
+    Set<Attempt> revoked = new HashSet<>(answer.getRevokedList());
     Failure cause = Code.UNAVAILABLE.because("a slow request lost touch with its client");
     for (Watched it : requests) {
       Request request = it.request;
-      if (!it.isOver()
-          && !awaited.contains(request.call.toAttempt())
-          && (request.firstCommit == Request.NO_COMMIT || request.state == State.PARKED)) {
+      if (it.isOver() || awaited.contains(request.call.toAttempt())) {
+        continue;
+      }
+      boolean isRevoked = revoked.contains(request.call.toAttempt());
+      if (isRevoked) {
+        request.permit.withdraw(Code.UNAVAILABLE.because("the request's token is no longer good"));
+        request.permit.enforce();
+      }
+      if (request.state != State.HELD
+          && (isRevoked
+              || request.firstCommit == Request.NO_COMMIT
+              || request.state == State.PARKED)) {
         it.engine.drop(request, cause);
       }
     }

@@ -58,6 +58,10 @@ public final class ShardCalls {
       new Method<>(
           305, "shard.find_by_name", Lane.REQUEST, FindByName.parser(), ObjectInfo.parser());
 
+  /** Answers once no write that the database's configuration or tokens forbid can be stored. */
+  public static final Method<Route, Empty> ENFORCE =
+      new Method<>(306, "shard.enforce", Lane.REQUEST, Route.parser(), Empty.parser());
+
   /** Bars an attempt at a query from starting, and says what became of it. It can be repeated. */
   public static final Method<Settle, Settlement> SETTLE =
       new Method<>(320, "shard.settle", Lane.REQUEST, Settle.parser(), Settlement.parser());

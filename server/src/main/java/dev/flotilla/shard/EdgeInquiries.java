@@ -28,6 +28,9 @@ public final class EdgeInquiries {
     /** Whether the attempt's client still waits. */
     boolean awaits(Attempt attempt);
 
+    /** Whether the attempt's token has been rotated or has expired. */
+    boolean isRevoked(Attempt attempt);
+
     /** The attempt has kept a worker for long. */
     void onHeavy(Attempt attempt);
   }
@@ -69,11 +72,15 @@ public final class EdgeInquiries {
   /** An edge that does not answer could not pass a reply on either. */
   private CompletableFuture<Attempts> ask(String node, List<Attempt> attempts) {
     if (node.equals(HERE)) {
-      return completedFuture(
-          of(
-              attempts.stream()
-                  .filter(it -> own.stream().anyMatch(edge -> edge.awaits(it)))
-                  .toList()));
+      Attempts.Builder answer = Attempts.newBuilder();
+      for (Attempt attempt : attempts) {
+        if (own.stream().anyMatch(edge -> edge.awaits(attempt))) {
+          answer.addAttempts(attempt);
+        } else if (own.stream().anyMatch(edge -> edge.isRevoked(attempt))) {
+          answer.addRevoked(attempt);
+        }
+      }
+      return completedFuture(answer.build());
     }
     return network
         .call(node, EdgeCalls.AWAITED, of(attempts), TIMEOUT)

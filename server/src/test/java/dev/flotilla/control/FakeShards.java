@@ -106,6 +106,7 @@ final class FakeShards {
     network.serve(
         MoveCalls.BAR,
         (_, bar) -> completedFuture(bar.getDeparture().toBuilder().setStage(answerToBar).build()));
+    network.serve(ShardCalls.ENFORCE, (_, _) -> completedFuture(Empty.getDefaultInstance()));
     network.serve(ShardCalls.DESCRIBE, (_, route) -> completedFuture(describe(route)));
     network.serve(ShardCalls.LIST_OBJECTS, (_, list) -> completedFuture(list(list)));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, change) -> completedFuture(change(change)));

@@ -53,11 +53,14 @@ import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Query;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** Three real hosts with two data shards. The test plays the sequencer and the edge. */
@@ -76,6 +79,9 @@ final class HostRig {
   /** One whose client has gone, or whose token is dead. */
   Attempt unawaited = Attempt.getDefaultInstance();
 
+  /** Whether the tokens of all requests have been rotated. */
+  boolean areTokensDead;
+
   boolean isOverLimit;
   Duration history = HISTORY;
   Duration routingAge = Duration.ZERO;
@@ -86,6 +92,9 @@ final class HostRig {
   private final Map<String, Host> hosts = new HashMap<>();
   private long sequence;
   private long attempts;
+  private final Deque<Runnable> heldTurns = new ArrayDeque<>();
+  private boolean holdsTurns;
+  private Runnable onSqlClock = () -> {};
 
   /** All hosts share it. */
   final Scratch scratch;
@@ -216,6 +225,32 @@ final class HostRig {
     return call(query.getRoute().getShard(), ShardCalls.QUERY, query.build());
   }
 
+  /** Sends a query that ends in a long statement, and does {@code meanwhile} during that one. */
+  CompletableFuture<Answer> sendAndMeanwhile(Query.Builder query, Runnable meanwhile) {
+    CompletableFuture<Answer> answer = send(query);
+    duringNextTurn(meanwhile);
+    return answer;
+  }
+
+  void duringNextTurn(Runnable meanwhile) {
+    holdsTurns = true;
+    world.runUntil(() -> !heldTurns.isEmpty());
+    holdsTurns = false;
+    AtomicInteger looks = new AtomicInteger();
+    onSqlClock =
+        () -> {
+          if (looks.incrementAndGet() == 100) {
+            meanwhile.run();
+          }
+        };
+    heldTurns.remove().run();
+    assertThat(looks).hasValueGreaterThan(100);
+  }
+
+  CompletableFuture<Void> enforce(Database database) {
+    return call(SHARD, ShardCalls.ENFORCE, database.getRoute()).thenRun(() -> {});
+  }
+
   /** To one host, whether or not it leads. */
   CompletableFuture<Answer> sendTo(String host, Query.Builder query) {
     return world
@@ -289,6 +324,9 @@ final class HostRig {
   }
 
   private Attempts awaited(Attempts asked) {
+    if (areTokensDead) {
+      return Attempts.newBuilder().addAllRevoked(asked.getAttemptsList()).build();
+    }
     return Attempts.newBuilder()
         .addAllAttempts(
             asked.getAttemptsList().stream()
@@ -336,7 +374,10 @@ final class HostRig {
         new Sessions(
             Sqlite.load(),
             Limits.DEFAULT,
-            context.loop()::nanoTime,
+            () -> {
+              onSqlClock.run();
+              return context.loop().nanoTime();
+            },
             temporary,
             scratch,
             /* idleBytes= */ 192 << 20,
@@ -346,7 +387,14 @@ final class HostRig {
         new Host(
             context,
             sessions,
-            _ -> context.background(),
+            _ ->
+                turn -> {
+                  if (holdsTurns) {
+                    heldTurns.add(turn);
+                  } else {
+                    context.background().execute(turn);
+                  }
+                },
             memoryBytes,
             Tuning.DEFAULT,
             new RoutingClient(context),

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.auth.Claims;
@@ -164,10 +165,32 @@ public final class Databases {
   public CompletableFuture<Database> change(
       Claims.Api account, String name, ChangeDatabase.Builder change, Deadline deadline) {
     DatabaseName key = new DatabaseName(account.account(), name);
-    return sequencer.call(
-        ControlCalls.CHANGE_DATABASE,
-        change.setAccount(key.account()).setName(key.name()).build(),
-        deadline);
+    boolean forbids =
+        change.getBlockWrites()
+            || change.getBlockReads()
+            || change.getSizeLimitBytes() > 0
+            || change.getRotateTokens();
+    return sequencer
+        .call(
+            ControlCalls.CHANGE_DATABASE,
+            change.setAccount(key.account()).setName(key.name()).build(),
+            deadline)
+        .thenCompose(changed -> forbids ? enforce(changed) : completedFuture(changed));
+  }
+
+  /** The change has been made, so no failure here may pass for a refusal of it. */
+  private CompletableFuture<Database> enforce(Database changed) {
+    return reads
+        .fromShard(changed.getRoute().getShard(), ShardCalls.ENFORCE, changed.getRoute())
+        .handle((_, thrown) -> {
+          if (thrown != null) {
+            throw Code.OUTCOME_UNKNOWN.because(
+                "the change was made, but earlier writes may still be on their way, so send it"
+                    + " again: "
+                    + Failure.of(thrown).getMessage());
+          }
+          return changed;
+        });
   }
 
   public CompletableFuture<Database> delete(

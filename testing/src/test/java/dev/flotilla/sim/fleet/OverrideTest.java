@@ -55,10 +55,11 @@ class OverrideTest {
 
     loseDisksAndOverride(AHEAD);
 
-    for (Database database : List.of(deleted, blocked)) {
-      assertThat(world.awaitFailure(Demand.write(edge(HOME), database)).code())
-          .isEqualTo(Code.UNAVAILABLE);
-    }
+    // The shard is asked first. Once it has refused, routing may be able to tell of the delete.
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
+        .isIn(Code.UNAVAILABLE, Code.NOT_FOUND);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), blocked)).code())
+        .isEqualTo(Code.UNAVAILABLE);
     CENTRE.forEach(node -> world.machine(node).restart());
     world.runFor(ofSeconds(10));
     assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())

@@ -1,0 +1,139 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Commits that were allowed when they were made, and no longer are when they could be logged. */
+class LateCommitsTest extends OneDatabase {
+  private static final String LONG_READ =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000)"
+          + " SELECT count(*) FROM n";
+
+  enum Change {
+    BLOCK_WRITES,
+    SIZE_LIMIT,
+    ROTATION,
+    GROUP_ROTATION,
+    OVER_LIMIT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLongTurnLosesThem(Change change) {
+    var late = rig.sendAndMeanwhile(query(fill(10), LONG_READ), () -> make(change));
+
+    assertThat(world.awaitFailure(late).code())
+        .isEqualTo(
+            switch (change) {
+              case ROTATION -> Code.UNAUTHORIZED;
+              case GROUP_ROTATION -> Code.UNAVAILABLE;
+              default -> Code.FENCED;
+            });
+    assertThat(rows()).isZero();
+  }
+
+  @Test
+  void theCommitOfAnOpenTransactionIsRefused() {
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    var late =
+        rig.sendAndMeanwhile(
+            query("COMMIT", LONG_READ).setBaton(baton), () -> make(Change.BLOCK_WRITES));
+
+    assertThat(world.awaitFailure(late).code()).isEqualTo(Code.BLOCKED);
+    assertThat(rows()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SIZE_LIMIT", "OVER_LIMIT"})
+  void aLimitSparesADelete(Change change) {
+    rig.run(database, fill(100));
+    world.await(
+        rig.sendAndMeanwhile(
+            query("DELETE FROM t WHERE rowid > 50", LONG_READ), () -> make(change)));
+
+    assertThat(rows()).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLargeCommitThatIsBeingSentIsLostWhole(Change change) {
+    CompletableFuture<Answer> large = sendSlowly(14_000);
+    make(change);
+    assertThat(rows()).isZero();
+
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.FENCED);
+    assertThat(rows()).isZero();
+    assertThat(rig.number(database, "SELECT integrity_check = 'ok' FROM pragma_integrity_check"))
+        .isOne();
+  }
+
+  @Test
+  void theAnswerToAChangeWaitsForWhatIsNearlyStored() {
+    CompletableFuture<Answer> write = rig.send(query(randomRows(6_000)));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    make(Change.BLOCK_WRITES);
+
+    assertThat(rig.describe(database).getUsage().getRowsWritten()).isEqualTo(6_000);
+    assertThat(world.await(write).getResults(0).hasOk()).isTrue();
+  }
+
+  @Test
+  void aGroupsRotationStopsARequestThatHasStoredSomeOfItsCommits() {
+    var script = rig.send(query(randomRows(5_000), INSERT, LONG_READ));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    rig.duringNextTurn(() -> make(Change.GROUP_ROTATION));
+
+    assertThat(world.awaitFailure(script).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(rows()).isEqualTo(5_000);
+  }
+
+  private CompletableFuture<Answer> sendSlowly(int rows) {
+    CompletableFuture<Answer> large = rig.send(query(randomRows(rows)));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
+    return large;
+  }
+
+  private static String randomRows(int rows) {
+    return fill(rows).replace("printf('%.*c', 4000, 'x')", "randomblob(4000)");
+  }
+
+  private Query.Builder query(String... statements) {
+    return rig.query(database, statements)
+        .setGrant(HostRig.GRANT.toBuilder().setTokenGeneration(0));
+  }
+
+  private long rows() {
+    rig.areTokensDead = false;
+    return rig.number(database, COUNT);
+  }
+
+  /** Returns once the change has to hold. */
+  private void make(Change change) {
+    Database.Builder changed = database.toBuilder();
+    switch (change) {
+      case BLOCK_WRITES -> changed.getConfigurationBuilder().setBlockWrites(true);
+      case SIZE_LIMIT -> changed.getConfigurationBuilder().setSizeLimitBytes(16 << 10);
+      case ROTATION -> changed.setTokenGeneration(1);
+      case GROUP_ROTATION -> rig.areTokensDead = true;
+      case OVER_LIMIT -> rig.isOverLimit = true;
+    }
+    if (changed.build().equals(database)) {
+      world.runFor(Duration.ofSeconds(4));
+    } else {
+      rig.feed(SHARD, Entry.newBuilder().setDatabaseChanged(changed));
+      world.await(rig.enforce(database));
+    }
+  }
+}
