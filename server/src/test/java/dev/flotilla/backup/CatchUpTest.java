@@ -8,6 +8,8 @@ import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.storage.ScratchStore;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
@@ -130,6 +132,20 @@ class CatchUpTest {
 
     assertThat(ObjectRecords.isLeaving(shard.state.records.require(app.getRoute()))).isFalse();
     assertThat(ObjectRecords.isFrozen(shard.state.records.get(2).orElseThrow())).isTrue();
+  }
+
+  @Test
+  void databaseFromBeforeTheLossMayHaveMovedAway() {
+    ByteString anew = DataCommand.newBuilder().setLostThrough(50).build().toByteString();
+    shard.apply(++index, Command.newBuilder().setOwn(anew).build().toByteString());
+    catchUp();
+
+    assertThatThrownBy(() -> shard.state.records.require(database("left", 50).getRoute()))
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(Forwarding.mayBeElsewhere(it)).isTrue());
+    assertThatThrownBy(() -> shard.state.records.require(database("later", 51).getRoute()))
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(Forwarding.mayBeElsewhere(it)).isFalse());
   }
 
   private void backUp(Entry... entries) {

@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.known.ExpectedToFail;
@@ -9,7 +10,9 @@ import dev.flotilla.pages.Volumes;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.usage.Ranking;
+import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.MoveEnded;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.RowsRead;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move that format 1 handed over, when shards had no hours, and a later release ends. */
 class Format1MoveTest {
@@ -64,14 +69,46 @@ class Format1MoveTest {
     assertThat(sum()).isEqualTo(ONCE);
   }
 
-  private void handOver(int from, int to) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void targetThatLostTheDatabaseLeavesItsEarlierUsage(boolean isCaughtUp) {
+    List.of(0, 1).forEach(it -> apply(it, DataCommand.newBuilder().setHour(100)));
+    write(batch -> shards.get(0).create(index, at(0), batch));
+    apply(
+        0,
+        DataCommand.newBuilder().setRowsRead(RowsRead.newBuilder().putDatabases(sequence(0), 5)));
+    Database moving = freeze(0, 1);
+    end(0, 1);
+
+    Entry started = Entry.newBuilder().setSequence(sequence(1)).setMoveStarted(moving).build();
+    if (isCaughtUp) {
+      Entry changed = Entry.newBuilder().setSequence(50).setDatabaseChanged(at(1)).build();
+      ShardFeed.Builder feed = ShardFeed.newBuilder().addEntries(started).addEntries(changed);
+      new CatchUp(store, HostRig.SHARD + 1, 0, 50, feed.addLive(sequence(1)).setLast(50).build())
+          .commands()
+          .forEach(it -> write(batch -> shards.get(1).follow(index, it.getEntry(), batch)));
+    } else {
+      apply(1, DataCommand.newBuilder().setLostThrough(50));
+      write(batch -> shards.get(1).follow(index, started, batch));
+    }
+
+    assertThat(shards.get(1).summary().getLost()).isOne();
+    assertThat(sum()).isEqualTo(ONCE);
+  }
+
+  private Database freeze(int from, int to) {
     Database moving = at(from).toBuilder().setMovingTo(at(to).getRoute()).build();
-    write(batch -> shards.get(to).moves.expect(moving, batch));
     for (Stage stage : List.of(Stage.COPYING, Stage.FROZEN)) {
       var departure = Departure.newBuilder().setDestination(moving.getMovingTo()).setStage(stage);
       var depart = Depart.newBuilder().setSource(moving.getRoute()).setDeparture(departure);
       apply(from, DataCommand.newBuilder().setDepart(depart));
     }
+    return moving;
+  }
+
+  private void handOver(int from, int to) {
+    Database moving = freeze(from, to);
+    write(batch -> shards.get(to).moves.expect(moving, batch));
     var handover = Handover.newBuilder().setVolume(Volumes.empty(0)).setRowsRead(5);
     var parcel = Parcel.newBuilder().setHandover(handover);
     apply(

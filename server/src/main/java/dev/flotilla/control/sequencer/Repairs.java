@@ -45,7 +45,12 @@ public final class Repairs {
           && Changes.isLiveDatabase(latest)
           && Changes.database(latest).getRoute().equals(missing.getRoute())) {
         Database database = Changes.database(latest);
-        append(Entry.newBuilder().setObjectRestored(database), database, "Reporting the loss");
+        Entry joined = log.entry(database.getRoute().getSequence());
+        boolean cameByMove = joined != null && joined.hasMoveStarted();
+        append(
+            Entry.newBuilder().setObjectRestored(database).setCameByMove(cameByMove),
+            database,
+            "Reporting the loss");
       }
     }
   }

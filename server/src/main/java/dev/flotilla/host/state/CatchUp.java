@@ -80,13 +80,15 @@ public final class CatchUp {
     Route joining = Changes.joining(entry);
     if (entry.hasDatabaseChanged() && wasArriving(entry.getDatabaseChanged().getRoute())) {
       remove(entry.getDatabaseChanged());
-      markLost(entry.getDatabaseChanged());
+      markLost(entry.getDatabaseChanged(), /* cameByMove= */ true);
     } else if (joining == null
         || isNew(entry, joining)
         || (entry.hasMoveStarted() && !changed.contains(joining))) {
       add(entry.toBuilder(), entry.getSequence());
     } else if (live.contains(joining.getSequence())) {
-      markLost(Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build());
+      markLost(
+          Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build(),
+          entry.hasMoveStarted());
     }
   }
 
@@ -109,8 +111,8 @@ public final class CatchUp {
     add(Entry.newBuilder().setRepeat(true).setObjectRemoved(database), cursor);
   }
 
-  private void markLost(Database database) {
-    add(Entry.newBuilder().setObjectRestored(database), cursor);
+  private void markLost(Database database, boolean cameByMove) {
+    add(Entry.newBuilder().setObjectRestored(database).setCameByMove(cameByMove), cursor);
   }
 
   private void add(Entry.Builder entry, long sequence) {

@@ -13,6 +13,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.shard.Usage;
 import java.util.Map;
@@ -41,9 +42,11 @@ public final class ObjectRecords {
   public final StoredRecords stored;
   private final View view;
   private final int shard;
+  private final SummaryOrBuilder summary;
   private final WriteBackCache<ObjectState> cache;
 
-  ObjectRecords(View view, int shard, IntSupplier capacity) {
+  ObjectRecords(View view, int shard, IntSupplier capacity, SummaryOrBuilder summary) {
+    this.summary = summary;
     this.view = view;
     this.shard = shard;
     this.stored = new StoredRecords(view, shard);
@@ -122,7 +125,10 @@ public final class ObjectRecords {
     if (record.hasArrival()) {
       return Failure.Code.UNAVAILABLE.because("the database has not arrived at this shard yet");
     }
-    return view.get(STATE, vacancyKey(sequence)) == null ? notFound() : Forwarding.deletedOrMoved();
+    // An override or a restore may have lost the mark of any database from before it.
+    return sequence <= summary.getLostThrough() || view.get(STATE, vacancyKey(sequence)) != null
+        ? Forwarding.deletedOrMoved()
+        : notFound();
   }
 
   public void noteVacated(long sequence, Batch batch) {

@@ -9,6 +9,7 @@ import dev.flotilla.pages.VolumeState;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
@@ -74,9 +75,9 @@ public final class ShardState {
 
   /** {@code capacity} is how many unchanged records, and totals, to keep in memory. */
   public ShardState(View store, int shard, IntSupplier capacity, Listener listener) {
-    this.records = new ObjectRecords(store, shard, capacity);
-    this.volumes = new Volumes(store, shard);
     this.sums = new ShardSums(store, shard);
+    this.records = new ObjectRecords(store, shard, capacity, sums.get());
+    this.volumes = new Volumes(store, shard);
     this.totals = new Totals(store, shard, sums.get(), capacity);
     this.stays = new Stays(store, shard, records, sums.get());
     this.receipts = new Receipts(store, shard);
@@ -118,6 +119,7 @@ public final class ShardState {
       markLost(
           index,
           Changes.database(entry).toBuilder().setRoute(joining).clearMovingTo().build(),
+          entry.hasMoveStarted(),
           batch);
       return;
     }
@@ -142,7 +144,8 @@ public final class ShardState {
         moves.vacate(index, entry.getMoveEnded(), batch);
         endArrival(entry.getMoveEnded().getVacated(), batch);
       }
-      case OBJECT_RESTORED -> markLost(index, entry.getObjectRestored(), batch);
+      case OBJECT_RESTORED ->
+          markLost(index, entry.getObjectRestored(), entry.getCameByMove(), batch);
       case OBJECT_REMOVED -> delete(index, entry.getObjectRemoved(), batch);
       default -> {}
     }
@@ -171,10 +174,15 @@ public final class ShardState {
    * Notes a live database that has no record here. What it held is not known, so it answers only
    * that it is lost, until it is deleted. Any pages of it stay until then.
    */
-  public void markLost(long index, Database database, Batch batch) {
+  private void markLost(long index, Database database, boolean cameByMove, Batch batch) {
     if (records.state(database.getRoute().getSequence()) == null) {
       sums.addLost(1);
-      add(index, ObjectRecord.newBuilder().setDatabase(database).setLost(true).build(), batch);
+      ObjectRecord.Builder lost = ObjectRecord.newBuilder().setDatabase(database).setLost(true);
+      if (cameByMove) {
+        // Its usage is then joined with that of its earlier stays.
+        lost.setInherited(Usages.NONE);
+      }
+      add(index, lost.build(), batch);
     }
   }
 
