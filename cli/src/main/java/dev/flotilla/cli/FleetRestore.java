@@ -47,7 +47,9 @@ final class FleetRestore {
       PrivateFiles.write(attempt, fresh.id().getBytes(UTF_8));
     }
     FleetFile fleet =
-        fresh.with("id", Files.readString(attempt)).succeeding(lost, catalog.sequence());
+        fresh
+            .with("id", Files.readString(attempt))
+            .succeeding(lost, catalog.sequence(), catalog.undoneMoves());
     String url = fleet.catalogUrlOr(embedded);
     try (JdbcCatalogStore store = new JdbcCatalogStore(url, fleet.id())) {
       catalog.writeTo(store, fleet.topology().records());

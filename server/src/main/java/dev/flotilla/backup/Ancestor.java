@@ -1,14 +1,29 @@
 package dev.flotilla.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 
 /**
  * The fleet from whose backup this one was restored. It has another id, so the two never write to
  * the same place, even if both run.
  *
  * @param feedSequence the last entry of the catalog that its backup had
+ * @param undoneMoves the moves up to there that the restore took back
  */
 public record Ancestor(
     @JsonProperty(required = true) String id,
     @JsonProperty(required = true) BackupSettings backup,
-    @JsonProperty(required = true) long feedSequence) {}
+    @JsonProperty(required = true) long feedSequence,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UndoneMove> undoneMoves) {
+
+  public Ancestor {
+    undoneMoves = requireNonNullElse(undoneMoves, List.of());
+  }
+
+  CatalogCut cut() {
+    return new CatalogCut(feedSequence, undoneMoves);
+  }
+}

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -131,6 +132,28 @@ record Archive(BlobStore store, String root, String title) {
     Chain chain = chainFrom(requireSnapshots().getLast());
     chain.checkIsLatest();
     return chain;
+  }
+
+  /** The same from any snapshot, whose log may have yet to come up to a very new one. */
+  Chain latestFrom(Point snapshot) {
+    Chain.Listing listing = listFrom(snapshot);
+    Chain chain = listing.from(snapshot);
+    if (!chain.isAboutToReach(listing.snapshots().getLast())) {
+      chain.checkIsLatest();
+    }
+    return chain;
+  }
+
+  /** A new snapshot may be ahead of the log. This is then the chain that must come up to it. */
+  Optional<Chain> behind(Chain newest) {
+    if (!newest.segments().isEmpty()) {
+      return Optional.empty();
+    }
+    return snapshots().stream()
+        .takeWhile(it -> !it.equals(newest.snapshot()))
+        .reduce((_, later) -> later)
+        .map(this::chainFrom)
+        .filter(earlier -> newest.snapshot().equals(earlier.beyond()));
   }
 
   /** Marks come first, since each is written after the segments that lead to it. */

@@ -2,12 +2,14 @@ package dev.flotilla.backup;
 
 import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.Sweep;
+import dev.flotilla.catalog.Tallies;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.LastEntries;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Opening;
 import dev.flotilla.wire.feed.Horizon;
@@ -18,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,13 +41,36 @@ public final class CatalogRestore {
   private final Horizon horizon;
   private final Set<Long> obsolete = new HashSet<>();
   private final Map<String, NodeRecord> nodes = new TreeMap<>();
+  private final List<UnfinishedMoves.Undo> undos;
+  private final CatalogCut cut;
+
+  /** Each shard's last entry. By it a shard that is behind knows that it has missed a delete. */
+  private final SortedMap<Integer, Long> lastInShard = new TreeMap<>();
+
   private Entry last = Entry.getDefaultInstance();
   private long written;
 
-  /** Reads the backup through once. */
+  /** Reads the catalog's backup, and what the shards' have of its last moves. */
   public CatalogRestore(Backup backup) {
     this.history = new CatalogHistory(backup.catalog());
-    this.chain = backup.catalog().latest();
+    Chain latest = backup.catalog().latest();
+    long end = latest.end().index();
+    Chain chosen = latest;
+    UnfinishedMoves moves = new UnfinishedMoves(backup, end, history.entries(latest));
+    for (Point snapshot : backup.catalog().snapshots().reversed()) {
+      if (moves.lacksEntries() && chosen.snapshot().isAfter(snapshot.position())) {
+        Chain earlier = backup.catalog().chainFrom(snapshot);
+        if (!earlier.end().position().equals(latest.end().position())
+            || !backup.catalog().isWhole(snapshot)) {
+          break;
+        }
+        chosen = earlier;
+        moves = new UnfinishedMoves(backup, end, history.entries(earlier));
+      }
+    }
+    this.chain = chosen;
+    this.undos = moves.undos();
+    this.cut = new CatalogCut(end, undoneMoves());
     this.horizon = backup.catalog().manifest(chain.snapshot()).getHorizon();
     history.entries(chain).forEachOrdered(this::note);
   }
@@ -52,6 +78,11 @@ public final class CatalogRestore {
   /** The last entry that the backup has. */
   public long sequence() {
     return chain.end().index();
+  }
+
+  /** The shards must pass over these too. */
+  public List<UndoneMove> undoneMoves() {
+    return undos.stream().map(UnfinishedMoves.Undo::move).toList();
   }
 
   /** It has all that was acknowledged before this time. */
@@ -88,6 +119,19 @@ public final class CatalogRestore {
     store.clear(writer, horizon.toBuilder().setTrimmed(trimmed).build()).join();
     List<Entry.Builder> added = new ArrayList<>();
     added.add(Entry.newBuilder().setOpening(Opening.getDefaultInstance()));
+    SortedMap<Integer, Long> lasts = new TreeMap<>(lastInShard);
+    for (UnfinishedMoves.Undo undo : undos) {
+      int shard = undo.move().source();
+      added.add(
+          Entry.newBuilder()
+              .setShard(shard)
+              .setPreviousInShard(lasts.getOrDefault(shard, 0L))
+              .addAllReplaces(undo.start().getReplacesList())
+              .setRetained(undo.start().getRetained())
+              .setDatabaseChanged(undo.database()));
+      lasts.put(shard, trimmed + added.size());
+    }
+    Tallies.inBlocks(lasts).forEach(block -> added.add(Entry.newBuilder().setLastEntries(block)));
     for (NodeRecord node : newFleet) {
       if (!nodes.containsKey(node.getName())) {
         added.add(
@@ -125,6 +169,21 @@ public final class CatalogRestore {
 
   private void note(Entry entry) {
     last = entry;
+    if (cut.undoes(entry)) {
+      obsolete.add(entry.getSequence());
+      // Its shard may have applied it, and must still find that it has missed something.
+      lastInShard.put(entry.getShard(), sequence() + SKIPPED);
+      return;
+    }
+    if (entry.hasLastEntries()) {
+      obsolete.add(entry.getSequence());
+      LastEntries block = entry.getLastEntries();
+      for (int i = 0; i < block.getShardsCount(); i++) {
+        lastInShard.merge(block.getShards(i), block.getLastInShard(i), Math::max);
+      }
+    } else if (entry.getShard() != 0) {
+      lastInShard.merge(entry.getShard(), entry.getSequence(), Math::max);
+    }
     if (entry.getSequence() > horizon.getTrimmed()) {
       obsolete.addAll(Sweep.TRIM.obsolete(entry));
     }

@@ -50,7 +50,7 @@ final class CatalogTail {
       return;
     }
     try {
-      end = follow(end == null ? archive.latest().end() : end);
+      end = follow(end == null ? logOf(archive.latest()).end() : end);
     } catch (Failure failure) {
       end = null;
       LOG.debug("The catalog's last entries cannot be backed up now: {}", failure.getMessage());
@@ -75,7 +75,8 @@ final class CatalogTail {
   }
 
   private Point upload(long due) {
-    Chain chain = archive.latest();
+    Chain newest = archive.latest();
+    Chain chain = logOf(newest);
     Point reached = chain.end();
     while (reached.index() < due && archive.forks().isEmpty()) {
       var page = read(reached);
@@ -87,14 +88,26 @@ final class CatalogTail {
         break;
       }
       Entry last = entries.getLast();
+      Chain passed = last.getSequence() >= newest.end().index() ? newest : chain;
       Point next =
-          new Point(Point.position(last.getEpoch(), last.getSequence()), chain.completeMillis());
+          new Point(Point.position(last.getEpoch(), last.getSequence()), passed.completeMillis());
       archive.put(
           new Segment(reached.position(), next, 0),
           entries.stream().map(Entry::toByteString).toList());
       reached = next;
     }
     return reached;
+  }
+
+  /** Going on from a snapshot that the log has yet to reach would leave a gap before it. */
+  private Chain logOf(Chain newest) {
+    return archive
+        .behind(newest)
+        .filter(earlier -> {
+          var page = read(earlier.end());
+          return page.getEntriesCount() > 0 && !page.hasRestart();
+        })
+        .orElse(newest);
   }
 
   private dev.flotilla.wire.feed.Segment read(Point after) {

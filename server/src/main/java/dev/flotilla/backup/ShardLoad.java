@@ -33,8 +33,8 @@ final class ShardLoad {
   /** How long a new fleet's sequencer may take to begin its backup. */
   private static final int BEGINNING_SECONDS = 20;
 
-  /** A backup to look in. That of a lost fleet's catalog has no entry after {@code lastEntry}. */
-  record Origin(Supplier<Backup> backup, long lastEntry) {}
+  /** A backup to look in. Not all entries in a lost fleet's count. */
+  record Origin(Supplier<Backup> backup, CatalogCut cut) {}
 
   private final NodeContext context;
   private final LoopCalls onLoop;
@@ -89,14 +89,11 @@ final class ShardLoad {
     List<Point> snapshots = archive.snapshots();
     Point snapshot =
         snapshots.reversed().stream()
-            .filter(it -> archive.manifest(it).getFeedCursor() <= origin.lastEntry())
+            .filter(it -> archive.manifest(it).getFeedCursor() <= origin.cut().lastCursorOf(shard))
             .findFirst()
             .orElseThrow(ShardLoad::noSnapshot);
-    Chain chain = archive.chainFrom(snapshot);
-    if (!chain.isAboutToReach(snapshots.getLast())) {
-      chain.checkIsLatest();
-    }
-    load(chain, origin.lastEntry());
+    Chain chain = archive.latestFrom(snapshot);
+    load(chain, origin.cut());
     catchUp();
     onLoop.run(() -> {
       target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
@@ -104,18 +101,19 @@ final class ShardLoad {
     });
   }
 
-  private void load(Chain chain, long lastEntry) {
+  private void load(Chain chain, CatalogCut cut) {
     Archive archive = chain.archive();
     long totalBytes = archive.manifest(chain.snapshot()).getBytes() + chain.logBytes();
     onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
     archive.parts(chain.snapshot()).forEachOrdered(this::write);
     index = chain.end().index();
-    WithinCatalog allowed = new WithinCatalog(lastEntry);
+    WithinCatalog allowed = new WithinCatalog(cut);
     apply(
         archive
             .entries(chain)
-            .map(entry -> new Archive.Logged(entry.index(), Restoration.commandOf(entry.bytes())))
-            .filter(command -> !command.bytes().isEmpty() && allowed.test(command.bytes())));
+            .map(it ->
+                new Archive.Logged(it.index(), allowed.apply(Restoration.commandOf(it.bytes()))))
+            .filter(command -> !command.bytes().isEmpty()));
   }
 
   private void write(Part part) {

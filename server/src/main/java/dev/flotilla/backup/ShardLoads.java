@@ -41,12 +41,11 @@ public final class ShardLoads {
     this.replicas = replicas;
     this.threads = threads;
     if (own != null) {
-      origins.add(new ShardLoad.Origin(() -> own, Long.MAX_VALUE));
+      origins.add(new ShardLoad.Origin(() -> own, CatalogCut.NONE));
     }
     if (ancestor != null) {
       origins.add(
-          new ShardLoad.Origin(
-              () -> ancestor.backup().open(ancestor.id()), ancestor.feedSequence()));
+          new ShardLoad.Origin(() -> ancestor.backup().open(ancestor.id()), ancestor.cut()));
     }
   }
 

@@ -161,7 +161,7 @@ final class Uploader {
       Point newest = chain.snapshot();
       base = isWhole ? new Base(newest, archive.manifest(newest).getBytes()) : null;
       logBytes = chain.logBytes();
-      goOnFrom(behind(chain, snapshots));
+      goOnFrom(behind(chain));
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
       throw Code.UNAVAILABLE.because(problem);
@@ -211,17 +211,10 @@ final class Uploader {
     return fromSource(() -> source.continues(chain.end().position()));
   }
 
-  /** A new snapshot may be ahead of the log, which must still come up to it. */
-  private Chain behind(Chain newest, List<Point> snapshots) {
-    if (snapshots.size() == 1 || !newest.segments().isEmpty()) {
-      return newest;
-    }
-    Chain earlier = archive.chainFrom(snapshots.get(snapshots.size() - 2));
-    if (!newest.snapshot().equals(earlier.beyond()) || !continues(earlier)) {
-      return newest;
-    }
-    completeAsOfMillis = Math.min(completeAsOfMillis, earlier.completeMillis());
-    return earlier;
+  private Chain behind(Chain newest) {
+    Chain from = archive.behind(newest).filter(this::continues).orElse(newest);
+    completeAsOfMillis = Math.min(completeAsOfMillis, from.completeMillis());
+    return from;
   }
 
   private void goOnFrom(Chain chain) {

@@ -5,16 +5,21 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.LastEntries;
 import dev.flotilla.wire.feed.ShardTally;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** For each shard, what its published entries add up to. */
 public final class Tallies {
+  /** The shards in one {@link LastEntries}, which then takes at most 15 KiB. */
+  private static final int BLOCK_SHARDS = 1_000;
+
   private final Space space;
   private final TreeMap<Integer, ShardTally> byShard = new TreeMap<>();
   private final TreeSet<Integer> unsaved = new TreeSet<>();
@@ -36,6 +41,18 @@ public final class Tallies {
   /** The shards that have ever had an entry. */
   public SortedMap<Integer, ShardTally> all() {
     return Collections.unmodifiableSortedMap(byShard);
+  }
+
+  /** The records that keep these shards' last entries, whatever is trimmed. */
+  public static List<LastEntries> inBlocks(SortedMap<Integer, Long> lastByShard) {
+    Map<Integer, LastEntries.Builder> blocks = new TreeMap<>();
+    lastByShard.forEach((shard, last) ->
+        blocks
+            .computeIfAbsent(
+                shard / BLOCK_SHARDS, block -> LastEntries.newBuilder().setBlock(block))
+            .addShards(shard)
+            .addLastInShard(last));
+    return blocks.values().stream().map(LastEntries.Builder::build).toList();
   }
 
   public long databases() {

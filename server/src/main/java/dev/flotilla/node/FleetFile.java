@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.backup.Ancestor;
 import dev.flotilla.backup.BackupSettings;
+import dev.flotilla.backup.UndoneMove;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.fleet.Limits;
@@ -162,11 +163,11 @@ public record FleetFile(
    * of the lost fleet that comes back cannot join it. It signs with its own key, so that the tokens
    * of a drill open nothing in the fleet that is still running.
    */
-  public FleetFile succeeding(FleetFile lost, long feedSequence) {
+  public FleetFile succeeding(FleetFile lost, long feedSequence, List<UndoneMove> undone) {
     List<String> keys = new ArrayList<>(secrets.tokens());
     keys.addAll(lost.secrets().tokens());
     return with("secrets", new Secrets(lost.adminToken(), secrets.node(), keys))
-        .with("restored_from", new Ancestor(lost.id(), lost.requireBackup(), feedSequence));
+        .with("restored_from", new Ancestor(lost.id(), lost.requireBackup(), feedSequence, undone));
   }
 
   public BackupSettings requireBackup() {

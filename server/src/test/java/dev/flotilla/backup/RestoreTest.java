@@ -9,8 +9,6 @@ import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.consensus.Restoration;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.pages.CommitWriter;
-import dev.flotilla.wire.backup.Manifest;
-import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -44,8 +42,8 @@ class RestoreTest {
 
   private final MemoryBlobs store = new MemoryBlobs();
   private final Backup backup = new Backup(store, "fleet", Duration.ofDays(1));
-  private final Log catalog = new Log(backup.catalog());
-  private final Log shard = new Log(backup.shard(1000));
+  private final ArchivedLog catalog = new ArchivedLog(backup.catalog());
+  private final ArchivedLog shard = new ArchivedLog(backup.shard(1000));
   private Path folder;
 
   @BeforeEach
@@ -139,7 +137,9 @@ class RestoreTest {
     ByteString delete = Restoration.commandOf(follow(entry(4).setDatabaseDeleted(APP).build()));
 
     assertThat(
-            Stream.of(create, write, garbage, delete, garbage, write).filter(new WithinCatalog(2)))
+            Stream.of(ByteString.EMPTY, create, write, garbage, delete, garbage, write)
+                .map(new WithinCatalog(new CatalogCut(2, List.of())))
+                .filter(it -> !it.isEmpty()))
         .containsExactly(write, garbage, write);
   }
 
@@ -165,6 +165,29 @@ class RestoreTest {
   }
 
   @Test
+  void hostBringsTheLogUpToSnapshotThatWasAheadOfIt() {
+    List<Entry> log = List.of(created(database(3)), created(database(4)));
+    catalog.index = 3;
+    catalog.snapshot(3_000, ACCOUNT, created(APP), log.getFirst());
+    CatalogTail tail =
+        new CatalogTail(
+            backup.catalog(),
+            read ->
+                dev.flotilla.wire.feed.Segment.newBuilder()
+                    .setPublished(4)
+                    .addAllEntries(log.subList((int) read.getCursor().getSequence() - 2, 2))
+                    .build());
+    for (int step = 0; step < 4; step++) {
+      tail.step();
+    }
+
+    Point first = catalog.archive.snapshots().getFirst();
+    assertThat(catalog.archive.chainFrom(first).end().index()).isEqualTo(4);
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(4);
+    assertThat(new CatalogRestore(backup).asOf().toEpochMilli()).isEqualTo(3_000);
+  }
+
+  @Test
   void databaseThatItsShardLostHasItsLastStateFromTheEraBefore() throws IOException {
     shard.add(5_000, commit(2, 4_000));
     foundAnew(shard, 60_000);
@@ -184,7 +207,7 @@ class RestoreTest {
             .setDatabase(APP.toBuilder().setRoute(there))
             .setVacated(APP.getRoute());
     catalog.add(5_000, started.toByteString(), entry(4).setMoveEnded(ended).build().toByteString());
-    Log target = new Log(backup.shard(1001));
+    ArchivedLog target = new ArchivedLog(backup.shard(1001));
     foundAnew(target, 60_000);
     target.add(61_000, follow(started));
 
@@ -242,7 +265,7 @@ class RestoreTest {
     }
   }
 
-  private static void foundAnew(Log log, long timeMillis) {
+  private static void foundAnew(ArchivedLog log, long timeMillis) {
     log.term = NEXT_ERA;
     log.index += 1_000;
     log.snapshot(timeMillis);
@@ -304,34 +327,5 @@ class RestoreTest {
         .setCommand(command.build().toByteString())
         .build()
         .toByteString();
-  }
-
-  private static final class Log {
-    final Archive archive;
-    long term = 1;
-    long index;
-    Point end = new Point(Point.position(1, 0), 0);
-
-    Log(Archive archive) {
-      this.archive = archive;
-    }
-
-    void snapshot(long timeMillis, Entry... entries) {
-      end = new Point(Point.position(term, index), timeMillis);
-      List<ByteString> values = Stream.of(entries).map(Entry::toByteString).toList();
-      archive.put(end, 0, Part.newBuilder().addAllValues(values).build());
-      archive.put(end, Manifest.newBuilder().setParts(1).build());
-    }
-
-    void add(long timeMillis, ByteString... entries) {
-      index += entries.length;
-      Point next = new Point(Point.position(term, index), timeMillis);
-      archive.put(new Segment(end.position(), next, 0), List.of(entries));
-      end = next;
-    }
-
-    void mark(long timeMillis) {
-      archive.mark(new Point(end.position(), timeMillis));
-    }
   }
 }

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +53,7 @@ class FleetFileTest {
     FleetFile lost = read(FLEET).with("backup", BackupSettings.inFolder(folder, null));
     FleetFile fresh = FleetFile.generate(lost.nodes());
 
-    assertThat(fresh.succeeding(lost, 1).secrets().tokens())
+    assertThat(fresh.succeeding(lost, 1, List.of()).secrets().tokens())
         .containsExactly(fresh.secrets().tokens().getFirst(), SECRET);
   }
 

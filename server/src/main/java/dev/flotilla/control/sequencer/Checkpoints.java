@@ -1,16 +1,17 @@
 package dev.flotilla.control.sequencer;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.Tallies;
 import dev.flotilla.wire.catalog.Checkpoint;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.LastEntries;
+import dev.flotilla.wire.feed.ShardTally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Records in the log how far it is delivered, and how far it may be trimmed.
@@ -22,9 +23,6 @@ import java.util.TreeMap;
 public final class Checkpoints {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration CLOCK_PERIOD = Duration.ofMinutes(1);
-
-  /** The shards in one {@link LastEntries}, which then takes at most 15 KiB. */
-  private static final int BLOCK_SHARDS = 1_000;
 
   /** Repeats are entries too, so there must be more to gain, or an idle log would never rest. */
   private static final int WORTH_REPEATING = 100;
@@ -123,20 +121,12 @@ public final class Checkpoints {
   }
 
   private void appendLastEntries() {
-    Map<Integer, LastEntries.Builder> blocks = new TreeMap<>();
-    log.tallies()
-        .all()
-        .forEach((shard, tally) ->
-            blocks
-                .computeIfAbsent(
-                    shard / BLOCK_SHARDS, block -> LastEntries.newBuilder().setBlock(block))
-                .addShards(shard)
-                .addLastInShard(tally.getLast()));
-    blocks.forEach((block, now) -> {
-      Entry earlier = log.map().lastEntries(block);
-      if (earlier == null || !earlier.getLastEntries().equals(now.build())) {
+    for (LastEntries now :
+        Tallies.inBlocks(Maps.transformValues(log.tallies().all(), ShardTally::getLast))) {
+      Entry earlier = log.map().lastEntries(now.getBlock());
+      if (earlier == null || !earlier.getLastEntries().equals(now)) {
         sequencer.append(Sequencer.replacing(earlier).setLastEntries(now));
       }
-    });
+    }
   }
 }

@@ -20,6 +20,11 @@ import java.util.function.Consumer;
  * checkpoint.
  */
 public record StoredRecords(View view, int shard) {
+  /** What the keys of a shard's records start with. */
+  public static byte[] prefix(int shard) {
+    return Shard.key(shard, 'd').bytes();
+  }
+
   static byte[] key(int shard, long sequence) {
     return Shard.key(shard, 'd').int64(sequence).bytes();
   }
@@ -63,7 +68,7 @@ public record StoredRecords(View view, int shard) {
   /** Up to {@code limit} records, in order of sequence number. */
   public List<ObjectRecord> after(long sequence, int limit) {
     List<ObjectRecord> records = new ArrayList<>();
-    byte[] end = Key.after(Shard.key(shard, 'd').bytes());
+    byte[] end = Key.after(prefix(shard));
     try (View.Scan scan = view.scan(STATE, key(shard, sequence + 1), end)) {
       while (records.size() < limit && scan.next()) {
         records.add(Records.parse(ObjectRecord.parser(), scan.value()));
@@ -73,7 +78,7 @@ public record StoredRecords(View view, int shard) {
   }
 
   public void forEach(Consumer<ObjectRecord> action) {
-    try (View.Scan scan = view.scanPrefix(STATE, Shard.key(shard, 'd').bytes())) {
+    try (View.Scan scan = view.scanPrefix(STATE, prefix(shard))) {
       while (scan.next()) {
         action.accept(Records.parse(ObjectRecord.parser(), scan.value()));
       }
