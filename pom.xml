@@ -226,7 +226,7 @@
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <!-- Off: chains of futures end in callbacks, and records that hold bytes are never compared. -->
-                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.flotilla -XepOpt:NullAway:UnannotatedSubPackages=dev.flotilla.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</arg>
+                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:DefaultLocale:ERROR -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.flotilla -XepOpt:NullAway:UnannotatedSubPackages=dev.flotilla.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</arg>
                     <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                     <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                     <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>

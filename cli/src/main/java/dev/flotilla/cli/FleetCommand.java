@@ -99,7 +99,7 @@ final class FleetCommand {
   private static void announce(FleetFile fleet, Path dir) {
     System.out.printf(
         """
-        Prepared %d nodes. Copy each %s/nodes/NAME to %s/NAME on its machine, and run there:
+        Prepared %s nodes. Copy each %s/nodes/NAME to %s/NAME on its machine, and run there:
 
           %s
 

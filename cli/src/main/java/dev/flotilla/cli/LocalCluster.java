@@ -44,7 +44,7 @@ final class LocalCluster {
           probe.bind(node.listenAddress(port));
         } catch (IOException e) {
           throw new IOException(
-              "cannot use port %d (%s); choose other ports with --port"
+              "cannot use port %s (%s); choose other ports with --port"
                   .formatted(port, e.getMessage()),
               e);
         }
@@ -103,7 +103,7 @@ final class LocalCluster {
         }
         if (System.nanoTime() - deadline > 0) {
           throw new IOException(
-              "the cluster was not ready after %d s: %s%nThe logs are in %s"
+              "the cluster was not ready after %s s: %s%nThe logs are in %s"
                   .formatted(
                       START_TIME.toSeconds(),
                       status.ok() ? status.value().path("stuck") : status.message(),
@@ -139,7 +139,7 @@ final class LocalCluster {
   }
 
   private String obituary(String node) throws IOException {
-    return "node %s exited with status %d; its log is %s%n%s"
+    return "node %s exited with status %s; its log is %s%n%s"
         .formatted(node, exitValue(node), folder.log(node), Files.readString(folder.output(node)))
         .strip();
   }

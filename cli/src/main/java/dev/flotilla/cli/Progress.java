@@ -61,10 +61,10 @@ final class Progress implements AutoCloseable {
     String amount =
         total == 0
             ? Sizes.format(done)
-            : "%s of %s (%d%%)"
+            : "%s of %s (%s%%)"
                 .formatted(Sizes.format(done), Sizes.format(total), 100 * done / total);
     long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    String line = "%s: %s%d s".formatted(activity, done == 0 ? "" : amount + ", ", seconds);
+    String line = "%s: %s%s s".formatted(activity, done == 0 ? "" : amount + ", ", seconds);
     System.err.print(onTerminal ? CLEAR_LINE + line : line + "\n");
   }
 

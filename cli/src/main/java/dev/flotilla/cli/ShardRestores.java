@@ -56,7 +56,7 @@ final class ShardRestores {
       if (answer.path("done").asBoolean()) {
         restored.put(shard, answer);
         System.err.printf(
-            "Restored shard %d, whose last change was backed up at %s.%n",
+            "Restored shard %s, whose last change was backed up at %s.%n",
             shard, answer.path("as_of").asText());
       }
     } catch (Reply.FailedException e) {

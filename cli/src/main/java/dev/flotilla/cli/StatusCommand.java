@@ -118,7 +118,7 @@ final class StatusCommand implements Callable<Integer> {
                   .count();
           if (nodes < needed) {
             text.append(
-                "%nIt takes %d %s nodes for one to be stopped, and the fleet has %d."
+                "%nIt takes %s %s nodes for one to be stopped, and the fleet has %s."
                     .formatted(needed, role, nodes));
           }
         });

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jline.utils.WCWidth;
 
 /** Text in aligned columns. Cells may hold strangers' data, so control characters are escaped. */
@@ -77,7 +78,10 @@ final class Table {
         case '\n' -> safe.append("\\n");
         case '\t' -> safe.append("\\t");
         default ->
-            safe.append(Character.isISOControl(next) ? "\\x%02x".formatted((int) next) : next);
+            safe.append(
+                Character.isISOControl(next)
+                    ? String.format(Locale.ROOT, "\\x%02x", (int) next)
+                    : next);
       }
     }
     return safe.toString();

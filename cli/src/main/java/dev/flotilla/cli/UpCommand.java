@@ -203,7 +203,7 @@ final class UpCommand implements Callable<Integer> {
     String program = System.getProperty("flotilla.command", "flotilla");
     String where = dir.asArguments();
     System.out.printf(
-        "Flotilla is up, with %d nodes in %s.%n%n", cluster.nodes().size(), folder.path());
+        "Flotilla is up, with %s nodes in %s.%n%n", cluster.nodes().size(), folder.path());
     cluster.edges().forEach(edge -> System.out.printf("  %-8s %s%n", edge.site(), edge.url()));
     System.out.printf(
         """

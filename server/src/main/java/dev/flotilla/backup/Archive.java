@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -259,7 +260,7 @@ record Archive(BlobStore store, String root, String title) {
   }
 
   private static String partName(Point snapshot, int number) {
-    return "%s-%08x".formatted(snapshot.name(), number);
+    return String.format(Locale.ROOT, "%s-%08x", snapshot.name(), number);
   }
 
   private void write(String folder, String name, MessageLite message) {

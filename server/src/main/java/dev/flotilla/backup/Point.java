@@ -7,6 +7,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -35,11 +36,11 @@ record Point(Position position, long timeMillis) {
   }
 
   static String nameOf(Position position) {
-    return "%016x-%016x".formatted(position.getTerm(), position.getIndex());
+    return String.format(Locale.ROOT, "%016x-%016x", position.getTerm(), position.getIndex());
   }
 
   String name() {
-    return "%s-%016x".formatted(nameOf(position), timeMillis);
+    return String.format(Locale.ROOT, "%s-%016x", nameOf(position), timeMillis);
   }
 
   long term() {

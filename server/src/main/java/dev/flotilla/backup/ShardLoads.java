@@ -64,7 +64,7 @@ public final class ShardLoads {
     if (it.end().isCompletedExceptionally()) {
       running.remove(shard);
       throw Code.CONFLICT.because(
-          "shard %d cannot be restored: %s"
+          "shard %s cannot be restored: %s"
               .formatted(shard, Failure.of(it.end().exceptionNow()).getMessage()));
     }
     return it.load().progress();

@@ -101,7 +101,7 @@ public final class Uploaders {
         .max(Comparator.comparingLong(this::lagMillis))
         .ifPresent(worst ->
             status.addWarnings(
-                "the backup of %s is %d s behind: %s"
+                "the backup of %s is %s s behind: %s"
                     .formatted(
                         worst.uploader().archive.title(),
                         lagMillis(worst) / 1_000,

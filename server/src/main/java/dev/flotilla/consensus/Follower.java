@@ -77,7 +77,7 @@ final class Follower implements Role {
     if (raft.isBelowFloor()) {
       Position floor = raft.hardState.floor();
       return Optional.of(
-          "waits for a leader that has entry %d of term %d, which this node may have acknowledged"
+          "waits for a leader that has entry %s of term %s, which this node may have acknowledged"
               .formatted(floor.getIndex(), floor.getTerm()));
     }
     return Optional.of("has no leader");

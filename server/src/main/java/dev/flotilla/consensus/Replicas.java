@@ -128,7 +128,7 @@ public final class Replicas {
     if (!request.getFoundersList().contains(self)) {
       return failedFuture(
           Code.CONFLICT.because(
-              "the disk of %s has changed since shard %d was placed"
+              "the disk of %s has changed since shard %s was placed"
                   .formatted(node.name(), request.getShard())));
     }
     List<String> voters = request.getFoundersList().stream().map(Founder::getNode).toList();

@@ -127,7 +127,7 @@ final class DiskWatch {
         };
     if (!effect.isEmpty()) {
       status.addStuck(
-          "the disk has only %d MiB free, so its shards %s"
+          "the disk has only %s MiB free, so its shards %s"
               .formatted(context.store().room().freeBytes() >> 20, effect));
     }
   }

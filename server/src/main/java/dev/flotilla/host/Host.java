@@ -153,14 +153,14 @@ public final class Host {
         replica.setBytes(data.state.summary().getBytes());
         if (data.awaitsCatalog()) {
           status.addStuck(
-              "shard %d was overridden or restored, and serves nothing until a sequencer has told it what it missed"
+              "shard %s was overridden or restored, and serves nothing until a sequencer has told it what it missed"
                   .formatted(replica.getShard()));
         }
         if (data.isServing()) {
           long lost = data.state.summary().getLost();
           if (lost > 0) {
             status.addStuck(
-                "shard %d has lost the data of %d databases, which answer 503 until they are deleted"
+                "shard %s has lost the data of %s databases, which answer 503 until they are deleted"
                     .formatted(replica.getShard(), lost));
           }
           replica.setRequestsPerSecond((double) data.load().getRequestsPerSecond());

@@ -295,7 +295,7 @@ public final class Node {
   private static IOException cannotListen(InetSocketAddress address, Throwable cause) {
     String reason = address.isUnresolved() ? "the host name is not known" : cause.getMessage();
     return new IOException(
-        "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), reason),
+        "cannot listen on %s:%s: %s".formatted(address.getHostString(), address.getPort(), reason),
         cause);
   }
 

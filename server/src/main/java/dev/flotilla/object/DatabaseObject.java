@@ -403,7 +403,7 @@ public final class DatabaseObject {
         orUnknown(
             overdue,
             Code.BAD_REQUEST.because(
-                ("out of time; the limit on a request's running time is %d ms, and since its"
+                ("out of time; the limit on a request's running time is %s ms, and since its"
                         + " statement could not be interrupted, the request and its stream were"
                         + " dropped")
                     .formatted(node.resources.context.limits().requestMillis()))));
@@ -528,7 +528,7 @@ public final class DatabaseObject {
     return Code.STREAM_EXPIRED.because(
         ("the stream has expired, so this request was not run. If it repeats one whose answer was"
                 + " lost, the outcome of that one is unknown, and its COMMIT may have been applied."
-                + " A stream ends after %d ms idle in a transaction, after %d ms idle with other"
+                + " A stream ends after %s ms idle in a transaction, after %s ms idle with other"
                 + " state, or with its leader, and each baton works once")
             .formatted(limits.idleTransactionMillis(), limits.idleStreamMillis()));
   }

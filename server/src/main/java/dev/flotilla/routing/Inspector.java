@@ -92,13 +92,13 @@ final class Inspector {
       }
       report(
           shard,
-          "lacks %d objects and has missed %d deletes, which the sequencer has been asked to mend"
+          "lacks %s objects and has missed %s deletes, which the sequencer has been asked to mend"
               .formatted(drift.getMissingCount(), drift.getMissedDeletesCount()),
           MENDING_PAUSE);
     } else if (!unknown.isEmpty()) {
       report(
           shard,
-          "holds %d objects that the catalog does not know, such as %s; they are kept"
+          "holds %s objects that the catalog does not know, such as %s; they are kept"
               .formatted(unknown.size(), unknown.getFirst().getId()),
           LONG_PAUSE);
     } else {

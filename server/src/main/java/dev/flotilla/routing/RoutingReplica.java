@@ -76,7 +76,7 @@ public final class RoutingReplica {
     status.setFeedSequence(Math.max(status.getFeedSequence(), published));
     if (!log.isWhole()) {
       status.addStuck(
-          "the routing replica is copying the catalog, and is at entry %d of at least %d"
+          "the routing replica is copying the catalog, and is at entry %s of at least %s"
               .formatted(published, log.horizon().getTrimmed()));
     } else if (reader.isFarBehind()) {
       status.addStuck("the routing replica is far behind the feed, and is reading from its peers");

@@ -26,7 +26,7 @@ final class Arguments {
     int count = prepared.parameterCount();
     if (positionalCount > count) {
       throw invalid(
-          "the statement has %d parameters, but %d arguments were given"
+          "the statement has %s parameters, but %s arguments were given"
               .formatted(count, positionalCount));
     }
     WireReader @Nullable [] named = hasNamed ? match(statement, stmt.rewind()) : null;

@@ -114,7 +114,7 @@ final class Batch {
   private int earlier(long other) {
     if (Long.compareUnsigned(other, index) >= 0) {
       throw PROTOCOL_ERROR.because(
-          "the condition of step %d refers to step %s, which does not come before it"
+          "the condition of step %s refers to step %s, which does not come before it"
               .formatted(index, Long.toUnsignedString(other)));
     }
     return (int) other;

@@ -42,6 +42,6 @@ public final class OlderSqliteException extends RuntimeException {
   }
 
   private static String spell(int version) {
-    return "%d.%d.%d".formatted(version / 1_000_000, version / 1_000 % 1_000, version % 1_000);
+    return "%s.%s.%s".formatted(version / 1_000_000, version / 1_000 % 1_000, version % 1_000);
   }
 }

@@ -159,7 +159,7 @@ final class Terms {
       throw backing.wasKeptWaiting()
           ? lockedOut()
           : SQLITE_INTERRUPT.because(
-              "interrupted: out of time; the limit on a request's running time is %d ms"
+              "interrupted: out of time; the limit on a request's running time is %s ms"
                   .formatted(requestMillis));
     }
   }
@@ -181,7 +181,7 @@ final class Terms {
       if (isOutOfTime()) {
         throw SQLITE_INTERRUPT.because(
             ("interrupted: out of time behind the account's other large answers; the limit on a"
-                    + " request's running time is %d ms")
+                    + " request's running time is %s ms")
                 .formatted(requestMillis));
       }
       checkInterrupt();

@@ -190,7 +190,7 @@ final class StoreFolder {
         String version = store.getFileName().toString().substring(PREFIX.length());
         if (version.matches("[0-9]{1,9}") && Integer.parseInt(version) > FORMAT) {
           throw new StoreFailure(
-              "%s was written by a newer release of Flotilla; this one reads format %d"
+              "%s was written by a newer release of Flotilla; this one reads format %s"
                   .formatted(store, FORMAT));
         }
       }

@@ -65,11 +65,11 @@ final class DatabaseCheck {
     database.connection().execute("CREATE VIRTUAL TABLE temp.sizes USING dbstat");
     List<String> tables =
         database.column(
-            "SELECT name FROM temp.sizes('main', TRUE) WHERE mx_payload > %d LIMIT 1"
+            "SELECT name FROM temp.sizes('main', TRUE) WHERE mx_payload > %s LIMIT 1"
                 .formatted(limits.valueBytes()));
     if (!tables.isEmpty()) {
       throw Code.TOO_LARGE.because(
-          "a row of %s is over the limit of %d bytes for one value or row"
+          "a row of %s is over the limit of %s bytes for one value or row"
               .formatted(tables.getFirst(), limits.valueBytes()));
     }
   }

@@ -116,7 +116,7 @@ final class DumpLoader {
     }
     if (!connection.isAutocommit()) {
       throw Code.BAD_REQUEST.because(
-          "the dump is cut short: it ends at line %d with no COMMIT"
+          "the dump is cut short: it ends at line %s with no COMMIT"
               .formatted(text.lineOfStatement(statementOffset)));
     }
   }
@@ -150,7 +150,7 @@ final class DumpLoader {
         statementOffset = previousOffset;
       } else if (effects.rollsBack) {
         throw Code.BAD_REQUEST.because(
-            "line %d of the dump: it rolls back, as the sqlite3 shell does when it could not read everything"
+            "line %s of the dump: it rolls back, as the sqlite3 shell does when it could not read everything"
                 .formatted(text.lineOfStatement(statementOffset)));
       } else if (inOwnTransaction && effects.fills.isEmpty()) {
         // Compiled again afterward, because a PRAGMA takes effect as it compiles.
@@ -250,7 +250,7 @@ final class DumpLoader {
     String where = "line " + text.lineOfStatement(statementOffset) + " of the dump";
     if (error.code() == ResultCode.TOOBIG) {
       return Code.TOO_LARGE.because(
-          "%s: the statement or a value in it is over the limit of %d bytes"
+          "%s: the statement or a value in it is over the limit of %s bytes"
               .formatted(where, statementBytes));
     }
     return LocalDatabase.explain(where, error);

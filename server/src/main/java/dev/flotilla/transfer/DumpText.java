@@ -59,7 +59,7 @@ final class DumpText {
 
   private Failure notText(long offset) throws IOException {
     return Code.BAD_REQUEST.because(
-        "the upload is neither a SQLite file nor SQL in UTF-8: see line %d, byte %d of the file; unpack it, decrypt it or save it as UTF-8"
+        "the upload is neither a SQLite file nor SQL in UTF-8: see line %s, byte %s of the file; unpack it, decrypt it or save it as UTF-8"
             .formatted(lineAt(offset), offset));
   }
 
@@ -113,7 +113,7 @@ final class DumpText {
     splitter.feed(read(lastStatement, statementBytes));
     if (splitter.closer().equals("*/")) {
       throw Code.BAD_REQUEST.because(
-          "the dump is cut short: a comment at or after line %d is never closed"
+          "the dump is cut short: a comment at or after line %s is never closed"
               .formatted(lineOfStatement(lastStatement)));
     }
   }

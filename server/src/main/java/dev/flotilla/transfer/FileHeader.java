@@ -44,7 +44,7 @@ public final class FileHeader {
     }
     if (size < expected) {
       throw Code.BAD_REQUEST.because(
-          "the SQLite file is cut short: it ends at byte %d of %d".formatted(size, expected));
+          "the SQLite file is cut short: it ends at byte %s of %s".formatted(size, expected));
     }
   }
 

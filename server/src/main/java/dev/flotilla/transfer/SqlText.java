@@ -61,7 +61,7 @@ final class SqlText {
     if (!sql.contains(character)) {
       return sql;
     }
-    return "replace(%s,'%s',char(%d))"
+    return "replace(%s,'%s',char(%s))"
         .formatted(sql.replace(character, escape), escape, (int) character.charAt(0));
   }
 

@@ -106,7 +106,7 @@ public final class Transfers {
     long account = grant.getAccount();
     if (!jobs.hasRoomFor(account)) {
       throw Code.OVERLOADED.because(
-          "an edge runs at most %d uploads and dumps at once, and %d for one account, or fewer beside others"
+          "an edge runs at most %s uploads and dumps at once, and %s for one account, or fewer beside others"
               .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
     }
     jobs.overdraw(account, 1);

@@ -58,7 +58,7 @@ final class Handshake {
     Welcome.Builder welcome = Welcome.newBuilder();
     if (hello.getVersion() != VERSION) {
       welcome.setRefusal(
-          "the nodes speak protocol versions %d and %d".formatted(hello.getVersion(), VERSION));
+          "the nodes speak protocol versions %s and %s".formatted(hello.getVersion(), VERSION));
     } else if (!hello.getTo().equals(self) || !mayConnect(hello)) {
       welcome.setRefusal("the nodes' fleet files disagree on names or addresses");
     } else {

@@ -64,7 +64,7 @@ public final class Reporter implements Meter {
       status.setUsageLagMillis(Math.max(status.getUsageLagMillis(), outbox.lagMillis()));
       if (outbox.lastFailure != null) {
         status.addStuck(
-            "usage is waiting for ledger shard %d: %s"
+            "usage is waiting for ledger shard %s: %s"
                 .formatted(outbox.ledgerShard, outbox.lastFailure.getMessage()));
       }
     }

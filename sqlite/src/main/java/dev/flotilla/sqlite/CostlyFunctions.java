@@ -93,7 +93,7 @@ final class CostlyFunctions {
     if (product > function.maxProduct()) {
       throw new SqliteException(
           ResultCode.ERROR,
-          "%s() would take too long: the limit on the product of its first two arguments' lengths is %d"
+          "%s() would take too long: the limit on the product of its first two arguments' lengths is %s"
               .formatted(function.name(), function.maxProduct()),
           null);
     }

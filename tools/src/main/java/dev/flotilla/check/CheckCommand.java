@@ -62,7 +62,7 @@ public final class CheckCommand implements Callable<Integer> {
     if (!judgeOnly) {
       Workload.Load load = new Workload.Load(rate, databases, names, megabytes);
       try (Workload workload = new Workload(ClusterFile.read(dir), load, history)) {
-        System.out.printf("Running for %d s, and recording to %s%n", seconds, history);
+        System.out.printf("Running for %s s, and recording to %s%n", seconds, history);
         workload.run(Duration.ofSeconds(seconds));
         workload.audit();
       }

@@ -196,7 +196,7 @@ public final class Moves {
     String site = group == null ? "" : group.getLocation();
     if (!site.isEmpty() && !pins.shardsFor(site).contains(shard)) {
       throw Code.BAD_REQUEST.because(
-          "its group is pinned to %s, which is not the home of shard %d, or the shard has a replica outside that region"
+          "its group is pinned to %s, which is not the home of shard %s, or the shard has a replica outside that region"
               .formatted(site, shard));
     }
     int source = database.getRoute().getShard();

@@ -155,7 +155,7 @@ public final class Nodes {
       return Optional.empty();
     }
     return Optional.of(
-        "draining %s would leave %d hosts in the region %s, to which groups are pinned, and their replicas need %d; add one there first, or delete those groups"
+        "draining %s would leave %s hosts in the region %s, to which groups are pinned, and their replicas need %s; add one there first, or delete those groups"
             .formatted(leaver.name(), staying, leaver.region(), Shards.MEMBERS));
   }
 
@@ -168,7 +168,7 @@ public final class Nodes {
               .count();
       if (staying < needed) {
         return Optional.of(
-            "draining %s would leave %d active with the role %s, and %d must stay; add one first"
+            "draining %s would leave %s active with the role %s, and %s must stay; add one first"
                 .formatted(leaver.name(), staying, role.label(), needed));
       }
     }

@@ -36,7 +36,7 @@ public final class Pins {
             .count();
     if (hosts < needed) {
       throw Code.BAD_REQUEST.because(
-          "a group cannot be pinned to %s: its replicas need %d hosts in the region %s, which has %d"
+          "a group cannot be pinned to %s: its replicas need %s hosts in the region %s, which has %s"
               .formatted(site, needed, region, hosts));
     }
   }

@@ -91,7 +91,7 @@ final class ReplicaRebalancer {
       List<String> astray = pins.forbidden(placement, Spread.target(placement));
       if (!astray.isEmpty()) {
         status.addStuck(
-            "shard %d has replicas on %s, though groups are pinned to the region of %s"
+            "shard %s has replicas on %s, though groups are pinned to the region of %s"
                 .formatted(
                     placement.getShard(), String.join(" and ", astray), placement.getHomeSite()));
       }
@@ -103,7 +103,7 @@ final class ReplicaRebalancer {
       }
       if (Relocations.isUnderWay(placement)) {
         status.addChanges(
-            "shard %d is moving to %s"
+            "shard %s is moving to %s"
                 .formatted(placement.getShard(), String.join(", ", Spread.target(placement))));
       }
     }

@@ -113,7 +113,7 @@ public final class ShardFeeder {
     stuck()
         .forEach((shard, committed) ->
             status.addStuck(
-                "shard %d has not committed its catalog entries after %d, so they stay unacknowledged"
+                "shard %s has not committed its catalog entries after %s, so they stay unacknowledged"
                     .formatted(shard, committed)));
   }
 

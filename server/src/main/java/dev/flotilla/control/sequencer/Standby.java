@@ -162,7 +162,7 @@ public final class Standby {
               quorums().all(),
               comparingLong(it -> Quorums.count(it, poll::counts) - Quorums.fence(it)));
       waitBecause(
-          "%d routing replicas are ready, and %d are needed"
+          "%s routing replicas are ready, and %s are needed"
               .formatted(Quorums.count(lacking, poll::counts), Quorums.fence(lacking)));
     } else if (vacantSurveys++ < surveysToWait()) {
       waitBecause("");

@@ -232,7 +232,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     }
     dismiss(
         Code.TOO_SLOW.because(
-            "the limit on sending each %d bytes of a body is %d s"
+            "the limit on sending each %s bytes of a body is %s s"
                 .formatted(Exchange.PROGRESS_BYTES, Patience.SENDING.toSeconds())));
   }
 

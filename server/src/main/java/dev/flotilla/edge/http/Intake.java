@@ -38,7 +38,7 @@ public final class Intake {
     Duration pause = chargedBytes == 0 ? limiter.delay(account) : Duration.ZERO;
     if (pause.compareTo(LONGEST_WAIT) > 0) {
       throw Code.OVERLOADED.because(
-          "the account has over %d s of large requests waiting at this edge"
+          "the account has over %s s of large requests waiting at this edge"
               .formatted(LONGEST_WAIT.toSeconds()));
     }
     long knownBytes = Math.max(arrivedBytes, declaredBytes);

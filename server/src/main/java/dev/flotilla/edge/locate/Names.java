@@ -18,7 +18,7 @@ public final class Names {
   public static String check(String what, String name) {
     if (name.isEmpty() || name.length() > MAX_LENGTH || !ALLOWED.matchesAllOf(name)) {
       throw Code.BAD_REQUEST.because(
-          "%s must be 1 to %d lower-case letters, digits and dashes".formatted(what, MAX_LENGTH));
+          "%s must be 1 to %s lower-case letters, digits and dashes".formatted(what, MAX_LENGTH));
     }
     return name;
   }

@@ -171,7 +171,7 @@ public final class Fleet {
     answers.forEach((member, answer) -> {
       if (!answer.getEmpty()) {
         throw Code.CONFLICT.because(
-            "%s has a copy of shard %d, so its backup is not needed".formatted(member, shard));
+            "%s has a copy of shard %s, so its backup is not needed".formatted(member, shard));
       }
     });
     for (String member : members) {

@@ -207,7 +207,7 @@ final class Conversation {
 
   private static Failure tooMany() {
     return Code.OVERLOADED.because(
-        "a connection can have %d open streams, and as many cursors".formatted(MAX_STREAMS));
+        "a connection can have %s open streams, and as many cursors".formatted(MAX_STREAMS));
   }
 
   private static Failure noteRefused(Map<Integer, Failure> refused, int id, Failure reason) {

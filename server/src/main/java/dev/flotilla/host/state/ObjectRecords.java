@@ -111,7 +111,7 @@ public final class ObjectRecords {
     // Only a restore from a backup leaves a move in this record. The target may have taken over.
     if (record.getDatabase().hasMovingTo()) {
       throw Failure.Code.UNAVAILABLE.because(
-          "the database's shard was restored during its move, which shard %d has yet to settle"
+          "the database's shard was restored during its move, which shard %s has yet to settle"
               .formatted(record.getDatabase().getMovingTo().getShard()));
     }
     return record;

@@ -152,7 +152,7 @@ public final class Apps {
   private static String insert(int rows, String table, String values) {
     return """
     WITH RECURSIVE n (i, owner) AS (
-      VALUES (1, 1) UNION ALL SELECT i + 1, i %% %d + 1 FROM n WHERE i < %d)
+      VALUES (1, 1) UNION ALL SELECT i + 1, i %% %s + 1 FROM n WHERE i < %s)
     INSERT INTO %s SELECT %s FROM n\
     """
         .formatted(App.OWNERS, rows, table, values);

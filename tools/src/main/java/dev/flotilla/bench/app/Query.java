@@ -69,7 +69,7 @@ public abstract sealed class Query {
   }
 
   final String describe(int item, int least) {
-    return "item %d, which has %d to %d entries,".formatted(item, least, model.most(item));
+    return "item %s, which has %s to %s entries,".formatted(item, least, model.most(item));
   }
 
   /** The integer at that place, or -1, which is never a right count. */

@@ -61,7 +61,7 @@ public final class Audit {
 
     @Override
     public String toString() {
-      return "%s made %d to %d writes, but its usage says %d"
+      return "%s made %s to %s writes, but its usage says %s"
           .formatted(account, made, made + doubtful, counted());
     }
   }

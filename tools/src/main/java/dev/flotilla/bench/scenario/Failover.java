@@ -144,7 +144,7 @@ public final class Failover extends Scenario {
     }
     Sample slowest = Collections.max(samples, comparingLong(Sample::waitNanos));
     terminal.progress(
-        "%s %s: the longest wait, %d ms, began %d ms after the fault"
+        "%s %s: the longest wait, %s ms, began %s ms after the fault"
             .formatted(
                 fault,
                 victim.name(),

@@ -87,7 +87,7 @@ public final class Fill extends SiteCommand {
     site.inventory().add(items);
     items.forEach(item -> done.set(item.number()));
     terminal.progress(
-        "%d: %d of %d"
+        "%s: %s of %s"
             .formatted(Instant.now().getEpochSecond(), done.cardinality(), databases(site)));
   }
 

@@ -78,7 +78,7 @@ public final class Merge implements Callable<Integer> {
     for (long fault : faults) {
       var seconds = run.recovery(fault);
       note(
-          "After second %d: %s",
+          "After second %s: %s",
           fault,
           seconds.isPresent() ? "recovered in " + seconds.getAsLong() + " s" : "no recovery");
     }
@@ -128,7 +128,7 @@ public final class Merge implements Callable<Integer> {
     note("Answers: %,d right, %,d wrong", whole.count(Slice.ANSWERED), whole.count(Slice.WRONG));
     whole.wrongExamples().forEach(example -> note("  %s", example));
     if (run.unaudited() > 0) {
-      note("%d records end before their audit, so usage is not judged", run.unaudited());
+      note("%s records end before their audit, so usage is not judged", run.unaudited());
       return false;
     }
     Audit.Writes writes =

@@ -71,7 +71,7 @@ final class SharedDatabases {
   }
 
   static String describe(Audit.Charge charge) {
-    return "%s had %d to %d writes, but holds %d"
+    return "%s had %s to %s writes, but holds %s"
         .formatted(
             charge.account(), charge.made(), charge.made() + charge.doubtful(), charge.after());
   }

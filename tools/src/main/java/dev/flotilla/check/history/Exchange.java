@@ -65,7 +65,7 @@ public record Exchange(
 
   @Override
   public String toString() {
-    return "%s +%d ms at %s: %d %s %s"
+    return "%s +%s ms at %s: %s %s %s"
         .formatted(Micros.timeOfDay(start), micros() / 1_000, edge, status, code, message)
         .strip();
   }

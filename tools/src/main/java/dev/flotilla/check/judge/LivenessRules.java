@@ -184,7 +184,7 @@ final class LivenessRules {
     long successes = outcomes.stream().filter(success -> success).count();
     verdict.expect(
         successes >= Math.max(LEAST_SUCCESSES, outcomes.size() / LEAST_SHARE),
-        "only %d of %d %s succeeded",
+        "only %s of %s %s succeeded",
         successes,
         outcomes.size(),
         what);

@@ -4,6 +4,7 @@ import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** Every judge's verdict on one record. */
@@ -25,16 +26,19 @@ public record Report(int operations, int faults, Map<Judge, Verdict> verdicts) {
   public String toString() {
     StringBuilder text = new StringBuilder();
     verdicts.forEach((judge, verdict) -> {
-      text.append("%-25s %,11d checks  %s%n".formatted(judge, verdict.checks(), word(verdict)));
+      text.append(
+          String.format(
+              Locale.ROOT, "%-25s %,11d checks  %s%n", judge, verdict.checks(), word(verdict)));
       verdict.examples().forEach(example -> text.append("    %s%n".formatted(example)));
     });
     String result = passed() ? "Passed" : "FAILED";
-    return text + "%s: %,d operations, %,d faults".formatted(result, operations, faults);
+    return text
+        + String.format(Locale.ROOT, "%s: %,d operations, %,d faults", result, operations, faults);
   }
 
   private static String word(Verdict verdict) {
     if (verdict.violations() > 0) {
-      return "%,d VIOLATED".formatted(verdict.violations());
+      return String.format(Locale.ROOT, "%,d VIOLATED", verdict.violations());
     }
     return verdict.checks() == 0 ? "not exercised" : "ok";
   }

@@ -65,7 +65,7 @@ final class TransactionRules {
         Step first = transaction.steps().getFirst();
         verdict.expect(
             first.position() - (first.appended() ? 1 : 0) >= known,
-            "%s: position %d had been seen before %s",
+            "%s: position %s had been seen before %s",
             log.name(),
             known,
             transaction);
@@ -74,7 +74,7 @@ final class TransactionRules {
       if (trace != null) {
         verdict.expect(
             trace.position() > known,
-            "%s: position %d had been seen before the write of %s began",
+            "%s: position %s had been seen before the write of %s began",
             log.name(),
             known,
             trace);
@@ -84,7 +84,7 @@ final class TransactionRules {
       long known = shown.before(audit.exchange().start());
       verdict.expect(
           audit.log().size() >= known,
-          "%s: position %d had been seen, but the log ends at %d: %s",
+          "%s: position %s had been seen, but the log ends at %s: %s",
           log.name(),
           known,
           audit.log().size(),
@@ -175,7 +175,7 @@ final class TransactionRules {
         if (branch.restoredTo() == Micros.NEVER) {
           long known = shown.before(branch.requested());
           verdict.expect(
-              last.position() >= known, "position %d had been seen before %s", known, branch);
+              last.position() >= known, "position %s had been seen before %s", known, branch);
         }
       }
     }
@@ -197,7 +197,7 @@ final class TransactionRules {
         Step last = branch.last();
         long known = shown.before(time - SKEW);
         verdict.expect(
-            last.position() >= known, "position %d had been seen by the time of %s", known, branch);
+            last.position() >= known, "position %s had been seen by the time of %s", known, branch);
         Transaction writer = source.writerOf(last.value());
         if (writer != null) {
           verdict.expect(writer.start() <= time + SKEW, "%s has the later %s", branch, writer);

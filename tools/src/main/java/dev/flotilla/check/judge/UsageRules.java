@@ -71,10 +71,10 @@ final class UsageRules {
       for (UsageReading reading : readings) {
         long count = counter.read().applyAsLong(reading);
         long most = possible.of(owner(reading)).before(reading.exchange().end());
-        verdict.expect(count <= most, "%s can be %d at most: %s", counter.name(), most, reading);
+        verdict.expect(count <= most, "%s can be %s at most: %s", counter.name(), most, reading);
         long earlier =
             shown.getOrDefault(owner(reading), Tally.maximum()).before(reading.exchange().start());
-        verdict.expect(count >= earlier, "%s fell from %d: %s", counter.name(), earlier, reading);
+        verdict.expect(count >= earlier, "%s fell from %s: %s", counter.name(), earlier, reading);
       }
     }
     sizesMatchAudits(evidence, verdict);
@@ -104,7 +104,7 @@ final class UsageRules {
         long bytes = all.stream().mapToLong(Audit::bytes).sum();
         verdict.expect(
             reading.databases() == all.size() && reading.storageBytes() == bytes,
-            "the audits found %d bytes in %d databases: %s",
+            "the audits found %s bytes in %s databases: %s",
             bytes,
             all.size(),
             reading);
@@ -131,7 +131,7 @@ final class UsageRules {
           long least = certain.of(owner(reading)).before(reading.exchange().start() - LAG);
           verdict.expect(
               counter.read().applyAsLong(reading) >= least,
-              "%s was at least %d more than 5 s before %s",
+              "%s was at least %s more than 5 s before %s",
               counter.name(),
               least,
               reading);

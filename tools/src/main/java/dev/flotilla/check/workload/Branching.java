@@ -67,7 +67,7 @@ final class Branching {
           transactions.migrate(template);
         }
         Database branch =
-            branch(() -> edge, "copy-%d-%d".formatted(litter, i), template, Micros.NEVER, end);
+            branch(() -> edge, "copy-%s-%s".formatted(litter, i), template, Micros.NEVER, end);
         if (branch != null) {
           transactions.any(branch);
           if (i != LITTER - 1) {

@@ -47,7 +47,7 @@ final class LogSchema {
     return Sql.of(
         """
         CREATE TABLE IF NOT EXISTS ballast AS
-        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %s)
         SELECT randomblob(100000) AS pad FROM n\
         """
             .formatted(10 * megabytes));
@@ -62,7 +62,7 @@ final class LogSchema {
     return TABLES.stream().map(table -> table.text() + ";\n").collect(joining())
         + "CREATE TABLE filler (pad);\n"
         + "INSERT INTO filler VALUES (randomblob(1500000));\n"
-        + "INSERT INTO log (value) VALUES (%d);\n".formatted(value);
+        + "INSERT INTO log (value) VALUES (%s);\n".formatted(value);
   }
 
   /** Changes one row. */

@@ -44,7 +44,7 @@ final class Rewinding {
               SELECT stamp,
                 (SELECT count(*) FROM body) = %1$s
                 AND (SELECT count(*) FROM body WHERE pad = %2$s) = %1$s
-                AND (SELECT echo.stamp IN (%3$d, head.stamp) FROM echo)
+                AND (SELECT echo.stamp IN (%3$s, head.stamp) FROM echo)
               FROM head\
               """
                   .formatted(ROWS, PAD, FIRST_STAMP)),
