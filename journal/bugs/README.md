@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
+There are 241 files: 208 fixed, 15 partly fixed and 18 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -39,7 +39,10 @@ There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
 | [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | partly fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`; for what is left, `session.KnownBugsTest.aTransactionSpillsOnceItHasGrownASmallDatabase`, expected to fail | on a worker, one look at a small database's length before each statement outside a transaction; not measured |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
+| [A growing write landed over 10 s after its account went over the limit](record3-growth-lands-after-limit.md) | B15, U12 | partly fixed | `LateCommitsTest`, the cases `OVER_LIMIT`; for what is left, `norDoesARowLandOverTheLimitThatNeedsNoPage`, expected to fail | such a request runs a second time, or gets 504 if it has earlier commits stored. Not measured. |
+| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo` | not measured |
+| [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
 | [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
 | [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
@@ -66,10 +69,14 @@ There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
 | [ALTER COLUMN corrupted indexes and changed values](clients-retyped-index-corrupt.md) | P17, D4, P2 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest` | every ALTER COLUMN now reads the whole table, and a new affinity or collation rewrites it; not measured |
 | [A failover committed part of a transaction of @tursodatabase/serverless](clients-serverless-half-transaction.md) | D3, D15, P2 | fixed | `TrackedTransactionsTest`; `DeduplicatorTest.onlyATransactionThatIsAskedAboutHasAMarkedBaton`; `e2e/src/api/clients.ts`, "runs no more of a transaction…" | that driver's requests inside a transaction leave the edge's shortcut, and a refusal made from a query's headers waits up to 15 s for the start of its body; not measured |
 | [flotilla shell exited with 0 although its transaction was rolled back](clients-shell-exit-zero.md) | P30, P28 | fixed | `e2e/src/api/cli.ts`, "fails a script whose transaction had expired when it ended" | none |
+| [Over its limit, an account grew without bound by deletes](clients3-delete-grows-past-limit.md) | B15, U12, C12 | fixed | `UsageTest.whatDeletesTakeIsBoundedInSum`, under an account's limit, a `size_limit` and a nearly full disk | once deletes have doubled a database that may not grow, one that takes yet another page is refused. Deletes that take none go on working. |
+| [Over the limit, a row could not be deleted from under the usual FTS5 triggers](clients3-fts-trigger-delete-blocked.md) | U14 | fixed | `UsageTest.rowsCanBeDeletedFromUnderAnExternalContentIndex`; `theDeleteCommandIsNoCoverForAnInsert` guards it | none |
 | [A keyed repeat got another connection's stream](clients3-repeat-takes-other-stream.md) | D16, D17, D9 | fixed | `DeduplicatorTest.aRepeatFromAnotherStreamTakesNeitherTheFirstsStreamNorItsSettings`, `aRepeatKeepsASettingThatItsOwnStatementsMake` | 9 to 11 bytes in the receipt of a keyed request that has a baton |
 | [A drain had a long script run again with too little time](clients3-resent-script-torn.md) | D7, D9, F21 | fixed | `StreamHandoffTest.aScriptThatHasRunForLongIsNotSentBackToStartAgain` | a hand-over waits for such a script |
 | [A lost transaction's ROLLBACK turned foreign keys on again](clients3-rollback-resets-foreign-keys.md) | D16, D17, P2 | fixed | `DeduplicatorTest.aLostTransactionsStreamGoesOnWithItsForeignKeysOrNotAtAll`, `TrackedTransactionsTest.theRollbackKeepsForeignKeysOffAndFreesTheLock` | none |
+| [A small upload did not outlast a failover](clients3-upload-lost-at-failover.md) | P23, D7 | fixed | `LostUploadTest` | after a lost last part, the edge may read the database back once |
 | [The console doubled a write that it called safe to repeat](console-doubled-write.md) | S25 | fixed | `e2e/src/watch/console.ts`, "keeps a write that is in doubt under its key, whatever is touched or left" | none |
+| [The console's guard missed quoted pragmas, and refused an alias named temp](console-guard-quoted-names.md) | S25 | fixed | `e2e/src/watch/console.ts` | none |
 | [The console wrote to a later database of the same name](console-later-database.md) | S25 | fixed | `e2e/src/watch/console.ts`, "does not write to a later database of the same name" | none |
 | [The console showed things that were not so](console-misleading.md) | S25, O13 | fixed | `e2e/src/watch/console.ts` | the overview asks for the fullest accounts every 2 s, not every 30 s; not measured |
 | [An account over its limit could have databases copied](copy-over-limit.md) | U12 | fixed | `CopiesTest.anAccountOverItsLimitGetsNoCopy` | none |
@@ -83,9 +90,12 @@ There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
 | [A drain put two members in one site for want of room](core3-drain-crowds-site.md) | O7, F8, F9 | fixed | `FullDisksTest.aDrainWaitsForRoomRatherThanPutTwoMembersInOneSite` | Such a drain waits, and the status says so. |
 | [A leader's drain waited for good, and the status said nothing](core3-drain-waits-silently.md) | O4, O9, F21 | fixed | `FullDisksTest.aLeaderIsDrainedToAnotherSiteIfItsNeighbourLacksRoom` | none |
 | [A fast control node's clock left new databases without history](core3-fast-sequencer-hides-history.md) | C17, U25 | fixed | `BirthTimeTest` | Three small calls from the sequencer every 2 s |
+| [A restore whose client had hung up replaced a later write](core3-hung-up-restore.md) | B8, B9 | fixed | `e2e/src/late-changes.test.ts`, "replaces nothing if it is a restore, however fresh" | two round trips to the client for each restore, one of them while queries wait, each with the client's delayed ACK (40 ms on Linux) |
 | [A move lost the answer of a keyed pipeline that went on after its last commit](core3-move-drops-late-answer.md) | C29, D24, D25 | fixed | `MovesTest.anAnswerThatIsLoggedAfterItsCommitWasCopiedGoesAlong` | after the source changes leader, one round of a move copies all of the database's receipts again; two fields of a move's progress |
+| [A delete that the network held up destroyed a later database](core3-retransmitted-delete.md) | B8, C2 | fixed | `e2e/src/late-changes.test.ts`, "is not made for a client that has closed its socket" | a change on a connection that has been idle for 0.5 s, or has lost a packet, waits for a round trip to its client, and for that one's delayed ACK (40 ms on Linux). Not measured. |
 | [With a slow leader's clock, a branch had writes sent 0.6 s after its time](core3-slow-leader-restore.md) | C16, C20 | fixed | `CommitTimeTest` | none |
 | [Hosts that started with a slow clock lost history when it was put right](core3-slow-start-expires-history.md) | U25, F2 | fixed | `CommitTimeTest.hostsThatStartWithSlowClocksLoseNoHistoryWhenThoseArePutRight` | none |
+| [Over HTTPS, a paused edge carried out a delete whose client had given up](core3-tls-late-delete.md) | B8, C2 | fixed | `e2e/src/late-changes.test.ts`, "is no younger for the bytes that follow it" | each loop that serves clients wakes 10 times a second. A change that is followed by other bytes counts as up to 0.2 s older than it is, or as old as the loop's stall. |
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
 | [An export broke off when its database changed leader or moved](disk-export-failover.md) | P23, C29, F21, U26 | fixed | `HeldHistoryTest.anExportOutlasts`, `theHistoryOfAnExportWhoseEdgeIsSilentGoesInTheEnd` | an export of over 512 KiB makes a call every 5 s, and two small log entries. After a failover or a move during an export, that database keeps all its history for a minute. A new call, two new commands and a field of the volume. |
@@ -121,6 +131,7 @@ There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
 | [The systemd unit did not let a control node write the embedded store](fleet-unit-embedded-store.md) | none listed; the default of `catalog_url` | fixed | none: it takes a machine that runs systemd | a node may write its own folder in `/etc/flotilla` |
 | [flotilla up overwrote an operator's fleet folder](fleet-up-in-fleet-folder.md) | O2, O5 | fixed | `e2e/src/elastic.alone.ts`, "keeps `flotilla up` out of its folder" | none |
 | [A database that 0.1.0 moved was missing from the usage by database](fleet-upgrade-moved-unlisted.md) | U9, U10, O17 | fixed | None of its own. OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf covers the edge. | A new leader reads one record for each account, off the loop. Not measured. |
+| [FTS5's `cont=` was taken for a table that keeps its own text](fts-abbreviated-content.md) | D2, D4 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone` | none |
 | [A write that was resent with its baton was applied twice](history-baton-twice.md) | D2, D22 | fixed | `DeduplicatorTest.aBatonThatHasWrittenIsRefusedByEveryLaterLeader`, `norDoesAHandOverThatWasGivenUpBringItBack` | each replica reads and writes one small record for a write on an open stream outside a transaction, and keeps it for up to two days; not measured |
 | [A site's loss during a drain stopped shards until it returned](history-site-lost-in-move.md) | F8, F9, B7, F21 | fixed | See [fleet-site-lost-in-move](fleet-site-lost-in-move.md) | The same |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
@@ -149,7 +160,16 @@ There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
 | [A fleet on older or empty disks replaced its own later backup](ops-set-back-fleet-takes-backup.md) | O27, O30, O33, O34 | fixed | UploaderTest.fleetThatWasSetBackLeavesItsBackupAloneHoweverFarItGoesOn | two more lists in each review; such a fleet has no backup until an operator acts |
 | [After a shard's restore, a branch got a lost commit's content](ops-stale-template.md) | C13, D1 | fixed | DatabasesTest.aTemplateOfALostCommitDoesNotServeTheNextOfItsVersion | none |
 | [An API token of a drill, or of a restore's lost seconds, could not be revoked](ops-unlisted-api-token.md) | S9, C10, O33 | fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn | see the main entry |
+| [A central outage just after a snapshot left a gap in the catalog's backup](ops3-catalog-gap-after-outage.md) | O27, O30 | fixed | RestoreTest.hostBringsTheLogUpToSnapshotThatWasAheadOfIt | none |
+| [A dump could not be imported if a virtual column failed for one row](ops3-dump-virtual-column.md) | P22, P24 | fixed | `ConversionTest.virtualColumnThatFailsHidesNoMisfit`, `virtualColumnThatFailsHidesNoTornIndex`, `ConversionTest.whatCannotBeReadOrComputedComesBack` | a dump computes every virtual column once; not measured |
+| [A fleet's restore lost a database that had just moved](ops3-fleet-restore-loses-moved.md) | O33, B4, B8 | fixed | FleetRestoreTest | `fleet restore` reads the catalog's backup once more, and the log of each shard that took a move since its last snapshot (not timed). The restored fleet's file lists the moves that were taken back. A database token that was minted after such a move costs a look at the catalog for each request, until the database moves again. |
+| [After a fleet's restore, two objects answered for one database](ops3-fleet-restore-two-objects.md) | B5, B9, B10, C1, C3, O33 | fixed | FleetRestoreTest | none |
+| [After a fleet apply that was refused halfway, neither file could be applied](ops3-half-apply-no-way-back.md) | O5 | fixed | `e2e/src/elastic.alone.ts` | going back waits for a drain |
+| [A database that was lost after a move dropped its earlier usage](ops3-lost-database-drops-usage.md) | U9, B11 | fixed | Format1MoveTest.targetThatLostTheDatabaseLeavesItsEarlierUsage | One new field of the catalog's entries, `came_by_move`. |
 | [After an override, written databases were served empty](ops3-override-serves-empty.md) | C32, O25 | fixed | `OverrideTest.aLostCreateThatOnlyAnEarlierSequencerAcknowledgedIsNotMadeAgainEmpty` | A create that an earlier sequencer had not yet delivered to the overridden shard is marked as lost, and must be deleted and made again. It was never acknowledged. |
+| [A healthy database's token got 404 once a shard that it had left was founded anew](ops3-token-404-after-old-shard-lost.md) | C2, B4, O25 | fixed | CatchUpTest.databaseFromBeforeTheLossMayHaveMovedAway | On such a shard, the token of a deleted database from before the loss costs a look at the catalog. |
+| [Under the systemd unit, a backup folder was never written](ops3-unit-read-only.md) | O2, O27 | fixed | `ServiceUnitTest` | outside `/usr`, `/boot`, `/etc` and the home folders, only file permissions keep a node from writing |
+| [One unreadable full-text table failed its whole database after the upgrade](ops3-upgrade-unusable-fts.md) | O17, O19 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `IndexUpgradeTest.fullTextTableWithoutItsTokenizerIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack` | an import does not check the index of an FTS4 table with `uncompress=` |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -168,6 +188,9 @@ There are 218 files: 188 fixed, 12 partly fixed and 18 open. Some share a cause.
 | [One tenant's long script stalled its whole shard at a hand-over](record3-handover-stalls-shard.md) | D9, F21, S15, S16 | fixed | `StreamHandoffTest.otherDatabasesDoNotWaitWithARequestThatIsHalfDone` | a hand-over can wait for a request's whole time before it holds anything back |
 | [A write that waited at a hand-over outlived its token and its client](record3-held-write-outlives-token.md) | S8, D30, F21 | fixed | `StreamHandoffTest.aWriteThatWasHeldBackRunsOnlyIfItsEdgeStillAwaitsIt` | one round trip to its edge for a request that has waited over 50 ms before its database |
 | [A keyed write took the answer of a twin that committed nothing](record3-keyed-twin-not-committed.md) | B8, B9, D2, D24 | fixed | `DeduplicatorTest.aWriteDoesNotTakeTheAnswerOfATwinInATransaction` | A keyed read that overlaps its twin runs a second time. |
+| [A clean stop of the leader cut a script in half](record3-script-torn-at-clean-stop.md) | O14, D7 | fixed | see [the fix for stored SQL at a clean stop](streams-clean-stop-stored-sql.md) | the same |
+| [Usage by database left out a shard that a database had just left](record3-usage-by-database-falls.md) | U2, U9, U10 | fixed | `OverrideTest.usageByDatabaseHasShardsThatWereLeftBeforeTheLedgerHeardOfThem` | each routing replica writes a key at each delete and move, and keeps one for each account and shard. One database's usage in a period now takes a routing round. Not measured. |
+| [Writes landed seconds after `block_writes` was acknowledged](record3-write-lands-after-block.md) | C12, S7, S8 | fixed | `LateCommitsTest` | a change that forbids something takes one more call, to the database's leader, which waits up to 0.5 s for running requests and then for the log. It gets 504 if that leader cannot be reached. Dropping a commit that is being sent ends the database's open transactions, and a script that has earlier commits stored gets 504. Not measured. |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
 | [A region that was cut off expired history by the old period, after a longer one was acknowledged](routing-history-expires-after-raise.md) | U27, U25, C17 | fixed | `HistoryTest.aStaleRoutingReplicaExpiresOnlyWhatWasDueWhenItWasCurrent` | History does not expire by its period while the nearest routing replica is cut off. The bounds in bytes still hold. |
@@ -245,6 +268,10 @@ Each was made by a model that had written none of the code, on real processes.
 | Second, on 01b3841, an hour each | The core and its fixes | 10, `core3-*` | 13 minutes of load with 1,600 restores, 550 branches and 550 moves under kills, pauses, one-way cuts, hung syncs, lost marks and drains, with no violation; 22 rounds of kills of a lone host. Only read: stale routing, readdressing, the disk probe, deleting a corrupt copy. | Scrubs with a hung follower; a lost host's repair without room; a snapshot refused for room; a fast leader that restarts while a member is down |
 | | Clients and connectors | 6, `clients3-*` | 51,000 operations of `@libsql/client`, the serverless driver, Drizzle, Kysely and Prisma under kills, pauses, moves and drains; 370 uploads under 12 faults; the shell; the console in Chromium | Partitions; a WebSocket's unread answer on a slow link; a refused head whose body comes over 1 s late |
 | | The operator's tools | 10, `ops3-*` | Upgrades from 0.1.0 and 0.2.0 with `kill -9` before and during, with TLS, PostgreSQL and a drain; restoring 0.2.0's backups; restores during a drain; 32 odd schemas; the README's and the manual's examples | S3; real systemd; `fleet restore` killed midway; a drill beside a running fleet |
+| | A record of clients | 7, `record3-*` | 1.15 million operations through 70 faults with real partitions, in four layouts, with 8,800 moves; no lost or doubled write, and no stale read. Six of the finds came from reading the code. | Packet delay; chained transactions that put a hand-over off; five relays that fail slowly; a restore and a cut-over that open each other's gate |
+
+On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
+The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.
 
 The first round's scripts were lost with their machine; the project's tests remain. Changed tests and judges had [a review](../changed-tests.md) too.
 

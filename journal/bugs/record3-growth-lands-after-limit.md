@@ -1,8 +1,8 @@
 # A growing write landed over 10 s after its account went over the limit
 
 - **Promise:** B15, U12
-- **State:** fixed
-- **Test:** `LateCommitsTest`, the cases `OVER_LIMIT`
+- **State:** partly fixed
+- **Test:** `LateCommitsTest`, the cases `OVER_LIMIT`; for what is left, `norDoesARowLandOverTheLimitThatNeedsNoPage`, expected to fail
 - **Cost:** such a request runs a second time, or gets 504 if it has earlier commits stored. Not measured.
 
 Found by an independent check of clients' records. A pipeline inserted 50 MB and ran a slow query, while another database took the account over its limit.

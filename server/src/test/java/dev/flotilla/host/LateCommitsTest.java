@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -41,6 +42,15 @@ class LateCommitsTest extends OneDatabase {
               default -> Code.FENCED;
             });
     assertThat(rows()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("rows over the limit")
+  void norDoesARowLandOverTheLimitThatNeedsNoPage() {
+    var late = rig.sendAndMeanwhile(query(INSERT, LONG_READ), () -> make(Change.OVER_LIMIT));
+    world.runUntil(late::isDone);
+
+    assertThat(rows()).as("rows over the limit").isZero();
   }
 
   @Test

@@ -43,6 +43,23 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
+  @ExpectedToFail("typed.b")
+  void anOlderStrictTableWithAMistypedVirtualColumnCanBeRead() throws IOException {
+    assertThat(open("sqlite-3.40-odd.db").execute("SELECT * FROM typed").getRowsCount())
+        .isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("stale rows")
+  void anOlderUniqueStoredColumnHoldsWhatItsExpressionGives() throws IOException {
+    assertThat(
+            open("sqlite-3.40-odd.db")
+                .query("SELECT count(*) FROM merged WHERE cents != round(x, 2)"))
+        .as("stale rows")
+        .isEqualTo("0");
+  }
+
+  @Test
   @ExpectedToFail("rows read")
   void rowsReadHasACountInsideALargerStatement() {
     Client client = connect("CREATE TABLE t AS " + NUMBERS.formatted(1000) + "SELECT i FROM n");
