@@ -62,6 +62,17 @@ The numbers are those of the round's list of known bugs.
 | 6.14 | Planted bugs that need many seeds | **Open:** CI checks only that each still applies to the source. |
 | 6.15 | a6b384f8 had no review | Superseded by a5eea0a and 222da4d. `DeadlineTest` demands 503 before a change is sent, and 504 after. |
 
+## Tests changed after that review
+
+Another non-author read these diffs, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `ObjectTest`, with a load for the larger queue; `WaitingRequestsTest`; the fixtures of `RecoveryTest` and `RaftTest` | As strict |
+| `Twins`, which no longer takes an open temporary database for a tied stream | As strict, and stricter after `ALTER` or an integrity check |
+| `OverrideTest`, which also takes 404 for the deleted database | Looser, but sound: the write must still fail, and 404 is true |
+| `DeduplicatorTest`, for a repeat with stored SQL | As strict on the results, and weak on the baton: see [that bug](bugs/streams4-repeat-with-stored-sql.md) |
+
 ## The judges' excuses
 
 | Before | Now |

@@ -108,6 +108,7 @@ describe("a running fleet", () => {
   it("goes back to the earlier file after one that was refused halfway", async () => {
     const far = { ...node("far", 4, "nyc"), region: "america" };
     assert.match(await refusal(a, b, { ...c, drain: true }, far), /Already changed: far/);
+    assert.match(await refusal(a, b, c, { ...far, site: "oslo" }), /cannot change/);
 
     assert.match(await apply(a, b, c), /far is removed/);
     const { nodes, stuck } = await settled();

@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 241 files: 208 fixed, 15 partly fixed and 18 open. Some share a cause.
+There are 248 files: 210 fixed, 15 partly fixed and 23 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -26,9 +26,14 @@ There are 241 files: 208 fixed, 15 partly fixed and 18 open. Some share a cause.
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | open | `e2e/known/large-restore-refuses-queries.mjs`, expected to fail | none |
 | [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | open | `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail | none |
+| [Going over the storage limit ends other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | open | `e2e/known/late4-limit-ends-reads.mjs`, expected to fail | none |
+| [Pipelined changes get 503 after about the 50th](late4-pipelined-changes.md) | D9 | open | `e2e/known/late4-pipelined-changes.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | open | `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
+| [At a drain, a database that once had a slow read waits for another tenant's](streams4-drain-holds-bystander.md) | S15, F21 | open | `e2e/known/streams4-drain-holds-bystander.mjs`, expected to fail | none |
+| [One tenant's long read makes a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | open | `e2e/known/streams4-long-read-spoils-clean-stop.mjs`, expected to fail | none |
+| [A keyed repeat with stored SQL loses its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | open | `e2e/known/streams4-repeat-with-stored-sql.mjs`, expected to fail | none |
 | [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | open | `consensus.KnownBugsTest.twoOldDisksLoseNoWrite`, expected to fail | none |
 | [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer, so in a central outage it serves only after the override. Shards of three are not touched. |
@@ -41,7 +46,7 @@ There are 241 files: 208 fixed, 15 partly fixed and 18 open. Some share a cause.
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A growing write landed over 10 s after its account went over the limit](record3-growth-lands-after-limit.md) | B15, U12 | partly fixed | `LateCommitsTest`, the cases `OVER_LIMIT`; for what is left, `norDoesARowLandOverTheLimitThatNeedsNoPage`, expected to fail | such a request runs a second time, or gets 504 if it has earlier commits stored. Not measured. |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times; not measured |
-| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo` | not measured |
+| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anUpdateKeepsAnOlderStoredColumnInItsIndex`, expected to fail | not measured |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
 | [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
@@ -170,6 +175,7 @@ There are 241 files: 208 fixed, 15 partly fixed and 18 open. Some share a cause.
 | [A healthy database's token got 404 once a shard that it had left was founded anew](ops3-token-404-after-old-shard-lost.md) | C2, B4, O25 | fixed | CatchUpTest.databaseFromBeforeTheLossMayHaveMovedAway | On such a shard, the token of a deleted database from before the loss costs a look at the catalog. |
 | [Under the systemd unit, a backup folder was never written](ops3-unit-read-only.md) | O2, O27 | fixed | `ServiceUnitTest` | outside `/usr`, `/boot`, `/etc` and the home folders, only file permissions keep a node from writing |
 | [One unreadable full-text table failed its whole database after the upgrade](ops3-upgrade-unusable-fts.md) | O17, O19 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `IndexUpgradeTest.fullTextTableWithoutItsTokenizerIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack` | an import does not check the index of an FTS4 table with `uncompress=` |
+| [A refused correction of a newcomer closed the way back](ops4-apply-corrected-newcomer.md) | O5 | fixed | `e2e/src/elastic.alone.ts`, "goes back to the earlier file after one that was refused halfway" | none |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -235,6 +241,7 @@ There are 241 files: 208 fixed, 15 partly fixed and 18 open. Some share a cause.
 | [A tenant's SELECT halted the node](streams-select-halts-node.md) | S18, D9, B7 | fixed | `SqlFuzzTest` | part of the cost of a warm read in [streams-failed-add-column](streams-failed-add-column.md) |
 | [A statement that met value_bytes kept the rows it had changed](streams-toobig-keeps-rows.md) | U16 | fixed | `LimitsTest.limitNeverLeavesAStatementHalfDone`, `LimitsTest.valueThatIsRefusedBeforeAnyRowHasChangedLeavesTheTransactionOpen` | such a statement now loses its transaction; time not measured |
 | [Streams that were not closed got every move called off](streams-unclosed-streams.md) | D17, C30 | fixed | `ManyIdleStreamsTest.plainOnesDoNotHoldAMoveOff` | none |
+| [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
 | [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
 | [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
 | [A small cursor kept the large buffer that it was built in](tenant-cursor-pins-answer.md) | S15, O26 | fixed | `SocketTest.aCursorKeepsOnlyItsOwnPartOfAnAnswer`, which measures the heap | one copy of a cursor that fills under two thirds of its buffer; not measured |
@@ -269,6 +276,9 @@ Each was made by a model that had written none of the code, on real processes.
 | | Clients and connectors | 6, `clients3-*` | 51,000 operations of `@libsql/client`, the serverless driver, Drizzle, Kysely and Prisma under kills, pauses, moves and drains; 370 uploads under 12 faults; the shell; the console in Chromium | Partitions; a WebSocket's unread answer on a slow link; a refused head whose body comes over 1 s late |
 | | The operator's tools | 10, `ops3-*` | Upgrades from 0.1.0 and 0.2.0 with `kill -9` before and during, with TLS, PostgreSQL and a drain; restoring 0.2.0's backups; restores during a drain; 32 odd schemas; the README's and the manual's examples | S3; real systemd; `fleet restore` killed midway; a drill beside a running fleet |
 | | A record of clients | 7, `record3-*` | 1.15 million operations through 70 faults with real partitions, in four layouts, with 8,800 moves; no lost or doubled write, and no stale read. Six of the finds came from reading the code. | Packet delay; chained transactions that put a hand-over off; five relays that fail slowly; a restore and a cut-over that open each other's gate |
+| After it, 25 to 37 minutes each | The fixes of streams, hand-overs and TLS | 4, `streams4-*` | 6,800 requests through 6 clean stops, 2 kills and a move; 200 streams with stored SQL through 4 moves and 4 stops | Slow links; one-way cuts; WebSockets over TLS; `defer_foreign_keys` in a lost transaction |
+| | The fixes of late changes and late commits | `late4-*` | | |
+| | The fixes of restores, upgrades and `fleet apply` | `ops4-*` | | |
 
 On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
 The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.

@@ -2,7 +2,7 @@
 
 - **Promise:** D4, D1
 - **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anUpdateKeepsAnOlderStoredColumnInItsIndex`, expected to fail
 - **Cost:** not measured
 
 **Found by** an independent test of streams, with a file from libSQL.

@@ -10,11 +10,11 @@ export const CONTROL = process.argv.includes("--control");
 export const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
 
 /** One HTTP call. A status of 0 means that no answer came. */
-export async function call(url, token, method, body) {
+export async function call(url, token, method, body, { headers } = {}) {
   try {
     const res = await fetch(url, {
       method,
-      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+      headers: { authorization: `Bearer ${token}`, "content-type": "application/json", ...headers },
       body: JSON.stringify(body),
       signal: AbortSignal.timeout(40000),
     });
@@ -54,6 +54,9 @@ class Cluster {
     Object.assign(this, { dir }, JSON.parse(readFileSync(join(dir, "cluster.json"))));
     for (const node of this.nodes) remember(node.pid);
   }
+  node(name) {
+    return this.nodes.find((n) => n.name === name);
+  }
   withRole(role) {
     return this.nodes.filter((n) => n.roles.includes(role));
   }
@@ -86,7 +89,8 @@ class Cluster {
       call(`${edge.url}/v1/organizations/${slug}${path}`, token, method, body);
     const jwt = (await manage("POST", "/groups/default/auth/tokens")).json.jwt;
     const url = (name, edge = this.edges[0]) => `${edge.url}/db/${slug}/${name}/`;
-    const pipeline = (name, body, edge) => call(`${url(name, edge)}v3/pipeline`, jwt, "POST", body);
+    const pipeline = (name, body, edge, options) =>
+      call(`${url(name, edge)}v3/pipeline`, jwt, "POST", body, options);
     /** One statement: {rows} with values as strings, or {error, status}. */
     const sql = async (name, text, edge) => {
       const res = await pipeline(
@@ -111,7 +115,9 @@ class Cluster {
       if (!rows) throw new Error(`${text} failed`);
       return rows;
     };
-    return { jwt, manage, url, pipeline, sql, must, create };
+    const place = async (name) =>
+      (await this.admin("GET", `/organizations/${slug}/databases/${name}`)).json;
+    return { token, jwt, manage, url, pipeline, sql, must, create, place };
   }
   async stop() {
     for (const node of this.nodes) await this.kill(node);

@@ -58,7 +58,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
     rehearse(running, gone, differing);
 
     differing.stream()
-        .filter(node -> !running.containsKey(node.name()) || newcomers.has(node.name()))
+        .filter(node -> !running.containsKey(node.name()))
         .forEach(node -> newcomers.set(node.name(), body(node)));
     unfinished.begin(newcomers);
     List<JsonNode> changed = new ArrayList<>();

@@ -111,7 +111,7 @@ final class Deduplicator {
               + " rolled back; give each write a key of its own");
     }
     String left = Records.parse(Answer.parser(), receipt.getAnswer()).getBaton();
-    String baton = left.isEmpty() ? "" : object.batonForRepeat(call.baton, receipt, left);
+    String baton = left.isEmpty() ? "" : object.batonForRepeat(call, receipt, left);
     Futures.on(
         clock,
         leader.confirmLeadership().thenApply(_ -> answerIn(receipt, call, baton)),

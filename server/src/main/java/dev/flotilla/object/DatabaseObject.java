@@ -273,8 +273,8 @@ public final class DatabaseObject {
   }
 
   /** See {@link IdleStreams#batonForRepeat}. */
-  public String batonForRepeat(String own, Receipt first, String left) {
-    return streams().batonForRepeat(own, first, left);
+  public String batonForRepeat(QueryCall repeat, Receipt first, String left) {
+    return streams().batonForRepeat(repeat, first, left);
   }
 
   public boolean isInUse(String baton) {

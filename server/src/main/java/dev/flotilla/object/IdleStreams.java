@@ -1,8 +1,12 @@
 package dev.flotilla.object;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Ascii;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
@@ -69,10 +73,11 @@ final class IdleStreams {
   }
 
   /**
-   * The baton for a repeat that came with {@code own}, of a request that left {@code left}. Unless
-   * it is that very request again, it may be another client's, and gets a stream of its own.
+   * The baton for a repeat of a request that left {@code left}. Unless it is that very request
+   * again, it may be another client's, and gets a stream of its own.
    */
-  String batonForRepeat(String own, Receipt first, String left) {
+  String batonForRepeat(QueryCall repeat, Receipt first, String left) {
+    String own = repeat.baton;
     boolean isResent = first.getBaton() == (own.isEmpty() ? 0 : Batons.hash(own));
     StreamState after = batons.stateIn(left);
     if (isResent && (!own.isEmpty() || after == null)) {
@@ -83,7 +88,7 @@ final class IdleStreams {
         own.isEmpty()
             || before != null
             || (Batons.contextOf(own) != 0 && !BatonMarks.has(own, BatonMarks.TIED));
-    if (after == null || !isPlain) {
+    if (after == null || !isPlain || mayHideSetting(repeat, first, after)) {
       return left.substring(0, left.lastIndexOf('.') + 1) + BatonMarks.DEAD;
     }
     StreamState.Builder state = after.toBuilder();
@@ -97,6 +102,15 @@ final class IdleStreams {
     batons.issue(stream, null);
     suspend(stream);
     return stream.baton;
+  }
+
+  /** A {@code PRAGMA} that changed nothing on the first stream would have changed this one. */
+  private static boolean mayHideSetting(QueryCall repeat, Receipt first, StreamState after) {
+    return after.getForeignKeysOff() == first.getForeignKeysOff()
+        && Batons.hasKeysOff(repeat.baton) != first.getForeignKeysOff()
+        && Ascii.toLowerCase(
+                new String(repeat.requests.array(), 0, repeat.requests.size(), ISO_8859_1))
+            .contains("foreign_keys");
   }
 
   void endLeftBy(Attempt attempt) {

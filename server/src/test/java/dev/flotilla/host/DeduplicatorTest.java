@@ -270,6 +270,14 @@ class DeduplicatorTest extends OneDatabase {
   }
 
   @Test
+  void norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad() {
+    String lax = rig.run(rig.open(database, "PRAGMA foreign_keys = OFF")).getBaton();
+    rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT).setBaton(lax));
+
+    assertSpent(database, rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT)).getBaton());
+  }
+
+  @Test
   void aWriteDoesNotTakeTheAnswerOfATwinInATransaction() {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     String open = rig.run(rig.open(database, "BEGIN")).getBaton();
