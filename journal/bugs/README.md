@@ -8,11 +8,15 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 248 files: 210 fixed, 15 partly fixed and 23 open. Some share a cause.
+There are 254 files: 210 fixed, 15 partly fixed and 29 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
+| [After its target's failover, a frozen database waits behind older stuck moves](core4-frozen-move-waits.md) | C31, F8 | open | `e2e/known/core4-frozen-move-waits.mjs`, expected to fail | none |
+| [A member that was away trusts a disk that its node has left](core4-old-mark-unknown-life.md) | B8, B9, F3 | open | `consensus.KnownBugsTest.aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft`, expected to fail | none |
+| [A restore in place has a long script run again with too little time](core4-restore-tears-script.md) | C22, D9 | open | `e2e/known/core4-restore-tears-script.mjs`, expected to fail | none |
+| [A leader's clock that jumps ahead while a member is down gives a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | open | `CommitTimeTest.aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast`, expected to fail | none |
 | [A bit that flips in memory can spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | open | `consensus.KnownBugsTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
@@ -27,7 +31,9 @@ There are 248 files: 210 fixed, 15 partly fixed and 23 open. Some share a cause.
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | open | `e2e/known/large-restore-refuses-queries.mjs`, expected to fail | none |
 | [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | open | `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail | none |
 | [Going over the storage limit ends other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | open | `e2e/known/late4-limit-ends-reads.mjs`, expected to fail | none |
-| [Pipelined changes get 503 after about the 50th](late4-pipelined-changes.md) | D9 | open | `e2e/known/late4-pipelined-changes.mjs`, expected to fail | none |
+| [A moved and deleted database is live again in the usage by database](ops4-deleted-database-stays-in-usage.md) | U9, U2 | open | `OverrideTest.aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage`, expected to fail | none |
+| [A dump cannot be imported if a failing virtual column is named like a type or function](ops4-dump-column-named-like-function.md) | P22, P24 | open | `e2e/known/ops4-dump-column-named-like-function.mjs`, expected to fail | none |
+| [The upgrade leaves a stale index in use beside a mistyped virtual column](ops4-upgrade-keeps-stale-index.md) | O19, D4 | open | `session.KnownBugsTest.anOlderIndexThatCannotBeRebuiltMissesNoSoundRow`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | open | `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
@@ -277,8 +283,16 @@ Each was made by a model that had written none of the code, on real processes.
 | | The operator's tools | 10, `ops3-*` | Upgrades from 0.1.0 and 0.2.0 with `kill -9` before and during, with TLS, PostgreSQL and a drain; restoring 0.2.0's backups; restores during a drain; 32 odd schemas; the README's and the manual's examples | S3; real systemd; `fleet restore` killed midway; a drill beside a running fleet |
 | | A record of clients | 7, `record3-*` | 1.15 million operations through 70 faults with real partitions, in four layouts, with 8,800 moves; no lost or doubled write, and no stale read. Six of the finds came from reading the code. | Packet delay; chained transactions that put a hand-over off; five relays that fail slowly; a restore and a cut-over that open each other's gate |
 | After it, 25 to 37 minutes each | The fixes of streams, hand-overs and TLS | 4, `streams4-*` | 6,800 requests through 6 clean stops, 2 kills and a move; 200 streams with stored SQL through 4 moves and 4 stops | Slow links; one-way cuts; WebSockets over TLS; `defer_foreign_keys` in a lost transaction |
-| | The fixes of late changes and late commits | `late4-*` | | |
-| | The fixes of restores, upgrades and `fleet apply` | `ops4-*` | | |
+| | The fixes of late changes and late commits | 1, `late4-*` | 48 kinds of client, with TLS and nginx; blocks and rotations during commits of 400 MB; 640 uploads through kills, pauses and stops | A rotation after the writer's edge has died; a block during a cut-over; lossy links |
+| | The fixes of restores, upgrades and `fleet apply` | 4, `ops4-*` | | |
+| | The fixes of old disks, clocks, moves and held history | 3, `core4-*` | | |
+
+Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. Both failed, and neither lost a write or gave a stale read.
+
+| Soak | Operations | Faults | Violations |
+|---|---|---|---|
+| Seed 64, `pairs` | 657,784 | 97 | 143 of the two `available`s; those shown are [the wait for the hot database's lock](record-lock-queue-busy.md). One of `known-errors`: [a wrong past](fast-leader-beside-silent-member.md). No shard stayed without a leader. |
+| Seed 52, `five_sites` | 642,628 | 101 | 39 of `available`; those shown are the same wait. Three calls of 3.0 to 3.2 s in the run's first minute. |
 
 On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
 The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.

@@ -2,14 +2,34 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTimeTest extends OneDatabase {
+  @Test
+  @ExpectedToFail("rows at that time")
+  void aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast() {
+    world.machine("c").crash();
+    world.machine("a").jumpWallClock(Duration.ofHours(6));
+    world.runFor(Duration.ofSeconds(5));
+    rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(1));
+    var take = TakeSnapshot.newBuilder().setAtMillis(world.context("b").loop().wallMillis());
+
+    var snapshot = rig.snapshot(database, take);
+    world.runUntil(snapshot::isDone);
+
+    if (!snapshot.isCompletedExceptionally()) {
+      assertThat(rig.number(rig.branch(snapshot.join()), COUNT)).as("rows at that time").isOne();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void hostsThatStartWithSlowClocksLoseNoHistoryWhenThoseArePutRight(int slowHosts) {

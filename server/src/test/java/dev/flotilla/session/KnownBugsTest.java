@@ -60,6 +60,16 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
+  @ExpectedToFail("rows found")
+  void anOlderIndexThatCannotBeRebuiltMissesNoSoundRow() throws IOException {
+    assertThat(
+            open("sqlite-3.40-misfit.db")
+                .query("SELECT count(*) FROM t WHERE label = CAST(1.0 / 3 AS TEXT)"))
+        .as("rows found")
+        .isEqualTo("1");
+  }
+
+  @Test
   @ExpectedToFail("rows read")
   void rowsReadHasACountInsideALargerStatement() {
     Client client = connect("CREATE TABLE t AS " + NUMBERS.formatted(1000) + "SELECT i FROM n");

@@ -8,6 +8,7 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -123,6 +124,21 @@ class OverrideTest {
     assertThat(usage(account))
         .isEqualTo(
             before.toBuilder().clearDatabases().clearStorageBytes().clearHistoryBytes().build());
+  }
+
+  @Test
+  @ExpectedToFail("databases in the sum")
+  void aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database there = create("site-7-a", account, "there");
+    write(create(HOME, account, "app"), 2);
+    move(account, "app", there.getRoute().getShard());
+    world.await(NewDatabases.delete(edge(HOME), account, "app", ""));
+
+    loseDisksAndOverride(List.of("site-7-a", "site-8-a", BEHIND));
+
+    assertThat(usage(account).getDatabases()).isOne();
+    assertThat(byDatabase(account).getDatabases()).as("databases in the sum").isOne();
   }
 
   @Test
