@@ -8,13 +8,15 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 254 files: 210 fixed, 15 partly fixed and 29 open. Some share a cause.
+There are 256 files: 210 fixed, 15 partly fixed and 31 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [After its target's failover, a frozen database waits behind older stuck moves](core4-frozen-move-waits.md) | C31, F8 | open | `e2e/known/core4-frozen-move-waits.mjs`, expected to fail | none |
 | [A member that was away trusts a disk that its node has left](core4-old-mark-unknown-life.md) | B8, B9, F3 | open | `consensus.KnownBugsTest.aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft`, expected to fail | none |
+| [With one host down, one slow clock backdates every new database](core4-one-slow-host-backdates.md) | C16, C17 | open | `BirthTimeTest.oneSlowHostDoesNotBackdateItWhileAnotherIsDown`, expected to fail | none |
+| [A restart after slow clocks were put right expires history early](core4-restart-after-slow-clock.md) | U25, F2 | open | `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, expected to fail | none |
 | [A restore in place has a long script run again with too little time](core4-restore-tears-script.md) | C22, D9 | open | `e2e/known/core4-restore-tears-script.mjs`, expected to fail | none |
 | [A leader's clock that jumps ahead while a member is down gives a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | open | `CommitTimeTest.aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast`, expected to fail | none |
 | [A bit that flips in memory can spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | open | `consensus.KnownBugsTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy`, expected to fail | none |
@@ -284,8 +286,8 @@ Each was made by a model that had written none of the code, on real processes.
 | | A record of clients | 7, `record3-*` | 1.15 million operations through 70 faults with real partitions, in four layouts, with 8,800 moves; no lost or doubled write, and no stale read. Six of the finds came from reading the code. | Packet delay; chained transactions that put a hand-over off; five relays that fail slowly; a restore and a cut-over that open each other's gate |
 | After it, 25 to 37 minutes each | The fixes of streams, hand-overs and TLS | 4, `streams4-*` | 6,800 requests through 6 clean stops, 2 kills and a move; 200 streams with stored SQL through 4 moves and 4 stops | Slow links; one-way cuts; WebSockets over TLS; `defer_foreign_keys` in a lost transaction |
 | | The fixes of late changes and late commits | 1, `late4-*` | 48 kinds of client, with TLS and nginx; blocks and rotations during commits of 400 MB; 640 uploads through kills, pauses and stops | A rotation after the writer's edge has died; a block during a cut-over; lossy links |
-| | The fixes of restores, upgrades and `fleet apply` | 4, `ops4-*` | | |
-| | The fixes of old disks, clocks, moves and held history | 3, `core4-*` | | |
+| | The fixes of restores, upgrades and `fleet apply` | 4, `ops4-*` | Eight restores of a fleet under random moves and deletes, one from a backup of 0.2.0; 34 odd schemas | The catalog's gap; S3; an apply killed midway; an FTS5 table with `tokenchars 'c='`, which failed its check once |
+| | The fixes of old disks, clocks, moves and held history | 5, `core4-*` | 70 s of moves, restores, branches and slow exports through 5 kills; a lone host through 7 kills and power cuts. Only read: drains, scrubs, group tokens, shared places. | 504s beside restores every 0.5 s; unbounded history in the minute after a failover; a drain that waits for room may hold up a repair |
 
 Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. Both failed, and neither lost a write or gave a stale read.
 

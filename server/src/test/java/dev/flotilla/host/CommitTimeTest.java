@@ -13,6 +13,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTimeTest extends OneDatabase {
   @Test
+  @ExpectedToFail("the history of")
+  void aRestartAfterSlowClocksArePutRightLosesNoHistory() {
+    rig.run(database, INSERT);
+    Duration error = HostRig.HISTORY.multipliedBy(2);
+    world.runFor(error.plusSeconds(10));
+    long before = world.context("a").loop().wallMillis() - error.toMillis();
+    for (String host : HostRig.HOSTS) {
+      world.machine(host).jumpWallClock(error.negated());
+      world.machine(host).restart();
+    }
+    world.runFor(Duration.ofSeconds(15));
+    rig.run(database, "DELETE FROM t");
+    HostRig.HOSTS.forEach(host -> world.machine(host).jumpWallClock(error));
+    world.runFor(Duration.ofSeconds(6));
+    HostRig.HOSTS.forEach(host -> world.await(world.context(host).store().sync()));
+    HostRig.HOSTS.forEach(host -> world.machine(host).restart());
+    world.runFor(Duration.ofSeconds(30));
+
+    var take = TakeSnapshot.newBuilder().setAtMillis(before);
+    assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT)).isOne();
+  }
+
+  @Test
   @ExpectedToFail("rows at that time")
   void aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast() {
     world.machine("c").crash();

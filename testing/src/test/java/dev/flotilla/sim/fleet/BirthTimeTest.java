@@ -9,34 +9,56 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class BirthTimeTest {
+  private final Fleet fleet = new Globe(1, 3, 1).boot(1);
+  private final World world = fleet.world();
+
+  @AfterEach
+  void close() {
+    fleet.close();
+  }
+
   @Test
   void aFastSequencerDatesADatabaseByTheHostsClocks() {
-    try (Fleet fleet = new Globe(1, 3, 1).boot(1)) {
-      World world = fleet.world();
-      List.of("control-1", "control-2")
-          .forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
-      world.runFor(ofSeconds(5));
-      Edge edge = fleet.edge(world.machine("site-1-a"));
-      Deadline now = new Deadline(edge.context().loop());
-      Account made =
-          world.await(
-              edge.management()
-                  .accounts()
-                  .create("org", OptionalLong.empty(), OptionalLong.empty(), now));
-      Claims.Api account = new Claims.Api(made.getId(), "org", made.getLedgerShard());
+    List.of("control-1", "control-2").forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
 
-      Database born = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+    assertABirthIsOnTime();
+  }
 
-      assertThat(born.getCreatedAtMillis())
-          .isCloseTo(edge.context().loop().wallMillis(), within(1_000L));
-    }
+  @Test
+  @ExpectedToFail("time of birth")
+  void oneSlowHostDoesNotBackdateItWhileAnotherIsDown() {
+    fleet.awaitHealth();
+    world.machine("site-2-a").jumpWallClock(ofMinutes(-10));
+    world.machine("site-3-a").crash();
+
+    assertABirthIsOnTime();
+  }
+
+  private void assertABirthIsOnTime() {
+    world.runFor(ofSeconds(5));
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Deadline now = new Deadline(edge.context().loop());
+    Account made =
+        world.await(
+            edge.management()
+                .accounts()
+                .create("org", OptionalLong.empty(), OptionalLong.empty(), now));
+    Claims.Api account = new Claims.Api(made.getId(), "org", made.getLedgerShard());
+
+    Database born = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+
+    assertThat(born.getCreatedAtMillis())
+        .as("time of birth")
+        .isCloseTo(edge.context().loop().wallMillis(), within(1_000L));
   }
 }
