@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 256 files: 210 fixed, 15 partly fixed and 31 open. Some share a cause.
+There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -33,11 +33,13 @@ There are 256 files: 210 fixed, 15 partly fixed and 31 open. Some share a cause.
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | open | `e2e/known/large-restore-refuses-queries.mjs`, expected to fail | none |
 | [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | open | `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail | none |
 | [Going over the storage limit ends other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | open | `e2e/known/late4-limit-ends-reads.mjs`, expected to fail | none |
+| [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | open | `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | none |
 | [A moved and deleted database is live again in the usage by database](ops4-deleted-database-stays-in-usage.md) | U9, U2 | open | `OverrideTest.aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage`, expected to fail | none |
 | [A dump cannot be imported if a failing virtual column is named like a type or function](ops4-dump-column-named-like-function.md) | P22, P24 | open | `e2e/known/ops4-dump-column-named-like-function.mjs`, expected to fail | none |
 | [The upgrade leaves a stale index in use beside a mistyped virtual column](ops4-upgrade-keeps-stale-index.md) | O19, D4 | open | `session.KnownBugsTest.anOlderIndexThatCannotBeRebuiltMissesNoSoundRow`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
+| [A rotation can take over 3 s while its shard is out of reach](rotation-outlasts-deadline.md) | C5 | open | `sim.fleet.KnownBugsTest.aRotationIsAnsweredInTimeThoughItsShardIsOutOfReach`, expected to fail | none |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | open | `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
 | [At a drain, a database that once had a slow read waits for another tenant's](streams4-drain-holds-bystander.md) | S15, F21 | open | `e2e/known/streams4-drain-holds-bystander.mjs`, expected to fail | none |
 | [One tenant's long read makes a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | open | `e2e/known/streams4-long-read-spoils-clean-stop.mjs`, expected to fail | none |
@@ -295,6 +297,8 @@ Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. 
 |---|---|---|---|
 | Seed 64, `pairs` | 657,784 | 97 | 143 of the two `available`s; those shown are [the wait for the hot database's lock](record-lock-queue-busy.md). One of `known-errors`: [a wrong past](fast-leader-beside-silent-member.md). No shard stayed without a leader. |
 | Seed 52, `five_sites` | 642,628 | 101 | 39 of `available`; those shown are the same wait. Three calls of 3.0 to 3.2 s in the run's first minute. |
+
+On 3514d2c8, 4 of 1,500 seeds of the simulator failed: two for [a lone host's wait](lone-host-waits-for-centre.md), and two for [a slow rotation](rotation-outlasts-deadline.md).
 
 On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
 The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.
