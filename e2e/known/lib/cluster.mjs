@@ -117,7 +117,7 @@ class Cluster {
     };
     const place = async (name) =>
       (await this.admin("GET", `/organizations/${slug}/databases/${name}`)).json;
-    return { token, jwt, manage, url, pipeline, sql, must, create, place };
+    return { slug, token, jwt, manage, url, pipeline, sql, must, create, place };
   }
   async stop() {
     for (const node of this.nodes) await this.kill(node);
