@@ -241,6 +241,38 @@ class MovesTest extends OneDatabase {
   }
 
   @Test
+  void aNewLeaderGoesOnWithAFrozenMoveBeforeOlderOnes(@TempDir Path temporary) {
+    HostRig roomy = new HostRig(temporary, 256 << 20);
+    MoveRig mover = new MoveRig(roomy);
+    for (int i = 0; i < 16; i++) {
+      Database tied = roomy.create();
+      roomy.run(roomy.open(tied, "CREATE TEMP TABLE u AS SELECT 4"));
+      mover.start(tied, OTHER_SHARD);
+    }
+    AtomicBoolean frozen = new AtomicBoolean();
+    roomy
+        .world
+        .network()
+        .dropIf(message -> {
+          boolean last = message.body() instanceof Pulled it && it.getParcel().hasHandover();
+          return last && frozen.compareAndSet(false, true);
+        });
+    Database young = mover.start(roomy.create(), OTHER_SHARD);
+    roomy.world.runUntil(frozen::get);
+
+    roomy
+        .world
+        .network()
+        .dropIf(message ->
+            message.body() instanceof Pull pull && !pull.getSource().equals(young.getRoute()));
+    roomy.world.machine("a").crash();
+    long startNanos = roomy.world.nanos();
+    mover.awaitArrival(young);
+
+    assertThat(roomy.world.nanos() - startNanos).isLessThan(Duration.ofSeconds(2).toNanos());
+  }
+
+  @Test
   void aRestoredSourceWaitsForTheTargetAndThenHasTheMoveCalledOff() {
     rig.run(database, INSERT);
     AtomicBoolean silent = new AtomicBoolean(true);

@@ -63,8 +63,7 @@ public final class IncomingMoves {
     for (long sequence : leader.state().moves.openArrivals()) {
       leader.state().records.get(sequence).ifPresent(this::add);
     }
-    // A source may be frozen, with queries waiting here.
-    context.loop().execute(this::startCopies);
+    context.loop().execute(this::resumeCopies);
   }
 
   /** Call it as the move's start is applied. */
@@ -99,9 +98,17 @@ public final class IncomingMoves {
   }
 
   /**
-   * Oldest first, so a new leader goes on with the ones that may be frozen. One that has caught up
-   * and cannot cut over copies little, and gives its place to the next.
+   * Any move that is past its first round may have frozen its source, with queries waiting here.
    */
+  private void resumeCopies() {
+    open.values().stream()
+        .filter(move -> !move.arrived && move.progress.hasAfter())
+        .toList()
+        .forEach(Move::start);
+    startCopies();
+  }
+
+  /** Oldest first. One that has caught up and cannot cut over gives its place to the next. */
   private void startCopies() {
     open.values().stream()
         .filter(move -> !move.arrived && !move.hasWaited)
