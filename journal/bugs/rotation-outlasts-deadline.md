@@ -1,10 +1,15 @@
-# A rotation can take over 3 s while its shard is out of reach
+# A rotation could wait over 3 s for a shard that was out of reach
 
 - **Promise:** C5
-- **State:** open
-- **Test:** `sim.fleet.KnownBugsTest.aRotationIsAnsweredInTimeThoughItsShardIsOutOfReach`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach`
+- **Cost:** The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again.
 
-The simulator's seeds 1774 and 2364 showed it, too late in the session for a fix to be tested. It is new with [the second look at commits](record3-write-lands-after-block.md).
+The simulator's seeds 1774 and 2364 showed it. It was new with [the second look at commits](record3-write-lands-after-block.md).
 
-**Cause, read from the code.** `edge/manage/Databases.enforce` calls the shard with a time-out of its own, and not with what is left of the change's deadline. Blocks and size limits take the same way.
+**Cause.** `edge/manage/Databases.enforce` called the shard twice with 5 s each, and not with what was left of the change's deadline. Blocks and size limits take the same way.
+By the code, a real edge's connection still answered 504 after 2.4 s, since it keeps the time too. The simulator has no such connection.
+
+**Fix.** One call, with the time that is left. The test took 7.1 s before, and both seeds pass.
+
+**Tries that failed.** Three drafts of the test passed without the fix: a crash or a dropped message breaks the connection at once. It takes a pause.

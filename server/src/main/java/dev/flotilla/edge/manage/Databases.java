@@ -22,6 +22,7 @@ import dev.flotilla.runtime.Redirect;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
@@ -175,13 +176,14 @@ public final class Databases {
             ControlCalls.CHANGE_DATABASE,
             change.setAccount(key.account()).setName(key.name()).build(),
             deadline)
-        .thenCompose(changed -> forbids ? enforce(changed) : completedFuture(changed));
+        .thenCompose(changed -> forbids ? enforce(changed, deadline) : completedFuture(changed));
   }
 
   /** The change has been made, so no failure here may pass for a refusal of it. */
-  private CompletableFuture<Database> enforce(Database changed) {
+  private CompletableFuture<Database> enforce(Database changed, Deadline deadline) {
+    Route route = changed.getRoute();
     return reads
-        .fromShard(changed.getRoute().getShard(), ShardCalls.ENFORCE, changed.getRoute())
+        .fromShardOnce(route.getShard(), ShardCalls.ENFORCE, route, deadline.untilLastReply())
         .handle((_, thrown) -> {
           if (thrown != null) {
             throw Code.OUTCOME_UNKNOWN.because(

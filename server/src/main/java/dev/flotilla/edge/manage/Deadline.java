@@ -73,6 +73,11 @@ public final class Deadline {
     return until(LAST_SEND);
   }
 
+  /** How long the steps after the change may still take. */
+  Duration untilLastReply() {
+    return until(LAST_REPLY);
+  }
+
   /** Whether the change may be sent now. If so, it counts as sent until {@link #onRefused}. */
   boolean trySend() {
     return untilLastSend().isPositive() && state.compareAndSet(State.UNSENT, State.SENT);

@@ -12,10 +12,4 @@ class KnownBugsTest {
   void aFleetsOnlyHostServesAfterARebootInACentralOutage() {
     assertThat(Simulation.run(1234).successes()).isPositive();
   }
-
-  @Test
-  @ExpectedToFail("NO_HUNG_CALL")
-  void aRotationIsAnsweredInTimeThoughItsShardIsOutOfReach() {
-    assertThat(Simulation.run(1774).successes()).isPositive();
-  }
 }

@@ -13,6 +13,8 @@ import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.NodeRecord.State;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.shard.ObjectInfo;
@@ -20,6 +22,7 @@ import dev.flotilla.wire.shard.Usage;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -158,6 +161,30 @@ class LongOutageTest {
             .describe(account, "app")
             .exceptionallyCompose(_ -> at("site-1-a").databases().describe(account, "app"));
     assertThat(world.await(found).getDatabase().getRoute()).isEqualTo(database.getRoute());
+  }
+
+  @Test
+  void aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach() {
+    Claims.Api account = newAccount("acme", OptionalLong.empty());
+    world.await(NewDatabases.create(edge("site-7-a"), account, NewDatabases.empty("app")));
+    AtomicBoolean made = new AtomicBoolean();
+    world
+        .network()
+        .dropIf(message -> {
+          made.compareAndSet(false, message.body() instanceof Route);
+          return false;
+        });
+    long startNanos = world.nanos();
+    Deadline deadline = now("site-1-a");
+    world.runFor(ofSeconds(1));
+
+    var rotate = ChangeDatabase.newBuilder().setRotateTokens(true);
+    var rotated = at("site-1-a").databases().change(account, "app", rotate, deadline);
+    world.runUntil(made::get);
+    THIRD_REGION.forEach(node -> world.machine(node).pause());
+
+    assertThat(world.awaitFailure(rotated)).hasMessageContaining("the change was made");
+    assertThat(world.nanos() - startNanos).isLessThan(ofSeconds(3).toNanos());
   }
 
   private Claims.Api accountWithLedgerOn(String node) {
