@@ -292,7 +292,10 @@ final class Leader implements Role {
 
   private void changeMembers(Membership next) {
     Position position = Positions.of(raft.term(), log.lastIndex() + 1);
-    append(LogEntry.newBuilder().setMembership(next.toBuilder().setPosition(position)));
+    append(
+        LogEntry.newBuilder()
+            .setMembership(
+                next.toBuilder().setPosition(position).putAllLives(raft.hardState.lives.all())));
     trackMembers();
   }
 

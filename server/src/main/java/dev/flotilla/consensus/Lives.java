@@ -7,8 +7,9 @@ import java.util.TreeMap;
 /**
  * The latest life that a replica knows of each member, itself included. A member begins a higher
  * life whenever it {@linkplain Recovering recovers}, and every other voter stores that before it
- * answers. So all of them can tell a disk that the member has left behind, even if the disk's
- * machine still vouches for it.
+ * answers. Each change of members carries the leader's lives, for those who were not asked. So
+ * every voter can tell a disk that the member has left behind, even if the disk's machine still
+ * vouches for it.
  */
 final class Lives {
   /** A life is a count, above random bits that keep two copies of one disk apart. */
@@ -34,6 +35,14 @@ final class Lives {
       latest.put(node, life);
       unsaved = true;
     }
+  }
+
+  void noteAllBut(String self, Map<String, Long> known) {
+    known.forEach((node, life) -> {
+      if (!node.equals(self)) {
+        note(node, life);
+      }
+    });
   }
 
   Map<String, Long> all() {

@@ -2,7 +2,6 @@ package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -20,6 +19,7 @@ import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -111,6 +111,9 @@ final class Raft {
       NonMember.retire(this, Membership.getDefaultInstance());
     }
     noteLives(from, message);
+    if (takesPart()) {
+      recoverIfOutlived(log.membership().getLivesMap());
+    }
     if (!takesPart()) {
       role.receive(from, message);
     } else if (message.hasProbe()) {
@@ -438,9 +441,17 @@ final class Raft {
   /** This replica's own life changes only by a recovery. */
   private void noteLives(String from, RaftMessage message) {
     hardState.lives.note(from, message.getLife());
-    if (message.hasStatus()) {
-      Maps.filterKeys(message.getStatus().getLivesMap(), other -> !other.equals(node.name()))
-          .forEach(hardState.lives::note);
+    hardState.lives.noteAllBut(node.name(), message.getStatus().getLivesMap());
+    hardState.lives.noteAllBut(node.name(), log.membership().getLivesMap());
+  }
+
+  private void recoverIfOutlived(Map<String, Long> known) {
+    long latest = known.getOrDefault(node.name(), 0L);
+    if (latest > life()) {
+      LOG.warn("This node has had shard {} on a later disk", shard);
+      hardState.distrust();
+      hardState.lives.note(node.name(), latest);
+      role = new Recovering(this);
     }
   }
 
@@ -450,12 +461,9 @@ final class Raft {
         && Positions.isBefore(
             reach(), Positions.later(status.getCommit(), status.getCommitted().getPosition()))) {
       NonMember.retire(this, status.getCommitted());
-    } else if (status.getLivesOrDefault(node.name(), 0) > life()
-        && (Memberships.includes(log.membership(), from)
-            || Memberships.isNewer(status.getCommitted(), log.committedMembership()))) {
-      LOG.warn("{} knows that this node has had shard {} on a later disk", from, shard);
-      hardState.distrust();
-      role = new Recovering(this);
+    } else if (Memberships.includes(log.membership(), from)
+        || Memberships.isNewer(status.getCommitted(), log.committedMembership())) {
+      recoverIfOutlived(status.getLivesMap());
     }
   }
 

@@ -61,27 +61,6 @@ final class KnownBugsTest {
 
   @Test
   @ExpectedToFail(LOST)
-  void aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft() {
-    rig.machine("c").crash();
-    rig.runSeconds(20);
-    rig.machine("b").crash();
-    Runnable moveBack = rig.machine("b").disk().moveElsewhere();
-    rig.machine("b").restart();
-    rig.write(1);
-    rig.machine("c").restart();
-    rig.runSeconds(5);
-    writeWithoutCAndCrash();
-
-    moveBack.run();
-    rig.machine("b").restart();
-    rig.machine("c").restart();
-
-    rig.runSeconds(10);
-    assertThat(rig.leader()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(LOST)
   void aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne() {
     String first = "site-1-a";
     List<String> all = List.of(first, "site-2-a", "site-3-a");

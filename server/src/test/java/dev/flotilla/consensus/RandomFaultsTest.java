@@ -41,6 +41,14 @@ final class RandomFaultsTest {
     play(new Run(seed, /* movesNodes= */ true));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void staysSafeAndHealsWhenNodesMoveWhileAnotherIsLongAway(long seed) {
+    Run run = new Run(seed, /* movesNodes= */ true);
+    run.hasAbsences = true;
+    play(run);
+  }
+
   private static void play(Run run) {
     try {
       run.play();
@@ -65,6 +73,9 @@ final class RandomFaultsTest {
     private final Map<String, Image> backups = new HashMap<>();
     private final boolean movesNodes;
     private final Map<String, Runnable> movesBack = new HashMap<>();
+
+    /** Each move happens while some node is down for long enough to lose its vote. */
+    private boolean hasAbsences;
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -135,6 +146,11 @@ final class RandomFaultsTest {
       String other = nodes.get(random.nextInt(nodes.size()));
       int fault = random.nextInt(21);
       if (movesNodes && fault == 18) {
+        if (hasAbsences) {
+          heal();
+          world.machine(other).crash();
+          rig.runSeconds(17);
+        }
         machine.crash();
         movesBack.put(machine.name(), machine.disk().moveElsewhere());
         rebootedSinceWhole = true;

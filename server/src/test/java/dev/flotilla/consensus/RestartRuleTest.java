@@ -112,9 +112,82 @@ final class RestartRuleTest {
     assertThat(rig.world.await(rig.tally(rig.awaitLeader()).read())).isEqualTo(5);
   }
 
-  private Runnable moveElsewhere(String node, boolean empty) {
+  /** With many writes in between, it catches up by a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft(int writes) {
+    rig.machine("c").crash();
+    rig.runSeconds(20);
+    Runnable moveBack = leaveMachine("b");
+    rig.machine("b").restart();
+    rig.write(writes);
+    rig.machine("c").restart();
+    rig.runSeconds(5);
+    assertThat(rig.replica("c").getMembersCount()).isEqualTo(3);
+
+    assertThatBsFirstDiskAndCElectNobody(moveBack);
+  }
+
+  @Test
+  void norDoesOneThatStaysAwayThroughout() {
+    rig.machine("c").crash();
+    rig.runSeconds(20);
+    Runnable moveBack = leaveMachine("b");
+    rig.machine("b").restart();
+
+    assertThatBsFirstDiskAndCElectNobody(moveBack);
+  }
+
+  /** A node that has lost its vote recovers on the leader's word alone. */
+  @Test
+  void norDoesAVoterThatTheNodeDidNotHaveToAsk() {
+    Runnable moveBack = leaveMachine("b");
+    rig.runSeconds(20);
+    rig.world.network().dropIf(message -> message.from().equals("b") && message.to().equals("c"));
+    rig.machine("b").restart();
+    rig.runSeconds(5);
+    assertThat(rig.replica("c").getMembersCount()).isEqualTo(3);
+
+    assertThatBsFirstDiskAndCElectNobody(moveBack);
+  }
+
+  /** The members that it would ask for votes need not have that entry. */
+  @Test
+  void aDiskThatWasLeftRecoversOnceItsOwnLogNamesALaterLife() {
+    Runnable moveBack = moveElsewhere("b", false);
+    rig.machine("b").crash();
+    rig.world.network().dropIf(message -> carries(message, RaftMessage::hasStatus));
+    moveBack.run();
+    rig.machine("b").restart();
+    rig.moveTo(SHARD, List.of("a", "c", "b"));
+    rig.runSeconds(2);
+
+    assertThat(rig.replica("b").getRole()).isEqualTo("recovering");
+  }
+
+  private void assertThatBsFirstDiskAndCElectNobody(Runnable moveBack) {
+    rig.loseMessagesOf("c");
+    rig.write(5);
+    List.of("a", "b", "c").forEach(node -> rig.machine(node).crash());
+    rig.loseNoMessages();
+    moveBack.run();
+    rig.machine("b").restart();
+    rig.machine("c").restart();
+    rig.runSeconds(10);
+    assertThat(rig.leader()).isEmpty();
+
+    rig.machine("a").restart();
+    rig.write(1);
+    rig.awaitAgreement("a", "b", "c");
+  }
+
+  private Runnable leaveMachine(String node) {
     rig.machine(node).crash();
-    Runnable moveBack = rig.machine(node).disk().moveElsewhere();
+    return rig.machine(node).disk().moveElsewhere();
+  }
+
+  private Runnable moveElsewhere(String node, boolean empty) {
+    Runnable moveBack = leaveMachine(node);
     if (empty) {
       rig.machine(node).disk().wipe();
     }
