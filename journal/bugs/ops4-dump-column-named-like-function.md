@@ -1,10 +1,14 @@
-# A dump cannot be imported if a failing virtual column is named like a type or function
+# A dump could not be imported if a failing virtual column was named like a type or function
 
 - **Promise:** P22, P24
-- **State:** open
-- **Test:** `e2e/known/ops4-dump-column-named-like-function.mjs`, expected to fail
+- **State:** fixed
+- **Test:** `ConversionTest.dumpComesBackWhateverItsFailingColumnIsCalled`
 - **Cost:** none
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is what is left of [that fix](ops3-dump-virtual-column.md). The export as a file imports.
+An independent test of [that fix](ops3-dump-virtual-column.md) found it. The dump's upload got 400, "malformed JSON".
 
-**Cause.** `TableText.mentions` takes any word of an earlier generated column for a reference. A virtual column that is too big to compute also fails the dump itself.
+**Cause.** Any word of an earlier generated column was taken for a reference to the failing one, so that was not left out while the rows loaded.
+
+**Fix.** `GeneratedColumns.inputs` asks SQLite whether the expression compiles without the column. To skip the words before a bracket or after `AS` would have missed keywords, such as a column `end` beside a `CASE`.
+
+A virtual column that is too big to compute failed the dump itself. `SQLITE_TOOBIG` now counts there as caused by the row.

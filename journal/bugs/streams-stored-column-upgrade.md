@@ -1,9 +1,9 @@
 # An UPDATE corrupted an index on a stored column from an older SQLite
 
 - **Promise:** D4, D1
-- **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anUpdateKeepsAnOlderStoredColumnInItsIndex`, expected to fail
-- **Cost:** not measured
+- **State:** fixed
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`
+- **Cost:** where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured
 
 **Found by** an independent test of streams, with a file from libSQL.
 
@@ -15,6 +15,8 @@
 `quick_check` is not updated, since that would convert values that [ALTER COLUMN left](clients-retyped-index-corrupt.md).
 [Databases that were already upgraded](fleet-stale-partial-index.md) get it too.
 
-**Left.** A stored column that a foreign key, trigger or virtual table names is [not computed again](sql2-stored-column-orphans.md), so an `UPDATE` can still part it from its index.
+A stored column that a foreign key, trigger or virtual table names is [not computed again](sql2-stored-column-orphans.md). If a row's value is stale, the table gets a trigger that refuses an `UPDATE` in which the column
+changes and its inputs do not, and says how to mend the table. A trigger cannot see which columns a statement sets, so it also refuses the harmless `SET net = net`: the remedy drops it first.
+`UPDATE OF` the other columns would let that pass, but would miss a column that is added later.
 
 The script failed on 923f892 and holds now.

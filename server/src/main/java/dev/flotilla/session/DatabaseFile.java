@@ -48,6 +48,7 @@ final class DatabaseFile implements VfsFile {
   private Backing backing;
   private int pageCount;
   private boolean sealed;
+  private boolean keepsWriterMark;
 
   /** What SQLite believes that it holds. The two flags are what the Backing has granted. */
   private Access access = Access.NONE;
@@ -207,10 +208,20 @@ final class DatabaseFile implements VfsFile {
     if (!staged.contains(number)) {
       gate.beforeStaging(staged.bytes() + PAGE_BYTES);
     }
-    int mark = WriterMark.of(shared.library()).value();
-    staged.put(number, number == 1 ? Header.withWriterVersion(from, mark) : from);
+    staged.put(number, number == 1 ? Header.withWriterVersion(from, writerMark()) : from);
     pagesCached += Math.max(0, number - pageCount);
     pageCount = Math.max(pageCount, number);
+  }
+
+  /** Whether the next commit is to leave the database's {@link IndexUpgrade} as due as it is. */
+  void setKeepsWriterMark(boolean keeps) {
+    keepsWriterMark = keeps;
+  }
+
+  private int writerMark() {
+    return keepsWriterMark && backing.pageCount() > 0
+        ? Header.writerVersion(backing.header())
+        : WriterMark.of(shared.library()).value();
   }
 
   @Override

@@ -1,8 +1,5 @@
 package dev.flotilla.session;
 
-import dev.flotilla.sqlite.ComputedIndexes;
-import dev.flotilla.sqlite.FullTextIndexes;
-import dev.flotilla.sqlite.UpkeepSql;
 import dev.flotilla.sqlite.WriterMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +37,9 @@ final class IndexUpgrade {
         new UpkeepSql(
             sql::column,
             runner::runUnchecked,
+            runner::withShortReals,
             error -> error instanceof SqlFailure failure && failure.isAboutData());
-    this.computed = new ComputedIndexes(upkeep);
+    this.computed = new ComputedIndexes(upkeep, /* maySetAside= */ true);
     this.fullText = new FullTextIndexes(upkeep);
   }
 
@@ -59,7 +57,9 @@ final class IndexUpgrade {
           : commit(this::rebuild);
     } catch (SqlFailure failure) {
       runner.rollBack();
-      throw failure.during("rebuilding the indexes on expressions for a newer SQLite");
+      throw failure.during(
+          "rebuilding the indexes on expressions for a newer SQLite; until then only DROP INDEX"
+              + " runs");
     } finally {
       terms.setUpkeep(false);
     }
@@ -110,8 +110,8 @@ final class IndexUpgrade {
   private void rebuild() {
     if (!computed.rebuildStale()) {
       LOG.warn(
-          "Rows in a database of account {} keep their old stored columns: the new values break a"
-              + " constraint",
+          "A database of account {} has an index or a stored column that only its owner can bring"
+              + " up to date",
           terms.account());
     }
     fullText.rebuildStale();

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.PROTOCOL_ERROR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -111,7 +112,7 @@ final class Pipeline {
     }
     switch (type) {
       case StreamRequest.EXECUTE_FIELD_NUMBER -> {
-        return isReady()
+        return (goesBeforeUpgrade() || isReady())
             && execute(request, Execute.STMT_FIELD_NUMBER, Executed.RESULT_FIELD_NUMBER);
       }
       case StreamRequest.BATCH_FIELD_NUMBER -> {
@@ -149,6 +150,22 @@ final class Pipeline {
       // A write with no parameters and no columns.
       return DescribeResult.getDefaultInstance();
     }
+  }
+
+  /** DROP INDEX reads no index, and is a way out of an {@link IndexUpgrade} that fails. */
+  private boolean goesBeforeUpgrade() {
+    if (waiting || !session.mustUpgrade() || session.inTransaction()) {
+      return false;
+    }
+    terms.beforeLongWork();
+    statement.read(request, Execute.STMT_FIELD_NUMBER);
+    request.rewind();
+    boolean drops =
+        SqlTokens.ofStatement(new String(statement.copyText(), UTF_8)).skip("DROP", "INDEX");
+    if (drops) {
+      terms.setUpgradeDeferred(true);
+    }
+    return drops;
   }
 
   private boolean isReady() {

@@ -254,6 +254,10 @@ final class Runner {
     }
   }
 
+  void withShortReals(Runnable work) {
+    connection.withShortReals(work);
+  }
+
   /** Returns whether a transaction is open. */
   private boolean beginCompiling() {
     boolean inTransaction = !connection.isAutocommit();
@@ -326,6 +330,7 @@ final class Runner {
       if (connection.isAutocommit()) {
         sandbox.setReadOnlyTransaction(prepared.beginsReadOnly());
       }
+      file.setKeepsWriterMark(sandbox.terms().isUpgradeDeferred() && !sandbox.terms().isUpkeep());
       SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal() : null;
       if (refusal != null) {
         if (prepared.kind() != Kind.BEGIN) {

@@ -87,10 +87,22 @@ final class SqlSession implements Session {
     return open;
   }
 
+  /** Whether an upgrade is due that fails requests until it has succeeded. */
+  boolean mustUpgrade() {
+    return runner().schema().upgradeNeed() == IndexUpgrade.Need.OLDER_SQLITE
+        || terms.isUpgradeDeferred();
+  }
+
   /** Must come before a request's statements. False if it waits for the write lock. */
   boolean upgradeIndexes() {
-    Runner open = runner();
-    return !open.schema().indexesMayBeStale() || new IndexUpgrade(open, terms).run();
+    if (!runner().schema().indexesMayBeStale() && !terms.isUpgradeDeferred()) {
+      return true;
+    }
+    if (!new IndexUpgrade(runner(), terms).run()) {
+      return false;
+    }
+    terms.setUpgradeDeferred(false);
+    return true;
   }
 
   void endStream() {
@@ -175,6 +187,7 @@ final class SqlSession implements Session {
       abandoned = false;
     }
     state = State.IDLE;
+    terms.setUpgradeDeferred(false);
     carried = null;
     storedSql.clear();
     pipeline.drop();

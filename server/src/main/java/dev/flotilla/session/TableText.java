@@ -74,17 +74,35 @@ public record TableText(String head, String column, String tail) {
     return withColumn(new SqlTokens(column).next() + " AS (NULL)");
   }
 
-  /** Whether the column's definition has this name, after its own. */
-  public boolean mentions(String name) {
+  /** A generated column's, with its brackets. */
+  String expression() {
     SqlTokens tokens = new SqlTokens(column);
-    tokens.next();
-    while (!tokens.isAt("")) {
-      String token = tokens.next();
-      if (!token.startsWith("'") && Ascii.equalsIgnoreCase(SqlTokens.unquote(token), name)) {
-        return true;
+    while (!tokens.isAt("") && !tokens.skip("AS")) {
+      if (tokens.next().equals("(")) {
+        skipRestOfBracket(tokens);
       }
     }
-    return false;
+    int start = tokens.start();
+    tokens.next();
+    skipRestOfBracket(tokens);
+    return column.substring(start, tokens.previousEnd());
+  }
+
+  /** Whether the expression has this word, if only as the name of a function or a type. */
+  boolean mentions(String name) {
+    return spellings(name).findAny().isPresent();
+  }
+
+  /** Whether it has the word so that, without such a column, it would be a string or a truth. */
+  boolean mayTakeForValue(String name) {
+    return spellings(name).anyMatch(token -> token.matches("(?is)\".*|true|false"));
+  }
+
+  private Stream<String> spellings(String name) {
+    SqlTokens tokens = new SqlTokens(expression());
+    return Stream.iterate(tokens.next(), token -> !token.isEmpty(), _ -> tokens.next())
+        .filter(token -> !token.startsWith("'"))
+        .filter(token -> Ascii.equalsIgnoreCase(SqlTokens.unquote(token), name));
   }
 
   public static String withoutStrict(String createTable) {

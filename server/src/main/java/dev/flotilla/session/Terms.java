@@ -24,6 +24,7 @@ final class Terms {
   private boolean readOnly;
   private boolean brief;
   private boolean upkeep;
+  private boolean upgradeDeferred;
   private long deadlineNanos;
   private long checkedNanos;
   private int pagesRead;
@@ -91,6 +92,15 @@ final class Terms {
 
   void setUpkeep(boolean upkeep) {
     this.upkeep = upkeep;
+  }
+
+  /** Whether the stream has run a statement ahead of an {@link IndexUpgrade} that is still due. */
+  boolean isUpgradeDeferred() {
+    return upgradeDeferred;
+  }
+
+  void setUpgradeDeferred(boolean deferred) {
+    upgradeDeferred = deferred;
   }
 
   Answer answer() {

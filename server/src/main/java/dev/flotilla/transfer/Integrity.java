@@ -2,9 +2,9 @@ package dev.flotilla.transfer;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.sqlite.ComputedIndexes;
+import dev.flotilla.session.ComputedIndexes;
+import dev.flotilla.session.FullTextIndexes;
 import dev.flotilla.sqlite.DiskFile;
-import dev.flotilla.sqlite.FullTextIndexes;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
@@ -54,7 +54,7 @@ final class Integrity {
         throw corrupt(finding);
       }
       if (!isUpToDate) {
-        mend(database, new ComputedIndexes(database.upkeep())::rebuildStale);
+        mend(database, indexesOf(database)::rebuildStale);
       }
       if (!finding.equals("ok")) {
         judgeEveryFinding(database);
@@ -103,7 +103,7 @@ final class Integrity {
           tolerate(e);
         } else {
           // Plain SQL can leave a virtual column so. What cannot be checked is made anew.
-          mend(database, () -> new ComputedIndexes(database.upkeep()).rebuildAll(table));
+          mend(database, () -> indexesOf(database).rebuildAll(table));
         }
       }
     }
@@ -124,11 +124,23 @@ final class Integrity {
 
   private void reindex(LocalDatabase database) {
     for (String table : database.tables()) {
-      mend(database, () -> database.connection().execute("REINDEX main." + Quote.name(table)));
+      Runnable whole = () -> database.connection().execute("REINDEX main." + Quote.name(table));
+      mend(
+          database,
+          () -> {
+            if (!database.upkeep().succeeds(whole)) {
+              indexesOf(database).rebuildAll(table);
+            }
+          });
     }
   }
 
-  /** All of it or none. A fleet's file stays as it is if, say, a unique index has duplicates. */
+  /** Any other file is refused for an index that cannot be rebuilt: its owner has it at hand. */
+  private ComputedIndexes indexesOf(LocalDatabase database) {
+    return new ComputedIndexes(database.upkeep(), /* maySetAside= */ isAFleets);
+  }
+
+  /** All of it or none. A fleet's file stays as it is if, say, a UNIQUE column has duplicates. */
   private void mend(LocalDatabase database, Runnable work) {
     database.connection().execute("BEGIN");
     try {

@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.UpkeepSql;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
@@ -18,7 +19,6 @@ import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Supervisor;
-import dev.flotilla.sqlite.UpkeepSql;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -122,13 +122,18 @@ final class LocalDatabase implements Supervisor, Closeable {
   }
 
   UpkeepSql upkeep() {
-    return new UpkeepSql(this::column, connection::executeUnchecked, LocalDatabase::isAboutData);
+    return new UpkeepSql(
+        this::column,
+        connection::executeUnchecked,
+        connection::withShortReals,
+        LocalDatabase::isAboutData);
   }
 
-  /** Whether a definition or a row is the cause, and no limit. */
+  /** Whether a definition or a row is the cause, and not time, memory or the disk. */
   static boolean isAboutData(RuntimeException failure) {
     return failure instanceof SqliteException error
-        && (error.code() == ResultCode.ERROR || error.code() == ResultCode.CONSTRAINT)
+        && List.of(ResultCode.ERROR, ResultCode.CONSTRAINT, ResultCode.TOOBIG)
+            .contains(error.code())
         && error.getCause() == null;
   }
 

@@ -1,7 +1,7 @@
 package dev.flotilla.transfer;
 
+import dev.flotilla.session.GeneratedColumns;
 import dev.flotilla.session.TableText;
-import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import java.nio.charset.StandardCharsets;
@@ -65,24 +65,13 @@ final class MisfitValues {
   }
 
   private void loosen(String table) {
-    GeneratedColumns generated = new GeneratedColumns(database, table);
-    String sql =
-        database
-            .column("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?", table)
-            .getFirst();
+    GeneratedColumns generated = new GeneratedColumns(database.upkeep(), table);
+    String sql = generated.definition();
     String lax = generated.isStrict() ? generated.withoutStrict(sql) : sql;
-    define(table, lax);
+    generated.define(lax);
     String loose = generated.withoutFailing(lax);
-    define(table, loose);
+    generated.define(loose);
     loosened.put(table, new Definitions(loose, lax));
-  }
-
-  private void define(String table, String sql) {
-    database
-        .connection()
-        .executeUnchecked(
-            "UPDATE sqlite_schema SET sql = %s WHERE type = 'table' AND name = %s"
-                .formatted(Quote.text(sql), Quote.text(table)));
   }
 
   Definitions definitionsFor(String table, String sql) {
@@ -90,7 +79,7 @@ final class MisfitValues {
     if (withNull.isEmpty() && withType.isEmpty()) {
       return known;
     }
-    GeneratedColumns generated = new GeneratedColumns(database, table);
+    GeneratedColumns generated = new GeneratedColumns(database.upkeep(), table);
     boolean isStrict = generated.isStrict();
     List<String> columns = database.column("SELECT name FROM temp.pragma_table_xinfo(?)", table);
     String loose = known.forRows();

@@ -113,6 +113,111 @@ class IndexUpgradeTest extends SessionFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void indexBesideAMistypedVirtualColumnMissesNoSoundRow(int writer) throws IOException {
+    load("sqlite-3.40-misfit.db", writer);
+    Client client = connect();
+
+    assertThat(client.query("SELECT id FROM t INDEXED BY by_label WHERE label = (1.0 / 3) || ''"))
+        .isEqualTo("1");
+    client.run("DELETE FROM t WHERE id = 1");
+    assertThat(client.query("SELECT id FROM t WHERE label > ''")).isEqualTo("2");
+    assertThat(client.error("INSERT INTO t VALUES (3, '3', 'x')")).contains("t.price");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended(int writer) throws IOException {
+    load("sqlite-3.40-unique.db", writer);
+    Client client = connect();
+
+    assertThat(client.query("SELECT count(*) FROM item WHERE round(price, 2) = 2.67"))
+        .isEqualTo("2");
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+    assertThat(client.error("UPDATE OR IGNORE item SET price = 1")).contains("by_cents", "UNIQUE");
+    String remedy = client.error("INSERT INTO item VALUES (2.67)").split("transaction: ", 2)[1];
+    client.run("DELETE FROM item WHERE price = 2.675");
+
+    connect(remedy.replace("mend the rows;", ""));
+    client.run("INSERT INTO item VALUES (3)");
+    assertThat(client.error("INSERT INTO item VALUES (3)")).contains("UNIQUE constraint failed");
+    assertThat(client.query("SELECT count(*) FROM sqlite_schema")).isEqualTo("2");
+  }
+
+  @Test
+  void noUpdatePartsAnOlderStoredColumnFromItsIndex() throws IOException {
+    load("sqlite-3.40-named.db", 3_040_001);
+    Client client = connect();
+
+    String refusal = client.error("UPDATE stock SET count = 4");
+    client.run(
+        "INSERT INTO stock VALUES (0.1 + 0.2, 0), (1, 0)",
+        "UPDATE stock SET count = 1 WHERE count = 0",
+        "UPDATE stock SET net = 2 WHERE net = 1");
+    assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
+
+    client.run(refusal.substring(refusal.indexOf("DROP TRIGGER"), refusal.indexOf("; then")));
+    client.run("UPDATE stock SET net = net", "UPDATE stock SET count = 4");
+    assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
+  }
+
+  @Test
+  void noUpdateGivesARowAStoredValueThatIsTaken() throws IOException {
+    load("sqlite-3.40-odd.db", 3_040_001);
+    Client client = connect();
+
+    assertThat(client.error("UPDATE merged_too SET other = 1")).contains("an older SQLite");
+    client.run("UPDATE merged_too SET x = 9 WHERE x = 2.675", "UPDATE merged_too SET other = 1");
+    assertThat(client.query("PRAGMA integrity_check(merged_too)")).isEqualTo("ok");
+  }
+
+  @Test
+  void fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling() throws IOException {
+    load("sqlite-3.40-search.db", 3_040_001);
+    Client client = connect();
+    String found = "SELECT group_concat(rowid) || '' FROM %s WHERE %<s MATCH '%s'";
+
+    for (String table : List.of("whole", "brief", "old", "signs")) {
+      assertThat(client.query(found.formatted(table, "3000000000000003")))
+          .as(table)
+          .isEqualTo("1,2,3");
+      client.run(
+          table.equals("old")
+              ? "INSERT INTO old (old) VALUES ('integrity-check')"
+              : "INSERT INTO %s (%<s, rank) VALUES ('integrity-check', 1)".formatted(table));
+    }
+    assertThat(client.query(found.formatted("some", "3000000000000003"))).isEqualTo("1");
+    assertThat(client.query(found.formatted("some", "pen OR draft OR prepared"))).isEqualTo("1,3");
+    assertThat(client.query(found.formatted("old_some", "pen OR draft"))).isEqualTo("1");
+    assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'flotilla%'"))
+        .isEqualTo("0");
+    assertThat(client.query("SELECT (3 * 1.1) || ''")).isEqualTo("3.3000000000000003");
+    assertThat(client.query("PRAGMA integrity_check(some)")).isEqualTo("ok");
+  }
+
+  @Test
+  void dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue() throws IOException {
+    Limits usual = limits;
+    limits =
+        new ObjectMapper()
+            .convertValue(
+                new ObjectMapper().<ObjectNode>valueToTree(usual).put("transactionBytes", 12_288),
+                Limits.class);
+    Client client = connect();
+    assertThat(client.error(BY_EXPRESSION)).contains("limit", "DROP INDEX");
+    client.readOnly = true;
+    assertThat(client.error("DROP INDEX by_email")).startsWith("SQLITE_READONLY");
+    client.readOnly = false;
+
+    client.run("DROP INDEX by_email");
+    assertThat(client.error(BY_EXPRESSION)).contains("limit");
+    assertThat(connect().error(BY_EXPRESSION)).contains("limit");
+
+    client.run("DROP INDEX \"timed ' ones\"");
+    assertThat(client.query(BY_EXPRESSION)).isEqualTo("1");
+  }
+
   @Test
   void databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt() throws IOException {
     load("sqlite-3.40-more.db", Sqlite.load().versionNumber());

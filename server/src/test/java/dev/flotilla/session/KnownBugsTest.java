@@ -17,29 +17,19 @@ class KnownBugsTest extends SessionFixture {
   private static final int MIB = 1 << 20;
 
   @Test
-  @ExpectedToFail("missing from index")
-  void anUpdateKeepsAnOlderStoredColumnInItsIndex() throws IOException {
-    Client client = open("sqlite-3.40-named.db");
-    client.run("UPDATE stock SET count = 4");
-
-    assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
+  @ExpectedToFail("UNIQUE")
+  void aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds() throws IOException {
+    assertThat(open("sqlite-3.40-constraint.db").query("SELECT count(*) FROM item")).isEqualTo("2");
   }
 
   @Test
   @ExpectedToFail("rows found")
-  void anOlderExternalIndexFindsARealAsItIsNowSpelled() throws IOException {
-    Client client = open("sqlite-3.40-named.db");
-    String spelled = client.query("SELECT x || '' FROM sums");
-
-    assertThat(client.query("SELECT count(*) FROM search(?)", '"' + spelled + '"'))
+  void anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled() throws IOException {
+    assertThat(
+            open("sqlite-3.40-search.db")
+                .query("SELECT count(*) FROM old_some WHERE old_some MATCH '3000000000000003'"))
         .as("rows found")
         .isEqualTo("1");
-  }
-
-  @Test
-  @ExpectedToFail("UNIQUE")
-  void aDatabaseOpensThoughAnOlderUniqueIndexNoLongerHolds() throws IOException {
-    assertThat(open("sqlite-3.40-unique.db").query("SELECT count(*) FROM item")).isEqualTo("2");
   }
 
   @Test
@@ -57,16 +47,6 @@ class KnownBugsTest extends SessionFixture {
                 .query("SELECT count(*) FROM merged WHERE cents != round(x, 2)"))
         .as("stale rows")
         .isEqualTo("0");
-  }
-
-  @Test
-  @ExpectedToFail("rows found")
-  void anOlderIndexThatCannotBeRebuiltMissesNoSoundRow() throws IOException {
-    assertThat(
-            open("sqlite-3.40-misfit.db")
-                .query("SELECT count(*) FROM t WHERE label = CAST(1.0 / 3 AS TEXT)"))
-        .as("rows found")
-        .isEqualTo("1");
   }
 
   @Test

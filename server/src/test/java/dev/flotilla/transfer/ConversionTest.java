@@ -452,8 +452,9 @@ class ConversionTest {
 
     assertThat(read(restored, List.of("SELECT a FROM t INDEXED BY sqlite_autoindex_t_1")))
         .hasSize(2);
-    assertThat(read(restored, List.of("PRAGMA integrity_check")).contains("String ok"))
-        .isEqualTo(!hasDuplicates);
+    assertThat(read(restored, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
+    assertThat(read(restored, List.of("SELECT name FROM sqlite_schema WHERE type = 'trigger'")))
+        .hasSize(hasDuplicates ? 2 : 0);
     assertThat(new String(convert.dump(file), UTF_8)).contains("VALUES(2,");
   }
 
@@ -506,7 +507,7 @@ class ConversionTest {
     ByteBuffer.wrap(file).putInt(96, writer);
     List<String> queries =
         List.of(
-            "SELECT sql FROM sqlite_schema ORDER BY name",
+            "SELECT sql FROM sqlite_schema WHERE name NOT GLOB 'flotilla: * merged*' ORDER BY name",
             "SELECT rowid FROM short('prepared')",
             "SELECT a, free FROM typed",
             "SELECT a FROM keyed",
@@ -542,6 +543,54 @@ class ConversionTest {
             "SELECT * FROM u");
 
     assertThat(read(load(convert.dump(file)), queries)).isEqualTo(read(file, queries));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text AS (doc ->> 'a')",
+        "length AS (doc ->> 'a')",
+        "end AS (doc ->> 'a')",
+        "x AS (doc ->> 'a')",
+        "big AS (zeroblob(length(doc) * 1000000000))"
+      })
+  void dumpComesBackWhateverItsFailingColumnIsCalled(String column) throws Exception {
+    byte[] file =
+        create(
+            """
+            CREATE TABLE t (doc,
+              size TEXT AS (CASE WHEN doc != x'00' THEN CAST(length("doc") AS TEXT) END) STORED);
+            INSERT INTO t VALUES ('{"a":1}'), ('');
+            ALTER TABLE t ADD COLUMN %s;
+            """
+                .formatted(column));
+    List<String> queries = List.of("SELECT sql FROM sqlite_schema", "SELECT doc, size FROM t");
+
+    assertThat(read(load(convert.dump(file)), queries)).isEqualTo(read(file, queries));
+  }
+
+  @Test
+  void uploadLeavesNoIndexStale() throws Exception {
+    byte[] misfit = load(stored("sqlite-3.40-misfit.db"));
+    List<String> byLabel = List.of("SELECT id FROM t WHERE label = (1.0 / 3) || ''");
+    assertThat(read(misfit, byLabel)).containsExactly("Integer 1");
+    assertThat(read(load(convert.dump(misfit)), byLabel)).containsExactly("Integer 1");
+
+    List<String> searches =
+        List.of("SELECT rowid FROM some('3000000000000003')", "PRAGMA integrity_check(some)");
+    assertThat(read(load(stored("sqlite-3.40-search.db")), searches))
+        .containsExactly("Integer 1", "String ok");
+
+    byte[] unique = stored("sqlite-3.40-unique.db");
+    refuses(unique, "UNIQUE", "by_cents");
+    byte[] aFleets = load(ByteBuffer.wrap(unique).putInt(96, 3_054_001).array());
+    List<String> byCents = List.of("SELECT count(*) FROM item WHERE round(price, 2) = 2.67");
+    assertThat(read(aFleets, byCents)).containsExactly("Integer 2");
+    assertThat(read(load(convert.dump(aFleets)), byCents)).containsExactly("Integer 2");
+  }
+
+  private static byte[] stored(String name) throws Exception {
+    return Resources.toByteArray(Resources.getResource("stored/" + name));
   }
 
   @Test

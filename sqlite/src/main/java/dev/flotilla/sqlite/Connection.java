@@ -52,6 +52,9 @@ public final class Connection implements AutoCloseable {
   private static final int DBCONFIG_WRITABLE_SCHEMA = 1011;
   private static final int DBCONFIG_DQS_DML = 1013;
   private static final int DBCONFIG_DQS_DDL = 1014;
+  private static final int DBCONFIG_FP_DIGITS = 1023;
+  private static final int SHORT_REAL_DIGITS = 15;
+  private static final int REAL_DIGITS = 17;
 
   /** Matching takes time in proportion to pattern times text, and cannot be interrupted. */
   private static final int MAX_PATTERN_BYTES = 1024;
@@ -305,6 +308,16 @@ public final class Connection implements AutoCloseable {
       setHistory(before);
     }
     forgetSchema();
+  }
+
+  /** Does work during which a real number's text has 15 digits, as it had in SQLite 3.40. */
+  public void withShortReals(Runnable work) {
+    check(api.dbConfig.callVariadic(handle, DBCONFIG_FP_DIGITS, SHORT_REAL_DIGITS, NULL));
+    try {
+      work.run();
+    } finally {
+      check(api.dbConfig.callVariadic(handle, DBCONFIG_FP_DIGITS, REAL_DIGITS, NULL));
+    }
   }
 
   private void setUnchecked(boolean unchecked) {

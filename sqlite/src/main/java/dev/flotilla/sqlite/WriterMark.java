@@ -2,9 +2,8 @@ package dev.flotilla.sqlite;
 
 /**
  * The field of a database's header in which SQLite leaves its version. We add 500 to it, to say
- * that what was computed in the database is up to date for that version: see {@link
- * ComputedIndexes}. Release 0.2.0 missed some of that, and left the plain version. No SQLite reads
- * the field.
+ * that what was computed in the database is up to date for that version. Release 0.2.0 missed some
+ * of that, and left the plain version. No SQLite reads the field.
  */
 public record WriterMark(int value) {
   private static final int CHECKED = 500;

@@ -1,7 +1,10 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.session;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.StoredTable;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -12,12 +15,14 @@ import java.util.function.Predicate;
  *
  * @param query runs a statement, and gives its first column as text
  * @param unchecked runs one as {@link Connection#executeUnchecked} does
+ * @param withShortReals does work as {@link Connection#withShortReals} does
  * @param isAboutData whether a failure is due to the database's definitions or rows, and not to a
  *     limit or the disk
  */
 public record UpkeepSql(
     Function<String, List<String>> query,
     Consumer<String> unchecked,
+    Consumer<Runnable> withShortReals,
     Predicate<RuntimeException> isAboutData) {
   List<String> apply(String sql) {
     return query.apply(sql);
@@ -38,6 +43,16 @@ public record UpkeepSql(
       }
       return false;
     }
+  }
+
+  boolean succeedsOrIsUndone(Runnable work) {
+    run("SAVEPOINT attempt");
+    boolean isDone = succeeds(work);
+    if (!isDone) {
+      run("ROLLBACK TO attempt");
+    }
+    run("RELEASE attempt");
+    return isDone;
   }
 
   /**

@@ -1,13 +1,15 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.session;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.flotilla.sqlite.Quote;
 import java.util.List;
 
 /**
  * The indexes that hold what SQLite has computed: those on expressions or on generated columns, and
  * partial ones. Another version may compute otherwise, as with a real number's text, and would then
- * miss rows that are there. {@link FullTextIndexes} are a case of their own.
+ * miss rows that are there. None stays stale: what cannot be brought up to date gets {@link
+ * WriteStops}, or fails the work. {@link FullTextIndexes} are a case of their own.
  */
 public final class ComputedIndexes {
   private static final String LIST =
@@ -23,22 +25,27 @@ public final class ComputedIndexes {
   private static final int PASSES_OVER_CONFLICTS = 4;
 
   private final UpkeepSql sql;
+  private final boolean maySetAside;
+  private boolean isWhole = true;
 
-  public ComputedIndexes(UpkeepSql sql) {
+  /** Unless it {@code maySetAside} an index that cannot be rebuilt, that fails the work. */
+  public ComputedIndexes(UpkeepSql sql, boolean maySetAside) {
     this.sql = sql;
+    this.maySetAside = maySetAside;
   }
 
   public boolean exist() {
     return !tables().isEmpty();
   }
 
-  /** False if a row keeps its stored columns, because their new values would break a constraint. */
+  /** False if something is left for the database's owner to mend. */
   public boolean rebuildStale() {
-    boolean isWhole = true;
     for (String table : tables()) {
-      rebuildStale(table);
-      if (mayStoreAnew(table) && !storeAnew(table)) {
-        isWhole &= storeAnewAroundConflicts(table);
+      mayBeStale(table).forEach(index -> rebuild(table, index));
+      boolean isStoredAnew =
+          mayStoreAnew(table) && (storeAnew(table) || storeAnewAroundConflicts(table));
+      if (!isStoredAnew && new WriteStops(sql, table).protectStoredColumns()) {
+        isWhole = false;
       }
     }
     return isWhole;
@@ -48,33 +55,58 @@ public final class ComputedIndexes {
    * A rebuild rewrites every page, so it is for tables that fail their check. But that does not
    * notice the rows that a partial index should no longer have.
    */
-  private void rebuildStale(String table) {
+  private List<String> mayBeStale(String table) {
     String which = passes("integrity_check", table) ? " AND i.partial" : "";
-    rebuild(
-        table, sql.apply(LIST.formatted("s.name", "s.tbl_name = " + Quote.text(table) + which)));
+    return sql.apply(LIST.formatted("s.name", "s.tbl_name = " + Quote.text(table) + which));
   }
 
   /** Rebuilds all of a table's indexes, whether computed or not. */
   public void rebuildAll(String table) {
-    rebuild(
-        table,
-        sql.apply(
+    sql.apply(
             "SELECT name FROM main.sqlite_schema WHERE type = 'index' AND tbl_name = "
-                + Quote.text(table)));
+                + Quote.text(table))
+        .forEach(index -> rebuild(table, index));
   }
 
-  /** One on a virtual column that fails for some row stays as it is. */
-  private void rebuild(String table, List<String> indexes) {
-    for (String index : indexes) {
-      try {
-        sql.run("REINDEX main." + Quote.name(index));
-      } catch (RuntimeException e) {
-        boolean hasDuplicates = String.valueOf(e.getMessage()).startsWith("UNIQUE");
-        if (hasDuplicates || !sql.isAboutData().test(e) || sql.failingColumns(table).isEmpty()) {
-          throw e;
-        }
+  private void rebuild(String table, String index) {
+    try {
+      reindex(index);
+    } catch (RuntimeException e) {
+      if (!sql.isAboutData().test(e)) {
+        throw e;
       }
+      if (rebuildsWithoutStrict(table, index)) {
+        return;
+      }
+      // That of a constraint has no definition, and cannot be dropped.
+      List<String> definition =
+          sql.apply(
+              "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND sql NOTNULL AND name = "
+                  + Quote.text(index));
+      if (!maySetAside || definition.isEmpty()) {
+        throw e;
+      }
+      new WriteStops(sql, table)
+          .setAside(index, definition.getFirst(), String.valueOf(e.getMessage()));
+      isWhole = false;
     }
+  }
+
+  /** SQLite once did not hold a STRICT table's virtual columns to their types. */
+  private boolean rebuildsWithoutStrict(String table, String index) {
+    GeneratedColumns generated = new GeneratedColumns(sql, table);
+    if (!generated.isStrict()) {
+      return false;
+    }
+    String definition = generated.definition();
+    generated.define(generated.withoutStrict(definition));
+    boolean isDone = sql.succeeds(() -> reindex(index));
+    generated.define(definition);
+    return isDone;
+  }
+
+  private void reindex(String name) {
+    sql.run("REINDEX main." + Quote.name(name));
   }
 
   /** Not where an UPDATE would fail, or convert values of the wrong type. */
@@ -97,17 +129,10 @@ public final class ComputedIndexes {
    * column that is in no index. False, with nothing changed, if a new value breaks a constraint.
    */
   private boolean storeAnew(String table) {
-    sql.run("SAVEPOINT anew");
-    boolean isDone =
-        sql.succeeds(() -> {
-          sql.unchecked().accept(update("ABORT", table, columns(table).subList(0, 1)));
-          rebuildAfterUpdate(table);
-        });
-    if (!isDone) {
-      sql.run("ROLLBACK TO anew");
-    }
-    sql.run("RELEASE anew");
-    return isDone;
+    return sql.succeedsOrIsUndone(() -> {
+      sql.unchecked().accept(update("ABORT", table, columns(table).subList(0, 1)));
+      rebuildAfterUpdate(table);
+    });
   }
 
   /** Sets every column, so that each row meets every constraint. False if some row does not. */
@@ -127,10 +152,10 @@ public final class ComputedIndexes {
 
   private void rebuildAfterUpdate(String table) {
     if (passes("integrity_check", table)) {
-      rebuildStale(table);
+      mayBeStale(table).forEach(this::reindex);
     } else {
       // Any index may have suffered, since the UPDATE also rounds a large integer in a REAL column.
-      sql.run("REINDEX main." + Quote.name(table));
+      reindex(table);
     }
   }
 
@@ -158,7 +183,8 @@ public final class ComputedIndexes {
             """
             SELECT '' FROM temp.pragma_table_xinfo(%1$s, 'main') c, main.sqlite_schema s
             WHERE c.hidden = 3 AND CASE
-              WHEN s.type = 'trigger' THEN instr(lower(s.sql), lower(c.name))
+              WHEN s.type = 'trigger' THEN
+                instr(lower(s.sql), lower(c.name)) AND s.name NOT GLOB 'flotilla: *'
               WHEN s.type != 'table' THEN 0
               WHEN s.rootpage = 0 THEN
                 instr(lower(s.sql), lower(c.name)) OR instr(lower(s.sql), lower(%1$s))
