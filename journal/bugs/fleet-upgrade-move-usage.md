@@ -2,7 +2,7 @@
 
 - **Promise:** U9, B11, O17
 - **State:** partly fixed
-- **Test:** Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgain`, expected to fail
+- **Test:** Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted`, expected to fail
 - **Cost:** A call that meets such a database asks the shards twice. Not measured.
 
 An independent test of the fleet's operations found it: the list had the database twice, with twice its writes and bytes.
@@ -14,6 +14,12 @@ and a stay that has all counts replaces the earlier ones. The script failed on 9
 
 **Set aside, by reasoning.** Storing no stay at the source mends nothing that is stored, and loses the counts if the target took the database after the upgrade.
 
-**What is left.** If 923f892 has already moved such a database a second time, its stored stays look like those of two ordinary moves, and the early counts are still doubled.
+**Second fix.** If 923f892 has already moved such a database a second time, its stored stays look like those of two ordinary moves. But its present record has all that it had used
+when it arrived, so the earlier stays count for at most that. Taking that figure outright was set aside: after the source's restore, the counts that it lost are filed apart, and would be there twice.
+
+**What is left.** Once such a database is deleted, or for a period that ends before its last move, the early counts are still doubled.
+For one that 923f892 deleted, no fix is possible. Take a database that reads 5 rows, is handed over by format 1 and reads none there; and one that reads 5, makes an ordinary move
+in its first hour and reads 5 more. After another move and a delete, both have the same stays, and nothing else is kept by database.
+For later deletes the figure could be stored in the ended stay. That was set aside: every moved database's delete would then store other bytes than on a replica that applied it before the upgrade.
 
 Each test named above was seen to fail with the fix switched off.

@@ -14,4 +14,8 @@ It files that under the account and the hour, so the sum by database still equal
 
 **What is left.** A write that the shard lost before the ledger had counted it, or that both lost, is recorded nowhere.
 
+**No fix is possible for that.** Take two runs that differ only in one write, made while the backup's store is out of reach. It must be acknowledged, since no query waits for the store (O28), and
+counted in the one run only (U2). Then all of the fleet's disks are lost. The store has the same bytes in both runs, so a restore gives both the same count. The same holds for one shard whose
+disks are lost while it is cut off from the ledger (B13 lets it take writes then). The write itself is [lost too](backup-last-seconds.md), so the count agrees with the data that is left.
+
 Each test named above was seen to fail with the fix switched off.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /**
  * Sums databases' usage, and keeps the first few in a query's order. Shards and edges both rank.
@@ -33,15 +34,35 @@ public final class Ranking {
     this.first = new PriorityQueue<>(order.reversed());
   }
 
-  /** Joins the shards' answers to a query. The result has no moved databases apart. */
-  public static Breakdown join(BreakdownQuery query, List<Breakdown> ofShards) {
+  /**
+   * Joins the shards' answers to a query. The result has no moved databases apart.
+   *
+   * @param deleted the ids of those of {@link #unaccountedFor} that no longer exist
+   */
+  public static Breakdown join(
+      BreakdownQuery query, List<Breakdown> ofShards, Set<String> deleted) {
     Ranking all = new Ranking(query);
     for (Breakdown part : ofShards) {
       all.sum = Usages.sum(all.sum, part.getSum());
       part.getFirstList().forEach(all::rank);
     }
-    joinMoved(ofShards).forEach(all::add);
+    joinMoved(ofShards).forEach(it -> all.add(deleted.contains(it.getId()) ? asDeleted(it) : it));
     return all.result().build();
+  }
+
+  /**
+   * The databases that have left the last shard that knows of them. They are on their way, or else
+   * a restore or an override has made their next shard forget them.
+   */
+  public static List<DatabaseUsage> unaccountedFor(List<Breakdown> ofShards) {
+    return joinMoved(ofShards).stream().filter(it -> it.getHasLeft() && !it.getDeleted()).toList();
+  }
+
+  private static DatabaseUsage asDeleted(DatabaseUsage database) {
+    return database.toBuilder()
+        .setDeleted(true)
+        .setUsage(Usages.withSizes(database.getUsage(), Usages.NONE))
+        .build();
   }
 
   /**
@@ -88,8 +109,12 @@ public final class Ranking {
 
   /** A stay that a move ended keeps its last sizes, which count until a later stay is heard of. */
   private static DatabaseUsage joinStays(DatabaseUsage earlier, DatabaseUsage later) {
-    Usage counts =
-        later.getWhole() ? later.getUsage() : Usages.sum(earlier.getUsage(), later.getUsage());
+    // The stays that format 2 stored may repeat each other's counts, with no sign of it.
+    Usage before =
+        later.hasInherited()
+            ? Usages.leastCounts(earlier.getUsage(), later.getInherited())
+            : earlier.getUsage();
+    Usage counts = later.getWhole() ? later.getUsage() : Usages.sum(before, later.getUsage());
     return later.toBuilder()
         .setDeleted(earlier.getDeleted() || later.getDeleted())
         .setUsage(Usages.withSizes(counts, later.getUsage()))

@@ -12,6 +12,15 @@ public final class Usages {
     return replace(one, NONE, other);
   }
 
+  /** The lesser of each count, with no sizes. */
+  public static Usage leastCounts(Usage one, Usage other) {
+    return Usage.newBuilder()
+        .setWrites(Math.min(one.getWrites(), other.getWrites()))
+        .setRowsWritten(Math.min(one.getRowsWritten(), other.getRowsWritten()))
+        .setRowsRead(Math.min(one.getRowsRead(), other.getRowsRead()))
+        .build();
+  }
+
   /** The counts of one, with the sizes of the other. */
   public static Usage withSizes(Usage counts, Usage sizes) {
     return sizes.toBuilder()

@@ -18,6 +18,7 @@ import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -90,7 +91,7 @@ class BillingTest extends OneDatabase {
     BreakdownQuery query = query(0, NEVER).setShard(SHARD).build();
     Breakdown source = world.await(rig.call(SHARD, ShardCalls.BREAKDOWN, query));
 
-    assertThat(Ranking.join(query, List.of(source)).getSum())
+    assertThat(Ranking.join(query, List.of(source), Set.of()).getSum())
         .isEqualTo(rig.describe(away).getUsage());
     rig.delete(away);
     assertThat(sum(0, NEVER)).isEqualTo(Usage.newBuilder().setWrites(1).build());
@@ -195,6 +196,7 @@ class BillingTest extends OneDatabase {
         Stream.of(SHARD, OTHER_SHARD)
             .map(shard ->
                 world.await(rig.call(shard, ShardCalls.BREAKDOWN, query.setShard(shard).build())))
-            .toList());
+            .toList(),
+        Set.of());
   }
 }

@@ -28,6 +28,7 @@ import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,12 +44,20 @@ class Format1MoveTest {
   private boolean staysAreOfFormat2;
 
   @Test
-  @ExpectedToFail("the sum by database")
   void theDatabaseCountsOnceIfRelease020HasMovedItAgain() {
     theDatabaseCountsOnceAlsoAfterAnotherMove();
     staysAreOfFormat2 = true;
 
     assertThat(sum()).as("the sum by database").isEqualTo(ONCE);
+  }
+
+  @Test
+  @ExpectedToFail("rows read by database")
+  void theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted() {
+    theDatabaseCountsOnceIfRelease020HasMovedItAgain();
+    write(batch -> shards.get(2).delete(index, at(2), batch));
+
+    assertThat(sum().getRowsRead()).as("rows read by database").isEqualTo(ONCE.getRowsRead());
   }
 
   @Test
@@ -128,7 +137,7 @@ class Format1MoveTest {
             .setPeriod(PeriodQuery.newBuilder().setAccount(1).setToHour(Integer.MAX_VALUE))
             .setLimit(10);
     query.addAllApart(Ranking.inDoubt(ask(query)));
-    Breakdown all = Ranking.join(query.build(), ask(query));
+    Breakdown all = Ranking.join(query.build(), ask(query), Set.of());
     assertThat(all.getFirstCount()).isOne();
     return all.getSum();
   }

@@ -4,20 +4,26 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.usage.Ranking;
+import dev.flotilla.wire.routing.Candidates;
+import dev.flotilla.wire.routing.Lookup;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.SlowQuery;
 import dev.flotilla.wire.usage.SlowStatement;
 import dev.flotilla.wire.usage.UsageQuery;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,7 +73,30 @@ public final class Bills {
               ? completedFuture(parts)
               : partsOf(query.toBuilder().addAllApart(inDoubt).build(), alsoAsked);
         })
-        .thenApply(parts -> Ranking.join(query, parts));
+        .thenCompose(parts ->
+            deletedAmong(query.getPeriod().getAccount(), Ranking.unaccountedFor(parts))
+                .thenApply(deleted -> Ranking.join(query, parts, deleted)));
+  }
+
+  /** The ids of those that the catalog no longer has. */
+  private CompletableFuture<Set<String>> deletedAmong(long account, List<DatabaseUsage> databases) {
+    if (databases.isEmpty()) {
+      return completedFuture(Set.of());
+    }
+    Lookup.Builder lookup = Lookup.newBuilder().setAfterRound(true).setWholeRound(true);
+    databases.forEach(it -> lookup.addNamesBuilder().setAccount(account).setName(it.getName()));
+    return reads
+        .fromRouting(RoutingCalls.LOOKUP, lookup.build())
+        .thenApply(located -> {
+          Set<String> ids = new HashSet<>(Lists.transform(databases, DatabaseUsage::getId));
+          for (Candidates named : located.getAnswersList()) {
+            named.getDatabasesList().forEach(it -> ids.remove(it.getRoute().getId()));
+          }
+          if (!ids.isEmpty() && !located.getAnswers(0).getComplete()) {
+            throw Code.UNAVAILABLE.because("it is not known now whether a moved database exists");
+          }
+          return ids;
+        });
   }
 
   private CompletableFuture<List<Breakdown>> partsOf(BreakdownQuery query, Set<Integer> alsoAsked) {

@@ -67,7 +67,7 @@ public final class StayScan {
             .filter(record -> !record.hasArrival())
             .filter(record -> !ObjectRecords.isFrozen(record) || reachesPeriod(Stays.of(record)))
             .ifPresent(record ->
-                add(Stays.of(record), ObjectRecords.isFrozen(record), unlogged(record), marks));
+                add(present(record), ObjectRecords.isFrozen(record), unlogged(record), marks));
       }
       while (ended.next()) {
         Stay stay = Records.parse(Stay.parser(), ended.value());
@@ -80,6 +80,15 @@ public final class StayScan {
       }
     }
     return ranking.result().addAllMoved(moved).build();
+  }
+
+  private static Stay present(ObjectRecord record) {
+    Stay.Builder stay = Stays.of(record).toBuilder();
+    // A lost database has forgotten what it had used.
+    if (record.hasInherited() && !record.getLost()) {
+      stay.getDatabaseBuilder().setInherited(record.getInherited());
+    }
+    return stay.build();
   }
 
   private void addLost() {
@@ -129,6 +138,7 @@ public final class StayScan {
           inPeriod.toBuilder()
               .setSequence(hadBegun ? stay.getSequence() : 0)
               .setWhole(database.getWhole() || !stay.getMoved())
+              .setHasLeft(hasLeft && stay.getLastHour() < period.getToHour())
               .setMayBeRepeated(hasLeft && stay.getFirstHour() == stay.getLastHour())
               .build());
     } else {

@@ -8,7 +8,6 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -127,7 +126,6 @@ class OverrideTest {
   }
 
   @Test
-  @ExpectedToFail("databases in the sum")
   void aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage() {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
     Database there = create("site-7-a", account, "there");
