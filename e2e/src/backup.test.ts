@@ -160,7 +160,13 @@ describe("a fleet that is lost", () => {
     const gone = await owner.create("gone", TABLE);
     ok(await owner.tryDelete("gone"));
     const usage = await owner.assertUsage({ databases: 1, rows_written: 2 });
+    const other = await cluster.newAccount();
+    const rotated = await other.create("rotated", TABLE);
     await backedUp();
+    // One of two changes in a row would wait 4 s for its upload.
+    ok(await other.call("/groups/default/auth/rotate", { method: "POST" }));
+    await sleep(500);
+    ok(await other.call("/databases/rotated/auth/rotate", { method: "POST" }));
     await Promise.all(cluster.nodes.map((node) => node.kill()));
 
     const safe = join(cluster.dir, "safe");
@@ -173,6 +179,11 @@ describe("a fleet that is lost", () => {
     assert.deepEqual(await again.column(ROWS), [1]);
     assert.equal((await successor.locate(again)).id, app.id);
     await assertGone(new Database(heir, gone.name, gone.id, gone.token));
+    const otherHeir = new Account(successor, other.slug, other.token);
+    assertError(
+      await new Database(otherHeir, rotated.name, rotated.id, rotated.token).probe(),
+      401,
+    );
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });

@@ -2,8 +2,8 @@
 
 - **Promise:** S7, S8, O33
 - **State:** partly fixed
-- **Test:** RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail
-- **Cost:** one more signing key for each restore; a repeated create gives a token of the new key
+- **Test:** RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail
+- **Cost:** one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer
 
 An independent test of backups lost a rotation with its fleet. In the restored fleet the next rotation gave out the same generation, so it left a
 group token alive and made a database token valid. A design review found the same in API tokens' serials: one from the lost seconds worked, unlisted.
@@ -16,8 +16,13 @@ So a restored fleet signs with a key of its own. Taking the generation from the 
 
 The script failed on 923f892 and holds with the fix. The unit tests use calls that came with the fix, so they were not run against the old code.
 
-## Still open: revocations of the lost seconds
+## Revocations of the lost seconds
 
-A restore revives tokens that were revoked or rotated after the backup's end. Nothing that survives knows of the revocation, so only two fixes exist,
-and neither was taken. Voiding every token at a restore breaks the promise that tokens come back. Acknowledging a revocation only once the backup has
-it would make revoking impossible while the bucket is down.
+A restore revived tokens that were revoked or rotated after the backup's end, which was up to 4 s before in a healthy fleet.
+
+**Fix.** The sequencer answers a rotation or a revocation once the catalog's backup has it, and has it uploaded at once. The change takes effect meanwhile, as before.
+It waits until the call is 1.4 s old at most, and not at all for a store that is known to fail.
+
+**What is left.** The fleet is lost while its store is absent, or slower than that. Nothing that survives then knows of the revocation, so a restore cannot tell that run from one without it.
+Only two ways remain, and each breaks a promise that matters more. Voiding every token at a restore breaks O33. Answering 504 while the store is down would fail every revocation for the
+length of a bucket's outage, and leave tenants unable to tell whether a leaked token is dead.

@@ -101,6 +101,11 @@ final class Uploader {
   private volatile long completeAsOfMillis;
   private volatile String problem = "";
 
+  /** Somebody waits for the entries up to this index. */
+  private volatile long awaitedIndex;
+
+  private volatile long storedIndex;
+
   Uploader(
       Source source, Backup backup, Loop loop, Executor snapshotThreads, Executor expiryThread) {
 
@@ -123,6 +128,15 @@ final class Uploader {
   /** What has last held it up, or empty. */
   String problem() {
     return problem;
+  }
+
+  /** Has the next step upload the entries up to an index, without gathering more. */
+  void hurry(long index) {
+    awaitedIndex = index;
+  }
+
+  boolean hasStored(long index) {
+    return storedIndex >= index;
   }
 
   /** Does what is due. False if that failed, so that the next step should wait a little. */
@@ -224,6 +238,7 @@ final class Uploader {
 
   private void goOnFrom(Position position) {
     uploaded = position;
+    storedIndex = position.getIndex();
     gatheredThrough = position;
     gathered.clear();
     gatheredBytes = 0;
@@ -242,7 +257,8 @@ final class Uploader {
       gatheredBytes += stretch.entries().stream().mapToLong(ByteString::size).sum();
     }
     boolean isAtEnd = gatheredThrough.getIndex() >= last.getIndex();
-    if (gatheredBytes >= ENOUGH_BYTES || (!gathered.isEmpty() && isOver(GATHER, uploadedNanos))) {
+    boolean isDue = !hasStored(awaitedIndex) || isOver(GATHER, uploadedNanos);
+    if (gatheredBytes >= ENOUGH_BYTES || (!gathered.isEmpty() && isDue)) {
       uploadedNanos = loop.nanoTime();
       // A backlog's segments were not the log's end at any later time than the archive was.
       Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);

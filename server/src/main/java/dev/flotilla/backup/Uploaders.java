@@ -6,12 +6,14 @@ import dev.flotilla.consensus.Replicas;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 public final class Uploaders {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(20);
   private static final int SNAPSHOTS_AT_ONCE = 2;
   private static final int CATALOG_WATCHERS = 3;
 
@@ -82,6 +85,25 @@ public final class Uploaders {
         .start();
     suppliers.add(
         () -> control.activeEpoch().stream().map(epoch -> new CatalogSource(control, epoch)));
+    control.backUpRevocationsWith(this::backUpCatalog);
+  }
+
+  /** Ends once the store has what is published now, or is seen to fail, or the time is up. */
+  private CompletableFuture<?> backUpCatalog(Duration patience) {
+    followLeadership();
+    for (Map.Entry<Source, Running> it : running.entrySet()) {
+      if (it.getKey() instanceof CatalogSource catalog) {
+        Uploader uploader = it.getValue().uploader();
+        long index = catalog.last().getIndex();
+        uploader.hurry(index);
+        return Futures.poll(
+            context.loop(),
+            POLL,
+            patience,
+            () -> uploader.hasStored(index) || !uploader.problem().isEmpty());
+      }
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   public void start() {

@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,6 +75,9 @@ public final class Control {
    */
   private static final Duration LINGER = Duration.ofMillis(1_500);
 
+  /** A revocation waits for the backup until it is this old, which is well within its deadline. */
+  private static final Duration BACKUP_WAIT = Duration.ofMillis(1_400);
+
   private final NodeContext context;
   private final OrderReceiver orders;
   private final CatalogLog log;
@@ -85,6 +89,7 @@ public final class Control {
   private @Nullable ActiveSequencer active;
   private @Nullable Epoch lastTerm;
   private boolean stopping;
+  private Function<Duration, CompletableFuture<?>> backUp = _ -> completedFuture(null);
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
@@ -114,9 +119,13 @@ public final class Control {
     serve(
         ControlCalls.CHANGE_DATABASE,
         ChangeDatabase::getAccount,
-        active -> active.databases::change);
+        active -> active.databases::change,
+        ChangeDatabase::getRotateTokens);
     serve(
-        ControlCalls.ROTATE_GROUP, RotateGroup::getAccount, active -> active.accounts::rotateGroup);
+        ControlCalls.ROTATE_GROUP,
+        RotateGroup::getAccount,
+        active -> active.accounts::rotateGroup,
+        _ -> true);
     serve(MoveCalls.START, _ -> OPERATOR, active -> active.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
@@ -131,7 +140,8 @@ public final class Control {
     serve(
         ControlCalls.REVOKE_API_TOKEN,
         ApiTokenName::getAccount,
-        active -> active.accounts::revokeToken);
+        active -> active.accounts::revokeToken,
+        _ -> true);
     context.network().serve(FleetCalls.NODES, (_, _) -> nodes());
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(context, log, trimmer);
@@ -141,6 +151,11 @@ public final class Control {
 
     trimmer.start();
     standBy();
+  }
+
+  /** {@code backUp} ends within the time that it is given, and never fails. */
+  public void backUpRevocationsWith(Function<Duration, CompletableFuture<?>> backUp) {
+    this.backUp = backUp;
   }
 
   /** Makes way for a standby, so that a planned stop goes unseen, and never takes over again. */
@@ -255,14 +270,33 @@ public final class Control {
       OrderMethod<Q, A> method,
       ToLongFunction<Q> account,
       Function<ActiveSequencer, BiConsumer<Request<A>, Q>> decision) {
+    serve(method, account, decision, _ -> false);
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> void serve(
+      OrderMethod<Q, A> method,
+      ToLongFunction<Q> account,
+      Function<ActiveSequencer, BiConsumer<Request<A>, Q>> decision,
+      Predicate<Q> revokes) {
     orders.serve(
         method,
         (call, validity) -> {
           ActiveSequencer current = active();
           BiConsumer<Request<A>, Q> decide = decision.apply(current);
-          return current.admission.admit(
-              account.applyAsLong(call), validity, request -> decide.accept(request, call));
+          long arrivedNanos = context.loop().nanoTime();
+          CompletableFuture<A> answer =
+              current.admission.admit(
+                  account.applyAsLong(call), validity, request -> decide.accept(request, call));
+          return revokes.test(call) ? onceBackedUp(answer, arrivedNanos) : answer;
         });
+  }
+
+  /** Or a fleet's restore would bring back tokens whose owner was told that they are dead. */
+  private <A> CompletableFuture<A> onceBackedUp(CompletableFuture<A> answer, long arrivedNanos) {
+    return answer
+        .thenCompose(
+            _ -> backUp.apply(BACKUP_WAIT.minusNanos(context.loop().nanoTime() - arrivedNanos)))
+        .thenCompose(_ -> answer);
   }
 
   private CompletableFuture<Empty> repair(Drift drift) {

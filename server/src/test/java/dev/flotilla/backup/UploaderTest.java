@@ -57,6 +57,20 @@ class UploaderTest {
   }
 
   @Test
+  void anEntryThatIsAwaitedLeavesWithTheNextStep() {
+    run(1);
+    write(1);
+    write(1);
+    assertThat(uploader.hasStored(2)).isFalse();
+
+    uploader.hurry(2);
+    assertThat(uploader.step()).isTrue();
+
+    assertThat(uploader.hasStored(2)).isTrue();
+    assertRestoresAll();
+  }
+
+  @Test
   void claimsNothingThatTheStoreLacks() {
     run(2);
     long before = clock.wallMillis();
