@@ -12,6 +12,7 @@ public final class Header {
   /** SQLite keeps its page cache between transactions while the 16 bytes from here are the same. */
   public static final int CHANGE_COUNTER = 24;
 
+  private static final int RESERVED_BYTES = 20;
   private static final int PAGE_COUNT = 28;
   private static final int FREE_PAGES = 36;
   private static final int SCHEMA_COOKIE = 40;
@@ -24,6 +25,11 @@ public final class Header {
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   private Header() {}
+
+  /** What each page holds of the database. An imported file may reserve the rest. */
+  public static int usableBytes(byte[] page) {
+    return Page.BYTES - Byte.toUnsignedInt(page[RESERVED_BYTES]);
+  }
 
   public static int freePages(byte[] page) {
     return ByteBuffer.wrap(page).getInt(FREE_PAGES);

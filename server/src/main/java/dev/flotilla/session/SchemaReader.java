@@ -27,12 +27,6 @@ final class SchemaReader {
   private static final int MAX_DEPTH = 20;
   private static final int MAX_PAGES = 4096;
 
-  // How a long row is divided between its cell and overflow pages.
-  private static final int MAX_TABLE_LOCAL_BYTES = PAGE_BYTES - 35;
-  private static final int MAX_INDEX_LOCAL_BYTES = (PAGE_BYTES - 12) * 64 / 255 - 23;
-  private static final int MIN_LOCAL_BYTES = (PAGE_BYTES - 12) * 32 / 255 - 23;
-  private static final int OVERFLOW_BYTES = PAGE_BYTES - Integer.BYTES;
-
   private final Backing backing;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private final Set<Integer> pagesRead = new HashSet<>();
@@ -41,6 +35,7 @@ final class SchemaReader {
   private final Map<String, Integer> rootPages = new HashMap<>();
 
   private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
+  private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayIgnoreCase;
 
@@ -60,6 +55,7 @@ final class SchemaReader {
   private Schema read() {
     if (backing.pageCount() > 0) {
       byte[] header = backing.header();
+      usableBytes = Header.usableBytes(header);
       hasher.putBytes(Header.settings(header).asReadOnlyByteBuffer());
       Charset charset =
           switch (Header.textEncoding(header)) {
@@ -150,20 +146,22 @@ final class SchemaReader {
     if (hasRowid) {
       varint(cell);
     }
-    int maxLocal = hasRowid ? MAX_TABLE_LOCAL_BYTES : MAX_INDEX_LOCAL_BYTES;
+    // How a long row is divided between its cell and overflow pages.
+    int maxLocal = hasRowid ? usableBytes - 35 : (usableBytes - 12) * 64 / 255 - 23;
+    int minLocal = (usableBytes - 12) * 32 / 255 - 23;
     if (length <= maxLocal) {
       return cell.slice(cell.position(), (int) length);
     }
     if (length > (long) MAX_PAGES * PAGE_BYTES) {
       throw new IndexOutOfBoundsException(length);
     }
-    int local = MIN_LOCAL_BYTES + (int) ((length - MIN_LOCAL_BYTES) % OVERFLOW_BYTES);
-    local = local <= maxLocal ? local : MIN_LOCAL_BYTES;
+    int local = minLocal + (int) ((length - minLocal) % (usableBytes - Integer.BYTES));
+    local = local <= maxLocal ? local : minLocal;
     ByteBuffer row = ByteBuffer.allocate((int) length).put(cell.slice(cell.position(), local));
     for (int next = cell.getInt(cell.position() + local); row.hasRemaining(); ) {
       ByteBuffer overflow = page(next);
       next = overflow.getInt();
-      row.put(overflow.limit(Math.min(PAGE_BYTES, Integer.BYTES + row.remaining())));
+      row.put(overflow.limit(Math.min(usableBytes, Integer.BYTES + row.remaining())));
     }
     return row.flip();
   }
