@@ -3,7 +3,9 @@ package dev.flotilla.backup;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ public final class Verifier {
   private final Archive archive;
   private final List<String> gaps = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
+  private final Set<Record> sound = new HashSet<>();
+  private @Nullable String lastChange;
   private long objects;
   private long bytes;
 
@@ -49,16 +53,31 @@ public final class Verifier {
         .toList();
   }
 
+  /** The retention deletes the oldest objects meanwhile, and then what is left is judged again. */
   private Report run() {
-    List<Point> snapshots = new ArrayList<>();
-    check(() -> snapshots.addAll(archive.requireSnapshots()));
-    if (snapshots.isEmpty()) {
-      return new Report(archive.title(), null, null, 0, 0, gaps, faults);
+    List<String> earlierFaults = List.copyOf(faults);
+    while (true) {
+      List<Point> snapshots = new ArrayList<>();
+      check(() -> snapshots.addAll(archive.requireSnapshots()));
+      if (snapshots.isEmpty()) {
+        return new Report(archive.title(), null, null, 0, 0, gaps, faults);
+      }
+      Point oldest = snapshots.getFirst();
+      check(() -> judgeFrom(oldest));
+      if (archive.has(oldest)) {
+        return new Report(
+            archive.title(), oldest.time().toString(), lastChange, objects, bytes, gaps, faults);
+      }
+      faults.retainAll(earlierFaults);
+      gaps.clear();
     }
-    Chain.Listing listing = archive.listFrom(snapshots.getFirst());
-    listing.snapshots().forEach(snapshot -> check(() -> read(snapshot)));
-    listing.log().forEach(segment -> check(() -> read(segment)));
-    Chain chain = listing.from(snapshots.getFirst());
+  }
+
+  private void judgeFrom(Point oldest) {
+    Chain.Listing listing = archive.listFrom(oldest);
+    listing.snapshots().forEach(snapshot -> checkOnce(snapshot, () -> read(snapshot)));
+    listing.log().forEach(segment -> checkOnce(segment, () -> read(segment)));
+    Chain chain = listing.from(oldest);
     for (Point snapshot : listing.snapshots()) {
       if (snapshot.isAfter(chain.end().position())) {
         Chain next = listing.from(snapshot);
@@ -68,15 +87,17 @@ public final class Verifier {
         chain = next;
       }
     }
-    check(chain::checkIsLatest);
-    return new Report(
-        archive.title(),
-        snapshots.getFirst().time().toString(),
-        chain.end().time().toString(),
-        objects,
-        bytes,
-        gaps,
-        faults);
+    lastChange = chain.end().time().toString();
+    chain.checkIsLatest();
+  }
+
+  private void checkOnce(Record object, Runnable reading) {
+    if (!sound.contains(object)) {
+      check(() -> {
+        reading.run();
+        sound.add(object);
+      });
+    }
   }
 
   private void read(Point snapshot) {

@@ -15,6 +15,7 @@ final class MemoryBlobs implements BlobStore {
   private final Map<String, Long> written = new HashMap<>();
   long nowMillis;
   boolean isDown;
+  Runnable beforeCall = () -> {};
 
   /** The next put stores its object, and fails all the same. */
   boolean losesNextAnswer;
@@ -65,6 +66,7 @@ final class MemoryBlobs implements BlobStore {
   }
 
   private void checkUp() {
+    beforeCall.run();
     if (isDown) {
       throw Code.UNAVAILABLE.because("the store is down");
     }
