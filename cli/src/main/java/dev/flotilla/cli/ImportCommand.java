@@ -12,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.core.Codes;
+import org.sqlite.core.DB;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,11 +81,17 @@ final class ImportCommand implements Callable<Integer> {
     return Stream.of("-wal", "-journal").anyMatch(suffix -> new File(real + suffix).length() > 0);
   }
 
+  /** Page for page, and within one read transaction. A VACUUM INTO may give rows other rowids. */
   private static void copyWithLog(Path path, Path copy) throws IOException {
     try (Connection source = DriverManager.getConnection("jdbc:sqlite:" + path.toUri());
-        PreparedStatement vacuum = source.prepareStatement("VACUUM INTO ?")) {
-      vacuum.setString(1, copy.toString());
-      vacuum.execute();
+        Statement read = source.createStatement()) {
+      source.setAutoCommit(false);
+      read.execute("SELECT count(*) FROM sqlite_schema");
+      DB database = source.unwrap(SQLiteConnection.class).getDatabase();
+      int code = database.backup("main", copy.toString(), null);
+      if (code != Codes.SQLITE_OK) {
+        throw DB.newSQLException(code, "it could not be copied");
+      }
     } catch (SQLException e) {
       throw new IOException("cannot read " + path + " with its log: " + e.getMessage(), e);
     }
