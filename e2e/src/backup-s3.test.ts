@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { mkdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 import { run } from "./support/command.js";
@@ -58,7 +58,14 @@ describe("a backup in a bucket", () => {
 
     const file = join(successor.root, "topology.json");
     await writeFile(file, JSON.stringify(topology(ports.first + 3)));
-    await successor.succeeds("fleet", "restore", file, "--from", lost.dir, "--dir", successor.dir);
+    const restore = ["fleet", "restore", file, "--from", lost.dir, "--dir", successor.dir];
+    // The first run cannot write the last of its files.
+    const obstacle = join(successor.dir, "cluster.json");
+    await mkdir(join(obstacle, "full"), { recursive: true });
+    assert.equal((await run(restore)).status, 1);
+    await rm(obstacle, { recursive: true });
+    await successor.succeeds(...restore);
+    assert.match((await run(restore)).stderr, /already holds a fleet/);
     successor.start("only");
     await eventually(() => successor.succeeds("org", "list"));
     await successor.succeeds("shard", "restore", "--accept-data-loss");

@@ -79,15 +79,20 @@ final class FleetCommand {
           Path dir)
       throws IOException {
     FleetFolder folder = new FleetFolder(dir);
-    checkArgument(folder.read() == null, "%s already holds a fleet", dir);
-    FleetFile fresh = FleetFolder.revise(null, topology);
-    String control = fresh.topology().with(Role.CONTROL).getFirst().name();
+    FleetFile fleet = folder.read();
+    FleetFile planned = fleet == null ? FleetFolder.revise(null, topology) : fleet;
+    String control = planned.topology().with(Role.CONTROL).getFirst().name();
     Path controlFolder = dir.resolve("nodes").resolve(control);
-    FleetFile fleet =
-        FleetRestore.prepare(
-            FleetFile.read(from.resolve(FleetFile.NAME)),
-            fresh,
-            controlFolder.resolve(EmbeddedCatalog.RESTORED));
+    if (fleet == null) {
+      fleet =
+          FleetRestore.prepare(
+              FleetFile.read(from.resolve(FleetFile.NAME)),
+              planned,
+              controlFolder.resolve(EmbeddedCatalog.RESTORED));
+    } else {
+      // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
+      checkArgument(FleetRestore.isUnfinished(controlFolder), "%s already holds a fleet", dir);
+    }
     folder.write(fleet);
     FleetRestore.finish(controlFolder);
     announce(fleet, dir);

@@ -20,6 +20,10 @@ final class FleetRestore {
 
   private FleetRestore() {}
 
+  static boolean isUnfinished(Path controlFolder) {
+    return Files.exists(controlFolder.resolve(ATTEMPT));
+  }
+
   /** Call it once the new fleet's file is written, after which its store is never cleared. */
   static void finish(Path controlFolder) throws IOException {
     Files.deleteIfExists(controlFolder.resolve(ATTEMPT));
