@@ -75,6 +75,14 @@ public record BackupSettings(@Nullable String folder, @Nullable Bucket s3, Long 
     return new BackupSettings(folder.toAbsolutePath().toString(), null, retention);
   }
 
+  /** Tells one place from another, and has no keys in it. */
+  public String place() {
+    if (s3 == null) {
+      return requireNonNull(folder);
+    }
+    return s3.endpoint == null ? s3.toString() : s3 + " at " + s3.endpoint.getHost();
+  }
+
   /** The backup of the fleet with this id, to be read. Several fleets can share a place. */
   public Backup open(String fleet) {
     return open(fleet, root -> new FolderStore(root, null));

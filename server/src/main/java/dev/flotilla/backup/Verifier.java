@@ -2,6 +2,7 @@ package dev.flotilla.backup;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads every object that a restore could need, and checks it. It restores nothing. */
 public final class Verifier {
   private static final int AT_ONCE = 4;
+
+  /** The promised lag, and as much again for a failover and for clocks. */
+  private static final Duration LEFT_BEHIND = Chain.MAX_LAG.multipliedBy(2);
 
   /**
    * What the backup holds of one log.
@@ -32,6 +36,10 @@ public final class Verifier {
       List<String> faults) {}
 
   private final Archive archive;
+
+  /** A log that does not reach this time has been left behind by the catalog's. */
+  private final long dueMillis;
+
   private final List<String> gaps = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
   private final Set<Record> sound = new HashSet<>();
@@ -39,16 +47,23 @@ public final class Verifier {
   private long objects;
   private long bytes;
 
-  private Verifier(Archive archive) {
+  private Verifier(Archive archive, long dueMillis) {
     this.archive = archive;
+    this.dueMillis = dueMillis;
   }
 
   /** The catalog's report comes first. The shards are those that its backup names. */
   public static List<Report> verify(Backup backup) {
-    Verifier catalog = new Verifier(backup.catalog());
-    List<Integer> shards = new ArrayList<>();
-    catalog.check(() -> shards.addAll(new CatalogHistory(backup.catalog()).shards()));
-    return Stream.concat(Stream.of(catalog), shards.stream().map(backup::shard).map(Verifier::new))
+    Verifier catalog = new Verifier(backup.catalog(), 0);
+    List<Verifier> shards = new ArrayList<>();
+    catalog.check(() -> {
+      Archive archive = backup.catalog();
+      long reached = archive.chainFrom(archive.requireSnapshots().getLast()).completeMillis();
+      for (int shard : new CatalogHistory(archive).shards()) {
+        shards.add(new Verifier(backup.shard(shard), reached - LEFT_BEHIND.toMillis()));
+      }
+    });
+    return Stream.concat(Stream.of(catalog), shards.stream())
         .gather(Gatherers.mapConcurrent(AT_ONCE, Verifier::run))
         .toList();
   }
@@ -89,6 +104,7 @@ public final class Verifier {
     }
     lastChange = chain.end().time().toString();
     chain.checkIsLatest();
+    chain.checkReaches(dueMillis);
   }
 
   private void checkOnce(Record object, Runnable reading) {

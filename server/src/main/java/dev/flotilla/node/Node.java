@@ -190,6 +190,7 @@ public final class Node {
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();
       roles.describeWith(uploaders::describe);
+      roles.describeWith(status -> status.setBackupPlace(fleet.requireBackup().place()));
     }
     return roles;
   }

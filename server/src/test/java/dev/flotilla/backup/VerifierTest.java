@@ -3,6 +3,7 @@ package dev.flotilla.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,23 @@ class VerifierTest {
     store.objects.remove(store.names("/snapshots/").getFirst());
 
     assertThat(Verifier.verify(backup).getFirst().faults()).hasSize(1);
+  }
+
+  @Test
+  void aLogThatEndsLongBeforeTheCatalogsIsAFault() {
+    Backup backup = new Backup(new MemoryBlobs(), "fleet", RETENTION);
+    ArchivedLog catalog = new ArchivedLog(backup.catalog());
+    Entry.Builder placed = Entry.newBuilder().setSequence(1).setEpoch(1);
+    catalog.snapshot(0, placed.setPlacement(Placement.newBuilder().setShard(1000)).build());
+    ArchivedLog shard = new ArchivedLog(backup.shard(1000));
+    shard.snapshot(0);
+    shard.mark(50_000);
+
+    catalog.mark(60_000);
+    assertThat(Verifier.verify(backup).getLast().faults()).isEmpty();
+    catalog.mark(90_000);
+    assertThat(Verifier.verify(backup).getLast().faults())
+        .containsExactly("the backup of shard 1000 reaches only to 1970-01-01T00:00:50Z");
   }
 
   private static Backup threeSnapshots(MemoryBlobs store) {

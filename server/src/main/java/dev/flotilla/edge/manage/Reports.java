@@ -71,7 +71,7 @@ final class Reports {
         sequencer.map(reports::get).<List<String>>map(NodeStatus::getChangesList).orElse(List.of()),
         quarantined(),
         warnings(),
-        obstacles.isEmpty() ? backedUpAsOf() : null,
+        obstacles.isEmpty() && splitBackup().isEmpty() ? backedUpAsOf() : null,
         LoadSummary.of(reports.values()),
         sites(),
         nodes,
@@ -145,10 +145,31 @@ final class Reports {
   }
 
   private List<String> warnings() {
-    return inOrder()
-        .flatMap(report ->
-            report.getValue().getWarningsList().stream().map(it -> report.getKey() + ": " + it))
-        .toList();
+    Stream<String> ofNodes =
+        inOrder()
+            .flatMap(report ->
+                report.getValue().getWarningsList().stream()
+                    .map(it -> report.getKey() + ": " + it));
+    return Stream.concat(splitBackup().stream(), ofNodes).toList();
+  }
+
+  /** Each node backs up the logs that it leads to the place in its own fleet file. */
+  private Optional<String> splitBackup() {
+    Map<String, List<String>> byPlace = new LinkedHashMap<>();
+    for (Topology.Node node : topology.nodes()) {
+      NodeStatus report = reports.get(node.name());
+      if (report != null && (node.has(Role.HOST) || node.has(Role.CONTROL))) {
+        String place = report.getBackupPlace().isEmpty() ? "none" : report.getBackupPlace();
+        byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(node.name());
+      }
+    }
+    return byPlace.size() < 2
+        ? Optional.empty()
+        : Optional.of(
+            "no backup is whole until these nodes run with one fleet file: "
+                + byPlace.entrySet().stream()
+                    .map(it -> it.getKey() + " on " + String.join(", ", it.getValue()))
+                    .collect(Collectors.joining("; ")));
   }
 
   /** Only leaders know, so it holds only while every shard and the catalog have one. */

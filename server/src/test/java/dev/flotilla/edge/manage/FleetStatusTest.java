@@ -84,6 +84,31 @@ class FleetStatusTest {
         .containsExactly("shard 1000 cannot spare a member: it has only a and b");
   }
 
+  @Test
+  void aBackupThatGoesToTwoPlacesCoversNothing() {
+    NodeStatus leader =
+        leading(3, 1, 1000)
+            .setSequencerEpoch(1)
+            .setBackedUpAsOfMillis(5_000)
+            .setBackupPlace("/new")
+            .build();
+    NodeStatus follower =
+        following(3, "follower").toBuilder()
+            .setBackedUpAsOfMillis(6_000)
+            .setBackupPlace("/new")
+            .build();
+    FleetStatus whole = status(SHARDS, Map.of("a", leader, "b", follower, "c", follower));
+    assertThat(whole.backedUpAsOf()).isEqualTo("1970-01-01T00:00:05Z");
+    assertThat(whole.warnings()).isEmpty();
+
+    for (String place : List.of("/old", "")) {
+      NodeStatus missed = follower.toBuilder().setBackupPlace(place).build();
+      FleetStatus split = status(SHARDS, Map.of("a", leader, "b", follower, "c", missed));
+      assertThat(split.backedUpAsOf()).isNull();
+      assertThat(split.warnings()).singleElement().asString().contains("/new on a, b", " on c");
+    }
+  }
+
   private static NodeStatus following(long term, String role) {
     NodeStatus.Builder status = leading(term, 1, 1000);
     status.getReplicasBuilderList().forEach(replica -> replica.setRole(role));
