@@ -2,8 +2,8 @@
 
 - **Promise:** S26, S27
 - **State:** partly fixed
-- **Test:** `AuditOfFleetTest`; for what is left, `e2e/known/fleet-drained-audit.mjs`, expected to fail
-- **Cost:** a drained edge that is off is named as unreachable until it is forgotten.
+- **Test:** `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail
+- **Cost:** a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most.
 
 **Found by** an independent test of fleet operations.
 
@@ -13,4 +13,7 @@
 
 **Fix.** It asks every edge that has not been forgotten.
 
-**What is left.** Forgetting an edge still loses its part, as losing its disk does. Handing the entries on to another edge was not tried.
+**Second fix.** Forgetting an edge still lost its part, as losing its disk did. Each edge now sends its entries to one other, which keeps them in rings apart from its own. The reader drops the doubles.
+
+**What is left.** No new copy is made when one of the two is gone, so replacing both edges loses the calls. Entries from before this release have no copy, nor do those that were still
+waiting for another edge when their own stopped. Passing copies on was set aside, by reasoning: each edge would need to know which of the others' entries still have a second holder.

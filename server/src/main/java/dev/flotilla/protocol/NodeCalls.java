@@ -17,6 +17,10 @@ public final class NodeCalls {
   public static final Method<AuditQuery, AuditPage> AUDIT =
       new Method<>(410, "node.audit", Lane.REQUEST, AuditQuery.parser(), AuditPage.parser());
 
+  /** Served by edges: keep these entries of the caller's, oldest first. It can be repeated. */
+  public static final Method<AuditPage, Empty> AUDIT_COPY =
+      new Method<>(411, "node.audit.copy", Lane.REQUEST, AuditPage.parser(), Empty.parser());
+
   /** One-way, to hosts: run no more of this database's SQL. */
   public static final Method<Suspect, Empty> QUARANTINE =
       new Method<>(420, "node.quarantine", Lane.REQUEST, Suspect.parser(), Empty.parser());

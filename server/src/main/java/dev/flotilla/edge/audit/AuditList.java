@@ -25,6 +25,7 @@ public record AuditList(List<AuditEntry> entries, boolean more, List<String> unr
     List<AuditEntry> all =
         pages.values().stream()
             .flatMap(page -> page.getEntriesList().stream())
+            .distinct()
             .sorted(AuditLog.NEWEST_FIRST)
             .toList();
     long knownMicros =

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.audit;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -7,29 +8,29 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.audit.AuditEntry;
-import dev.flotilla.wire.audit.Caller;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * The latest entries of one kind of caller. A key is the caller and the complement of the entry's
- * number, so that a scan meets the newest first.
+ * The latest entries of one kind of caller at one edge. A key is a prefix and the complement of the
+ * entry's number, so that a scan meets the newest first.
  */
 final class Ring {
   private final View store;
-  private final Caller caller;
+  private final byte[] prefix;
   private final int capacity;
   private volatile long last;
 
-  Ring(View store, Caller caller, int capacity) {
+  Ring(View store, byte[] prefix, int capacity) {
     this.store = store;
-    this.caller = caller;
+    this.prefix = prefix;
     this.capacity = capacity;
     try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), key(0))) {
       if (scan.next()) {
-        last = ~Longs.fromByteArray(Arrays.copyOfRange(scan.key(), Integer.BYTES, key(0).length));
+        last = ~Longs.fromByteArray(Arrays.copyOfRange(scan.key(), prefix.length, key(0).length));
       }
     }
   }
@@ -46,7 +47,7 @@ final class Ring {
 
   /** Any thread may call it. The scan stops short of the deleted keys. */
   List<AuditEntry> newest(Predicate<AuditEntry> wanted, int limit) {
-    List<AuditEntry> found = new ArrayList<>();
+    Set<AuditEntry> found = new LinkedHashSet<>(); // A copy may have come twice.
     byte[] end = key(Math.max(0, last - capacity));
     try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), end)) {
       while (found.size() < limit && scan.next()) {
@@ -56,10 +57,10 @@ final class Ring {
         }
       }
     }
-    return found;
+    return List.copyOf(found);
   }
 
   private byte[] key(long number) {
-    return new Key().int32(caller.getNumber()).int64(~number).bytes();
+    return Bytes.concat(prefix, new Key().int64(~number).bytes());
   }
 }

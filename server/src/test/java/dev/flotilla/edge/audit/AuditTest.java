@@ -3,6 +3,9 @@ package dev.flotilla.edge.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -14,8 +17,11 @@ import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.audit.Caller;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AuditTest {
@@ -53,6 +59,52 @@ class AuditTest {
   }
 
   @Test
+  void anEdgesCallsOutlastItAndAreListedOnce() {
+    World world = fleetWithACallAtA("b");
+    world.machine("c").restart();
+    assertThat(list(world, "a", "c")).containsExactly("/first");
+
+    world.machine("a").crash();
+    assertThat(list(world, "c")).containsExactly("/first");
+  }
+
+  @Test
+  @ExpectedToFail("the calls")
+  void anEdgesCallsOutlastItAndThenItsKeeper() {
+    World world = fleetWithACallAtA();
+    world.machine("a").crash();
+    world.runFor(Duration.ofHours(1));
+    world.machine("b").crash();
+
+    assertThat(list(world, "c")).as("the calls").containsExactly("/first");
+  }
+
+  private static World fleetWithACallAtA(String... down) {
+    Stream<Topology.Node> edges =
+        Stream.of("a", "b", "c").map(it -> new Topology.Node(it, it, "region", Set.of(Role.EDGE)));
+    World world = new World(1, new Topology(edges.toList()));
+    Stream.of("b", "c").forEach(it -> world.machine(it).boot(AuditLog::new));
+    Stream.of(down).forEach(it -> world.machine(it).crash());
+    new AuditLog(world.context("a"))
+        .add(AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setPath("/first"));
+    world.runFor(Duration.ofSeconds(5));
+    return world;
+  }
+
+  private static List<String> list(World world, String... edges) {
+    AuditQuery query = AuditQuery.newBuilder().setBeforeMicros(Long.MAX_VALUE).setLimit(5).build();
+    Map<String, AuditPage> pages = new HashMap<>();
+    for (String edge : edges) {
+      var page =
+          world.context("c").network().call(edge, NodeCalls.AUDIT, query, Duration.ofSeconds(5));
+      pages.put(edge, world.await(page));
+    }
+    return AuditList.merge(List.of(edges), pages, 5).entries().stream()
+        .map(AuditEntry::getPath)
+        .toList();
+  }
+
+  @Test
   void listEndsWhereBusyEdgesPageDoes() {
     AuditList list =
         AuditList.merge(EDGES, Map.of("a", page(true, 9, 7), "b", page(false, 8, 2)), 10);
@@ -72,7 +124,9 @@ class AuditTest {
 
   private static AuditPage page(boolean more, long... times) {
     AuditPage.Builder page = AuditPage.newBuilder().setMore(more);
-    Arrays.stream(times).forEach(time -> page.addEntriesBuilder().setTimeMicros(time));
+    String edge = Arrays.toString(times);
+    Arrays.stream(times)
+        .forEach(time -> page.addEntriesBuilder().setTimeMicros(time).setEdge(edge));
     return page.build();
   }
 }
