@@ -12,6 +12,14 @@ The manual stated it (known bug 2.7). There is no script.
 **Fix.** It logs all of them every second, and before a planned change of leader.
 
 **What is left.** A crash still loses the last second's. Only a log entry before each read's answer would close that, which was not tried.
-Nor was anything tried for a join's look-ups by key, or a `count(*)` inside a larger statement.
+
+A join's look-ups by key, and a whole table's `count(*)` inside a larger statement, are still missed. Neither is a loop, and SQLite's counters of a statement see only loops.
+
+| Way | Why it fails |
+|---|---|
+| `sqlite3_stmt_scanstatus` | The SQLite that we ship is built without it. A build of our own would close both. |
+| Turn the shortcut for `count(*)` off | Tried: with every optimization off in `sqlite3_test_control`, the plan still has its `Count` instruction. |
+| Find that instruction with `EXPLAIN`, and count the table again | Not built. It cannot tell whether the instruction ran, so a count in a `CASE` that was not taken would be billed. |
+| Define `count` ourselves | Not built. It puts a call into Java on every counted row. |
 
 Each test named above was seen to fail with the fix switched off.

@@ -541,7 +541,7 @@ final class Runner {
 
   /** For any thread. */
   void abandon() {
-    connection.refusePatterns();
+    connection.abandon();
   }
 
   long memoryBytes() {

@@ -15,6 +15,10 @@ import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class LimitsTest extends SessionFixture {
@@ -351,5 +355,27 @@ class LimitsTest extends SessionFixture {
     connect(temporary);
     database.spareDiskBytes = -350L * MIB;
     assertThat(connect().error(sequence(temporary))).contains("too full");
+  }
+
+  @Test
+  void abandonedRunOfSlowCallsOnAStoredValueEnds() {
+    Client client =
+        connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS x, 0 AS n; BEGIN");
+    String lengths = ("max(" + "length(x), ".repeat(500) + "0) + ").repeat(20);
+    Run run = client.start(Requests.execute("UPDATE t SET n = " + lengths + "1"));
+    CompletableFuture<Void> abandoning =
+        CompletableFuture.runAsync(
+            client.session::abandon, CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
+
+    Stopwatch watch = Stopwatch.createStarted();
+    run.advance();
+    Duration taken = watch.elapsed();
+    abandoning.join();
+
+    assertThat(taken).isLessThan(Duration.ofSeconds(5));
+    assertThat(run.results().getFirst().getError().getCode()).isEqualTo("SQLITE_INTERRUPT");
+    run.release();
+    client.session.reset();
+    assertThat(connect().query("SELECT length(x), n FROM t")).isEqualTo("4000000|0");
   }
 }

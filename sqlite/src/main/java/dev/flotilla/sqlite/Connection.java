@@ -202,6 +202,18 @@ public final class Connection implements AutoCloseable {
   }
 
   /**
+   * As {@link #refusePatterns}, and also makes each later read of a long value from a row or an
+   * argument fail, which ends most runs of other slow calls. SQLite may then fail anywhere, so
+   * nothing that the connection still does may be kept. For any thread.
+   */
+  public synchronized void abandon() {
+    refusePatterns();
+    if (handle != NULL) {
+      setLimit(Limit.VALUE_BYTES, 0);
+    }
+  }
+
+  /**
    * A brief connection reports progress more often, and asks {@link Supervisor#beforeLongWork} in
    * place of any LIKE or GLOB, which must refuse.
    */
