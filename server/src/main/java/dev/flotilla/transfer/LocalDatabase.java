@@ -201,6 +201,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   DiskFile copyWithPageSize(int pageBytes) throws IOException {
     DiskFile target = scratch.newFile();
     copy = target;
+    connection.keepFileFormat();
     connection.execute("PRAGMA page_size = " + pageBytes);
     connection.execute("VACUUM INTO 'copy'");
     return target;

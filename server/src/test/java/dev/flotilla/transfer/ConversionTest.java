@@ -570,6 +570,27 @@ class ConversionTest {
   }
 
   @Test
+  void repackedFileKeepsItsFormatAndItsRowids() throws Exception {
+    byte[] legacy = load(stored("legacy-format.db"));
+
+    assertThat(
+            read(
+                legacy,
+                List.of(
+                    "SELECT rowid, tag FROM notes ORDER BY day DESC",
+                    "PRAGMA integrity_check",
+                    "PRAGMA page_size")))
+        .containsExactly(
+            "Integer 3|String none", "Integer 2|String none", "String ok", "Integer 4096");
+    byte[] present =
+        create(
+            "PRAGMA page_size = 1024; CREATE TABLE t (a); CREATE INDEX i ON t (a DESC); INSERT INTO"
+                + " t (rowid, a) VALUES (7, 1);");
+    assertThat(ByteBuffer.wrap(load(present)).getInt(44)).isEqualTo(4);
+    assertThat(read(load(present), List.of("SELECT rowid FROM t"))).containsExactly("Integer 7");
+  }
+
+  @Test
   void uploadLeavesNoIndexStale() throws Exception {
     byte[] misfit = load(stored("sqlite-3.40-misfit.db"));
     List<String> byLabel = List.of("SELECT id FROM t WHERE label = (1.0 / 3) || ''");

@@ -52,6 +52,7 @@ public final class Connection implements AutoCloseable {
   private static final int DBCONFIG_WRITABLE_SCHEMA = 1011;
   private static final int DBCONFIG_DQS_DML = 1013;
   private static final int DBCONFIG_DQS_DDL = 1014;
+  private static final int DBCONFIG_LEGACY_FILE_FORMAT = 1016;
   private static final int DBCONFIG_FP_DIGITS = 1023;
   private static final int SHORT_REAL_DIGITS = 15;
   private static final int REAL_DIGITS = 17;
@@ -169,6 +170,18 @@ public final class Connection implements AutoCloseable {
     enter();
     configure(DBCONFIG_DEFENSIVE, false);
     defineFunction(Unistr.NAME, 1, Unistr.BODY);
+  }
+
+  /**
+   * Has VACUUM keep a file in the format of before SQLite 3.3, if it is in that. Otherwise a DESC
+   * index, which that format ignores, differs in the copy, and its table's rows get new rowids.
+   */
+  public void keepFileFormat() {
+    enter();
+    configure(DBCONFIG_LEGACY_FILE_FORMAT, true);
+    // SQLite turns that off again as it loads the schema of a file in the present format.
+    forgetSchema();
+    checkSchema();
   }
 
   /** No virtual table of the schema can be used afterward, and an integrity check skips them. */
