@@ -1,14 +1,17 @@
-# A restore in place has a long script run again with too little time
+# A restore in place had a long script run again with too little time
 
 - **Promise:** C22, D9
-- **State:** open
-- **Test:** `e2e/known/core4-restore-tears-script.mjs`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `RestoreTest.aScriptThatIsSentAgainWithTooLittleTimeChangesNothing`
+- **Cost:** a request that was held up for over 2 s keeps the write lock during the reads that follow its writes
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is new with [the wait of queries for a restore](record-restore-refuses-queries.md).
+An independent test of [the wait of queries for a restore](record-restore-refuses-queries.md) found it. A script that fits its time limit got `SQLITE_INTERRUPT`, with 8 of 10 statements applied on top of the restored content.
 
-A script that fits its time limit got `SQLITE_INTERRUPT`, with 8 of 10 statements applied on top of the restored content.
+**Cause.** The edge sends a request again under its first deadline, and one that runs out of time keeps what it has committed.
 
-**Cause.** `Leadership.putToSleep` stops the object with `FENCED`, and the edge sends the script again under its first deadline.
+**Fix.** A request that arrives with less than its whole running time keeps its commits private. If it runs out of time they are thrown away, and it gets 503. That also covers a failover, and a long wait at any gate.
+A script that has committed 16 MiB must publish that to go on, and from then on runs out of time like any other.
 
-**To try.** Give 503 to a request that has run for long and committed nothing, as before.
+**Set aside.** 503 for every long script that a restore stops would refuse those that still fit, and do nothing for one that has [waited for the restore](large-restore-refuses-queries.md).
+
+**Runs.** The script sizes its work by the core's speed. Without the fix it held in two runs on shared cores, where its work was over too soon; the test fails each time. With the fix it got 503, and nothing was applied.

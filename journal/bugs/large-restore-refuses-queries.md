@@ -1,12 +1,14 @@
 # Queries get 503 while a large restore in place writes its pages
 
 - **Promise:** D9
-- **State:** open
-- **Test:** `e2e/known/large-restore-refuses-queries.mjs`, expected to fail
-- **Cost:** none
+- **State:** partly fixed
+- **Test:** `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail
+- **Cost:** the queries that wait count against their account's share of the host, and get 429 past two fifths of its room
 
-A reading of the manual found that two pages disagreed (X7). The API says that queries wait 2 s for a restore and then get 503, and the guarantees that every call is served with nothing broken.
+A reading of the manual found that two pages disagreed (X7). During a restore of 400 MB, 61 of 62 queries got 503.
 
-**Cause.** A restore stops its database while it writes the pages that differ, and holds queries for only 2 s of that.
+**Cause.** A restore stops its database while it writes the pages that differ, and held queries for only 2 s of that.
 
-**No fix was tried.** Holding them for their whole time would serve them through a restore of up to about 30 s. A longer one needs its pages written beside the database, while that serves.
+**Fix.** Each query waits for as long as its own time allows. Restores have their own gate for that, which no move opens.
+
+**What is left.** A restore that writes for longer than `request_millis` still gives 503. It would need its pages written beside the database while that serves, but a volume stages one commit at a time. That was not tried.

@@ -212,6 +212,7 @@ final class Leadership implements ShardPort, ShardLeader {
     awake.clear();
     objects.forEach(object -> object.stop(cause));
     moves.stop();
+    uploads.restores.stop();
     handoff.stop();
   }
 

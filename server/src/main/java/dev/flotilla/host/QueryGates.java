@@ -1,7 +1,9 @@
 package dev.flotilla.host;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.host.copy.Restores;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.RequestShares;
 import dev.flotilla.protocol.EdgeCalls;
@@ -73,6 +75,15 @@ final class QueryGates implements QueryCall.Handler {
       leader = leaders.apply(call.route.getShard());
       if (leader.moves.holds(call)) {
         resume(call, leader.requests.during(call, () -> leader.gate.await(sequence)), hasCaughtUp);
+        return;
+      }
+      Restores restores = leader.uploads.restores;
+      if (restores.holdsBack(call)) {
+        // The wait can be long, so it leaves room for the account's other databases.
+        resume(
+            call,
+            leader.requests.during(call, FairShare.TWO_FIFTHS, () -> restores.await(call)),
+            hasCaughtUp);
         return;
       }
       if (leader.handoff.holds(call)) {

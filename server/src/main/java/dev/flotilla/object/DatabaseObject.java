@@ -376,6 +376,7 @@ public final class DatabaseObject {
         new Request(
             call, node.resources.connections.take(database), permit, nowNanos, deadlineNanos);
     request.restartable = true;
+    request.isShortOfTime = runningMillis < node.resources.context.limits().requestMillis();
     if (stream != null) {
       request.carried = stream.state;
       request.turn = Batons.turnOf(call.baton);

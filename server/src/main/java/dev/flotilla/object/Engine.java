@@ -206,7 +206,7 @@ final class Engine {
 
   /** Has the loop publish a running turn's commits and pass the lock on, if anyone waits. */
   private void offerLock(Request request) {
-    if (parked.size() == 0) {
+    if (parked.size() == 0 || request.keepsCommitsToItself()) {
       return;
     }
     List<Commit> commits = request.connection.takeCommits();
@@ -284,6 +284,14 @@ final class Engine {
       drop(request, Failure.of(bug));
     } else if (refusal != null) {
       drop(request, refusal);
+    } else if (request.keepsCommitsToItself()
+        && !connection.commits.isEmpty()
+        && node.loop.nanoTime() - request.deadlineNanos >= 0) {
+      drop(
+          request,
+          Code.UNAVAILABLE.because(
+              "the request was held up, as by a restore or a change of leader, and did not fit in"
+                  + " the time that was left. It changed nothing"));
     } else if (progress == Progress.FINISHED) {
       finish(request);
     } else if (request.shouldWaitAfresh(node.loop.nanoTime())) {

@@ -56,6 +56,9 @@ final class Request {
   /** Whether it came with no connection and has published nothing, so that it can run afresh. */
   boolean restartable;
 
+  /** Whether a wait on its way here, or an earlier attempt, has taken some of its running time. */
+  boolean isShortOfTime;
+
   boolean started;
 
   /** Whether it has been given the lock, and has committed nothing under it. */
@@ -145,6 +148,14 @@ final class Request {
         && connection.commits.isEmpty()
         && (workedNanos < MAX_RERUN_NANOS
             || (hasSnapshot && workedNanos < deadlineNanos - nowNanos));
+  }
+
+  /**
+   * Whether it is to be applied whole or not at all. Running out of time could be no fault of its
+   * own, and must not leave half of a script.
+   */
+  boolean keepsCommitsToItself() {
+    return isShortOfTime && restartable;
   }
 
   /** Throws away all that it has done. */

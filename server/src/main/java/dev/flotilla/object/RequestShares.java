@@ -32,7 +32,13 @@ public final class RequestShares {
    * Throws {@code OVERLOADED} instead if its account has no room.
    */
   public <T> CompletableFuture<T> during(QueryCall call, Supplier<CompletableFuture<T>> wait) {
-    Failure refusal = refusal(call.grant.getAccount(), FairShare.HALF);
+    return during(call, FairShare.HALF, wait);
+  }
+
+  /** The same, within that share of the host's requests. */
+  public <T> CompletableFuture<T> during(
+      QueryCall call, FairShare share, Supplier<CompletableFuture<T>> wait) {
+    Failure refusal = refusal(call.grant.getAccount(), share);
     if (refusal != null) {
       throw refusal;
     }

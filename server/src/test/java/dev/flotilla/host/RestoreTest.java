@@ -9,6 +9,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.Empty;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
@@ -184,6 +185,65 @@ class RestoreTest extends OneDatabase {
 
     world.await(restore);
     assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void aQueryWaitsForALongRestore() {
+    CompletableFuture<?> restore = startSlowRestore();
+    long start = world.nanos();
+
+    Answer answer =
+        rig.run(rig.query(database, COUNT + " WHERE v GLOB 'x*'").setPatienceMillis(34_000));
+
+    assertThat(Duration.ofNanos(world.nanos() - start)).isGreaterThan(Duration.ofSeconds(5));
+    assertThat(HostRig.number(answer)).isEqualTo(8_000);
+    world.await(restore);
+  }
+
+  @Test
+  void aWriteThatCannotWaitForSoLongIsRefusedInItsTimeAndNeverRuns() {
+    CompletableFuture<?> restore = startSlowRestore();
+    long start = world.nanos();
+
+    var write = rig.send(rig.query(database, INSERT).setPatienceMillis(4_000));
+
+    assertThat(world.awaitFailure(write).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(Duration.ofNanos(world.nanos() - start)).isLessThan(Duration.ofSeconds(4));
+    world.await(restore);
+    assertThat(rig.number(database, COUNT)).isEqualTo(8_000);
+  }
+
+  @Test
+  @ExpectedToFail("longer than a query can wait")
+  void aQueryIsServedDuringARestoreThatOutlastsIt() {
+    var _ = startSlowRestore();
+
+    rig.run(rig.query(database, COUNT).setPatienceMillis(4_000));
+  }
+
+  @Test
+  void aScriptThatIsSentAgainWithTooLittleTimeChangesNothing() {
+    String read =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 2000000)"
+            + " SELECT count(*) FROM n";
+    var script =
+        rig.sendAndMeanwhile(
+            rig.query(database, INSERT, read, INSERT).setPatienceMillis(5_000),
+            () -> world.runFor(Duration.ofMillis(3_100)));
+
+    assertThat(world.awaitFailure(script).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  private CompletableFuture<?> startSlowRestore() {
+    rig.run(database, fill(8_000));
+    Snapshot before = rig.snapshot(database);
+    rig.run(database, "UPDATE t SET v = upper(v)");
+    int records = rig.pageRecords("a", SHARD);
+    world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
+    CompletableFuture<?> restore = restore(before);
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > records + 200);
+    return restore;
   }
 
   @Test

@@ -51,8 +51,7 @@ final class Restore {
   /** For requests under way, and open transactions, to end before the object is stopped. */
   private static final Duration DRAIN = Duration.ofMillis(250);
 
-  /** Queries wait for this long. Those of a longer restore are refused. */
-  private static final Duration HOLD = Duration.ofSeconds(2);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
@@ -60,6 +59,7 @@ final class Restore {
   private final ShardClient shards;
   private final ShardLeader leader;
   private final Snapshots snapshots;
+  private final CutOverGate moveGate;
   private final CutOverGate gate;
   private final RestoreDatabase request;
   private final long sequence;
@@ -79,12 +79,14 @@ final class Restore {
       ShardClient shards,
       ShardLeader leader,
       Snapshots snapshots,
+      CutOverGate moveGate,
       CutOverGate gate,
       RestoreDatabase request) {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
     this.snapshots = snapshots;
+    this.moveGate = moveGate;
     this.gate = gate;
     this.request = request;
     this.sequence = request.getRoute().getSequence();
@@ -112,7 +114,6 @@ final class Restore {
           if (!held) {
             throw Code.UNAVAILABLE.because("the database is busy with a move, a file or a commit");
           }
-          context.loop().schedule(HOLD, this::releaseQueries);
           return confirmAwaited();
         })
         .thenCompose(_ -> write(checkedRecord().getVolume()))
@@ -120,7 +121,7 @@ final class Restore {
         .thenRun(() -> snapshots.release(request.getContent()))
         .whenComplete((_, _) -> {
           holding = false;
-          releaseQueries();
+          gate.open(sequence);
         });
   }
 
@@ -132,7 +133,7 @@ final class Restore {
     Requester requester = request.getRequester();
     return context
         .network()
-        .call(requester.getEdge(), EdgeCalls.RESTORE_AWAITED, requester, HOLD)
+        .call(requester.getEdge(), EdgeCalls.RESTORE_AWAITED, requester, ASK_TIMEOUT)
         .exceptionally(thrown -> {
           throw Forwarding.notAgain(
               "the restore was given up, and changed nothing: " + Failure.of(thrown).getMessage());
@@ -195,7 +196,7 @@ final class Restore {
 
   /** True once the object has stopped, and has nothing left in the log. */
   private boolean tryToHold() {
-    if (leader.isBeingCopiedTo(sequence) || (!queriesWait && gate.isClosed(sequence))) {
+    if (leader.isBeingCopiedTo(sequence) || (!queriesWait && moveGate.isClosed(sequence))) {
       return false;
     }
     long now = context.loop().nanoTime();
@@ -209,13 +210,6 @@ final class Restore {
             || leader.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
     holding = drained && leader.putToSleep(sequence);
     return holding;
-  }
-
-  private void releaseQueries() {
-    if (queriesWait) {
-      queriesWait = false;
-      gate.open(sequence);
-    }
   }
 
   private CompletableFuture<Void> write(Volume volume) {

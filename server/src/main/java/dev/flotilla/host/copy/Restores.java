@@ -6,9 +6,11 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.copy.RestoreDatabase;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +20,14 @@ public final class Restores {
   /** One account may have half of them. */
   private static final int PLACES = 32;
 
+  /** A query gives up when it has this long left, or by the next tick, which comes in a second. */
+  private static final Duration LEAST_TIME = Duration.ofSeconds(2);
+
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
   private final Snapshots snapshots;
+  private final CutOverGate moveGate;
   private final CutOverGate gate;
 
   /** By the sequence number of the database's create. */
@@ -34,17 +40,42 @@ public final class Restores {
       ShardClient shards,
       ShardLeader leader,
       Snapshots snapshots,
-      CutOverGate gate) {
+      CutOverGate moveGate) {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
     this.snapshots = snapshots;
-    this.gate = gate;
+    this.moveGate = moveGate;
+    this.gate = new CutOverGate(context.loop());
   }
 
   /** A leader that has been deposed may not know the database, so it is confirmed first. */
   public CompletableFuture<Void> run(RestoreDatabase request) {
     return leader.confirmLeadership().thenCompose(_ -> start(request));
+  }
+
+  /** Whether a query must wait for a restore. One in a transaction may first end that. */
+  public boolean holdsBack(QueryCall call) {
+    long sequence = call.route.getSequence();
+    return gate.isClosed(sequence)
+        && leader.awake(sequence).filter(it -> it.isInTransaction(call.baton)).isEmpty();
+  }
+
+  /** Completes once the restore has ended, and fails if the query's own time ends first. */
+  public CompletableFuture<Void> await(QueryCall call) {
+    return gate.await(
+        call.route.getSequence(),
+        Duration.ofMillis(call.patienceMillis).minus(LEAST_TIME),
+        "a restore is being written to the database, and takes longer than a query can wait");
+  }
+
+  void tick() {
+    gate.tick();
+  }
+
+  /** The leader's term has ended. */
+  public void stop() {
+    gate.openAll();
   }
 
   boolean holds(long sequence) {
@@ -68,7 +99,7 @@ public final class Restores {
     if (!places.draw(account, 1)) {
       throw Code.OVERLOADED.because("the account has its share of the restores in this shard");
     }
-    Restore restore = new Restore(context, shards, leader, snapshots, gate, request);
+    Restore restore = new Restore(context, shards, leader, snapshots, moveGate, gate, request);
     running.put(sequence, restore);
     return restore
         .run()

@@ -111,6 +111,7 @@ public final class Uploads {
   }
 
   public void tick() {
+    restores.tick();
     long now = context.loop().nanoTime();
     uploads
         .values()

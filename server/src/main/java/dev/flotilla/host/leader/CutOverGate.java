@@ -4,6 +4,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Where calls wait out a cut-over: on the source from when it drains the database until the freeze,
- * and on the target until the database starts. None of a call has run when it waits here.
+ * and on the target until the database starts. A restore and a hand-over each have one too. None of
+ * a call has run when it waits here.
  */
 public final class CutOverGate {
   /** For each database, so that one's callers never turn another's away. */
@@ -21,7 +23,7 @@ public final class CutOverGate {
   /** It outlasts an election on either shard. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  private record Waiter(CompletableFuture<Void> turn, long sinceNanos) {}
+  private record Waiter(CompletableFuture<Void> turn, long untilNanos, String excuse) {}
 
   private final Loop clock;
 
@@ -42,14 +44,20 @@ public final class CutOverGate {
 
   /** Completes once the database is open, when the caller must look at its shard afresh. */
   public CompletableFuture<Void> await(long sequence) {
+    return await(sequence, PATIENCE, "the database is between two shards, and one is silent");
+  }
+
+  /** The same, failing with {@code excuse} at the first tick after {@code patience}. */
+  public CompletableFuture<Void> await(long sequence, Duration patience, String excuse) {
     Deque<Waiter> waiters = closed.get(sequence);
     if (waiters == null) {
       return CompletableFuture.completedFuture(null);
     }
     if (waiters.size() >= MAX_WAITING) {
-      throw Code.OVERLOADED.because("too many requests wait for the database to move");
+      throw Code.OVERLOADED.because("too many requests wait for the database");
     }
-    waiters.addLast(new Waiter(new CompletableFuture<>(), clock.nanoTime()));
+    waiters.addLast(
+        new Waiter(new CompletableFuture<>(), clock.nanoTime() + patience.toNanos(), excuse));
     return waiters.getLast().turn();
   }
 
@@ -66,14 +74,11 @@ public final class CutOverGate {
 
   public void tick() {
     long now = clock.nanoTime();
+    List<Waiter> overdue = new ArrayList<>();
     for (Deque<Waiter> waiters : closed.values()) {
-      while (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() > PATIENCE.toNanos()) {
-        waiters
-            .removeFirst()
-            .turn()
-            .completeExceptionally(
-                Code.UNAVAILABLE.because("the database is between two shards, and one is silent"));
-      }
+      waiters.stream().filter(it -> now - it.untilNanos() > 0).forEach(overdue::add);
+      waiters.removeIf(it -> now - it.untilNanos() > 0);
     }
+    overdue.forEach(it -> it.turn().completeExceptionally(Code.UNAVAILABLE.because(it.excuse())));
   }
 }
