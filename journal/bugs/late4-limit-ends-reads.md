@@ -1,14 +1,14 @@
-# Going over the storage limit ends other clients' streams
+# Going over the storage limit ended other clients' streams
 
 - **Promise:** B17, U14, D18, D19
-- **State:** open
-- **Test:** `e2e/known/late4-limit-ends-reads.mjs`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `LateCommitsTest.otherStreamsOutliveACommitThatIsLost` and `theNextCommitsTakeThePlaceOfOneThatIsLost`
+- **Cost:** a deferred transaction that first reads while a large commit is being sent does not wait for it, so its later write gets `SQLITE_BUSY_SNAPSHOT`
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is new with [the second look at commits](record3-write-lands-after-block.md), which stays, since writes that land under a block are worse.
+An independent test of [the second look at commits](record3-write-lands-after-block.md) found it. A large commit was being sent when its account went over the limit. It was rightly dropped, and the database's read transactions and streams with state got `STREAM_EXPIRED`.
 
-A large commit is being sent when its account goes over the limit. It is rightly dropped, and the database's read transactions and streams with state get `STREAM_EXPIRED`. Lone reads go on.
+**Cause.** A published commit was thrown away by stopping its object. A block, a rotation, a token's expiry and a full disk did the same.
 
-**Cause.** `DatabaseObject.Events.onRefused` stops the object, which clears all idle streams. By the code, a block, a rotation and a token's expiry do the same.
+**Fix.** The head goes back to the last stored version, and only what has seen a later one is ended. Version numbers are then used again, so nothing is logged until the workers that read a dropped one have stopped.
 
-**To try.** Keep the streams that have seen nothing later than the last stored version.
+Keeping the idle streams is not enough: one with a temporary table read at the head, and so came to rest on the commit. A request that cannot run afresh now reads the last stored version while the head may be dropped.

@@ -411,6 +411,41 @@ public final class DatabaseObject {
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
   }
 
+  /**
+   * Takes back the commits from {@code first} on, which is {@code owner}'s, and ends the requests
+   * and streams that rest on them. Their edges send again what has changed nothing.
+   */
+  private void dropCommits(long first, Request owner, Failure cause) {
+    Failure again = Code.FENCED.because(cause.getMessage());
+    if (stopped != null || database.pages.stored().number != first - 1) {
+      // The log has lost an earlier commit, or this leader, so that one may yet be applied.
+      stop(again, first - 1);
+      return;
+    }
+    List<Request> lost = requests.stream().filter(it -> it.restsOn(first)).toList();
+    gate.dropUnsent();
+    database.pages.dropUnstored();
+    streams().endThoseReading(first);
+    for (Request request : lost) {
+      if (request.firstCommit >= first) {
+        request.firstCommit = Request.NO_COMMIT;
+      }
+    }
+    for (Request request : lost) {
+      Failure failure = request.equals(owner) ? cause : again;
+      if (request.state == State.ON_WORKER) {
+        engine.drop(request, failure);
+      } else if (request.state != State.ENDED) {
+        fail(request, orUnknown(request, failure));
+      }
+    }
+    engine.grantIfFree();
+    // The next commits have the same numbers, and a worker must not read a mix of both.
+    var _ =
+        waitWhile(() -> lost.stream().anyMatch(it -> it.state == State.ON_WORKER))
+            .thenRun(gate::resume);
+  }
+
   /** See {@link OpenDatabase#nextMillis}. */
   private void confirmInTime(Request request) {
     if (request.firstCommit == Request.NO_COMMIT
@@ -595,17 +630,21 @@ public final class DatabaseObject {
     }
 
     @Override
-    public void onUnsendable(Version version, Failure cause) {
-      stop(cause, version.number - 1);
+    public boolean mayLoseHead() {
+      return gate.hasUnsent();
+    }
+
+    @Override
+    public void onUnsendable(Request request, Version version, Failure cause) {
+      dropCommits(version.number, request, cause);
     }
 
     @Override
     public void onRefused(Request request, Version version, Failure cause) {
-      if (stopped == null && !request.restartable && request.firstCommit == version.number) {
-        fail(request, cause);
-      }
-      // Later turns have built on the commit. Their edges send again what has changed nothing.
-      stop(Code.FENCED.because(cause.getMessage()), version.number - 1);
+      dropCommits(
+          version.number,
+          request,
+          request.restartable ? Code.FENCED.because(cause.getMessage()) : cause);
     }
 
     @Override

@@ -34,6 +34,9 @@ final class Engine {
     /** The request has its answer, or has been dropped. */
     void onOutcome(Request request);
 
+    /** Whether the head is a commit that may yet be dropped. */
+    boolean mayLoseHead();
+
     /** A page is damaged, or the database needs a newer SQLite. Nothing of the turn is kept. */
     void onBroken(Throwable cause);
   }
@@ -251,20 +254,28 @@ final class Engine {
 
   /**
    * A lone read sees the last stored version, and so waits for nobody's commit. That is
-   * linearizable, because no answer that saw a later one has left.
+   * linearizable, because no answer that saw a later one has left. So does a request that cannot
+   * run afresh, while the head may be dropped, since its stream would go with that.
    */
   private long beginTurn(Request request) {
     Version version = pages.head();
     if (version != pages.stored()
-        && request.restartable
         && !request.started
         && !request.granted
-        && (request.readOnly || node.peek.looksLikeRead(request.requests))) {
+        && (request.restartable
+            ? request.readOnly || node.peek.looksLikeRead(request.requests)
+            : listener.mayLoseHead() && !readsPastStored(request.connection))) {
       version = pages.stored();
     }
+    request.turnVersion = version.number;
     request.connection.beginTurn(version, /* mayWrite= */ true);
     request.connection.setQueueing(request.granted, request.wasKeptWaiting);
     return Math.min(version.number, pages.stored().number);
+  }
+
+  private boolean readsPastStored(Connection connection) {
+    long held = connection.heldVersion();
+    return held != Connection.NO_SNAPSHOT && held > pages.stored().number;
   }
 
   private void onTurnEnded(Request request, Progress progress, @Nullable Throwable bug) {

@@ -23,10 +23,13 @@ final class OutputGate {
     /** A commit has been stored, so the backlog is shorter. */
     void onStored();
 
-    /** A commit cannot be sent whole, so neither it nor a later one will ever be applied. */
-    void onUnsendable(Version version, Failure cause);
+    /**
+     * A commit cannot be sent whole, so neither it nor a later one will ever be applied. The log
+     * has settled all earlier ones, and gets nothing more until {@link #resume}.
+     */
+    void onUnsendable(Request request, Version version, Failure cause);
 
-    /** The same, for a commit that has lost its permit. All earlier ones are stored. */
+    /** The same, for a commit that has lost its permit. */
     void onRefused(Request request, Version version, Failure cause);
 
     /** The gate has been closed, and the log has settled all that it was given. */
@@ -122,6 +125,14 @@ final class OutputGate {
   /** Drops what is held or unsent. */
   void close() {
     closed = true;
+    dropUnsent();
+    if (bytesInLog == 0) {
+      listener.onDrained();
+    }
+  }
+
+  /** Drops what is unsent, and so all that is held. */
+  void dropUnsent() {
     held.clear();
     for (Unsent each : unsent) {
       if (each instanceof Part part) {
@@ -129,9 +140,17 @@ final class OutputGate {
       }
     }
     unsent.clear();
-    if (bytesInLog == 0) {
-      listener.onDrained();
-    }
+  }
+
+  /** Goes on after a commit has been dropped. */
+  void resume() {
+    paused = false;
+    send();
+  }
+
+  /** Whether a commit is published that may yet be dropped. */
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
   }
 
   private boolean mayLeave(Request request) {
@@ -143,7 +162,8 @@ final class OutputGate {
       Unsent first = unsent.getFirst();
       Failure refusal = first.request().permit.refusal(first.commit());
       if (refusal != null) {
-        refuseOnceDrained(first, refusal);
+        dropOnceDrained(
+            () -> listener.onRefused(first.request(), first.commit().version(), refusal));
         return;
       }
       if (!(first instanceof Part part)) {
@@ -163,13 +183,11 @@ final class OutputGate {
     }
   }
 
-  /** The listener stops the object, so it is not called from within a turn's end. */
-  private void refuseOnceDrained(Unsent part, Failure cause) {
+  /** The listener drops requests, so it is not called from within a turn's end. */
+  private void dropOnceDrained(Runnable report) {
     if (bytesInLog == 0) {
       paused = true;
-      context
-          .loop()
-          .execute(() -> listener.onRefused(part.request(), part.commit().version(), cause));
+      context.loop().execute(report);
     }
   }
 
@@ -187,10 +205,10 @@ final class OutputGate {
       return;
     }
     if (command == null) {
-      listener.onUnsendable(part.commit.version(), Failure.of(requireNonNull(thrown)));
+      giveUp(part, Failure.of(requireNonNull(thrown)));
     } else if (part.extent.offset() > UNCHECKED_BYTES && database.shard.isOutOfDisk()) {
-      listener.onUnsendable(
-          part.commit.version(),
+      giveUp(
+          part,
           Code.UNAVAILABLE.because(
               "a disk that holds the database is nearly full, so a large commit was dropped"));
     } else {
@@ -198,6 +216,10 @@ final class OutputGate {
       unsent.addFirst(new Part(part.request, part.commit, command, /* isLast= */ false));
       send();
     }
+  }
+
+  private void giveUp(OnDisk part, Failure cause) {
+    dropOnceDrained(() -> listener.onUnsendable(part.request, part.commit.version(), cause));
   }
 
   /**

@@ -78,6 +78,9 @@ final class Request {
 
   long lastCommit;
 
+  /** The version that its last turn began with. */
+  long turnVersion;
+
   /** The oldest version that its worker may be reading. */
   long pinnedVersion = Connection.NO_SNAPSHOT;
 
@@ -132,6 +135,15 @@ final class Request {
   /** Its answer holds the results of every turn that was kept, and not only of the last. */
   void dependOn(long version) {
     awaitedVersion = Math.max(awaitedVersion, version);
+  }
+
+  /** Whether it has made or seen this version or a later one, or its worker may be seeing one. */
+  boolean restsOn(long version) {
+    boolean reads =
+        state == State.ON_WORKER
+            ? turnVersion >= version
+            : heldVersion() >= version && heldVersion() != Connection.NO_SNAPSHOT;
+    return reads || lastCommit >= version || awaitedVersion >= version;
   }
 
   void onUnparked(long nowNanos) {

@@ -57,6 +57,11 @@ final class WorkingCopy {
     head = next;
   }
 
+  /** Takes back the commits that are not stored. The log must never get one of them whole. */
+  void dropUnstored() {
+    head = stored;
+  }
+
   synchronized void markStored(Version next) {
     Version.Changes changes = requireNonNull(next.changes);
     checkState(changes.previous() == stored, "commits are stored out of order");

@@ -7,9 +7,11 @@ import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,67 @@ class LateCommitsTest extends OneDatabase {
         .isOne();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"BLOCK_WRITES", "SIZE_LIMIT", "OVER_LIMIT"})
+  void otherStreamsOutliveACommitThatIsLost(Change change) {
+    Query.Builder store = rig.open(database);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    String stored = rig.run(store).getBaton();
+    String reading = rig.run(rig.open(database, "BEGIN", COUNT)).getBaton();
+    String temporary = rig.run(rig.open(database, "CREATE TEMP TABLE u(v)")).getBaton();
+    CompletableFuture<Answer> large = sendSlowly(14_000);
+    var meanwhile = rig.send(rig.open(database, COUNT).setBaton(temporary));
+    Query.Builder builtOnIt = rig.open(database, COUNT).setBaton(stored);
+    builtOnIt.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    var sentBack = rig.send(builtOnIt);
+
+    make(change);
+
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.FENCED);
+    assertThat(world.awaitFailure(sentBack).code()).isEqualTo(Code.FENCED);
+    assertThat(rig.run(builtOnIt).getResultsList()).allMatch(StreamResult::hasOk);
+    for (String baton : List.of(reading, world.await(meanwhile).getBaton())) {
+      assertThat(HostRig.number(rig.run(rig.query(database, COUNT).setBaton(baton)))).isZero();
+    }
+  }
+
+  @Test
+  void theNextCommitsTakeThePlaceOfOneThatIsLost() {
+    rig.run(database, fill(100));
+    String reading = rig.run(rig.open(database, "BEGIN", COUNT)).getBaton();
+    CompletableFuture<Answer> large = sendSlowly(14_000);
+    var waiting = rig.send(query("DELETE FROM t WHERE rowid > 50"));
+
+    make(Change.OVER_LIMIT);
+
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.FENCED);
+    world.await(waiting);
+    rig.isOverLimit = false;
+    rig.run(database, fill(7));
+    assertThat(HostRig.number(rig.run(rig.query(database, COUNT).setBaton(reading))))
+        .isEqualTo(100);
+    assertThat(rows()).isEqualTo(57);
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(rows()).isEqualTo(57);
+    assertThat(rig.number(database, "SELECT integrity_check = 'ok' FROM pragma_integrity_check"))
+        .isOne();
+  }
+
+  @Test
+  void aWorkerThatReadsALostCommitIsSentBack() {
+    CompletableFuture<Answer> large = sendSlowly(14_000);
+    var late =
+        rig.sendAndMeanwhile(
+            rig.open(database, "BEGIN", COUNT, LONG_READ), () -> make(Change.OVER_LIMIT));
+
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.FENCED);
+    assertThat(world.awaitFailure(late).code()).isEqualTo(Code.FENCED);
+    rig.isOverLimit = false;
+    rig.run(database, INSERT);
+    assertThat(rows()).isOne();
+  }
+
   @Test
   void theAnswerToAChangeWaitsForWhatIsNearlyStored() {
     CompletableFuture<Answer> write = rig.send(query(randomRows(6_000)));
@@ -109,8 +172,9 @@ class LateCommitsTest extends OneDatabase {
   }
 
   private CompletableFuture<Answer> sendSlowly(int rows) {
+    int records = rig.pageRecords("a", SHARD);
     CompletableFuture<Answer> large = rig.send(query(randomRows(rows)));
-    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > records + 50);
     world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
     return large;
   }
