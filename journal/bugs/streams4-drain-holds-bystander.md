@@ -1,12 +1,13 @@
-# At a drain, a database that once had a slow read waits for another tenant's
+# At a drain, a database that once had a slow read waited for another tenant's
 
 - **Promise:** S15, F21
-- **State:** open
-- **Test:** `e2e/known/streams4-drain-holds-bystander.mjs`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `StreamHandoffTest.aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers`
+- **Cost:** with several databases whose long requests leave no gap, a hand-over may take more attempts
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is what is left of [the stalled hand-over](record3-handover-stalls-shard.md).
+An independent test of [the stalled hand-over](record3-handover-stalls-shard.md) found it. A bystander's slowest write took 16 s, against 1.7 s. None failed.
 
-A bystander's slowest write took 16 s and 4 s in two runs, against 1.7 s. None failed.
+**Cause.** Every database that had ever been in the hand-over's way was held until all had stopped.
 
-**Cause.** `StreamHandoff.slow` only grows, and every database in it is held until all have stopped. Pure reads count as half done.
+**Fix.** Each attempt starts afresh, and a database that has stopped waits for the others only for as long as they have waited for it. Letting it go at once would keep two busy databases from ever being quiet together.
+The script's slowest write went from 13.2 s to 1.8 s, in one run each.

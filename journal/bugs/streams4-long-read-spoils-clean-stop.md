@@ -1,14 +1,14 @@
-# One tenant's long read makes a clean stop end its neighbours' streams
+# One tenant's long read made a clean stop end its neighbours' streams
 
 - **Promise:** D18, D20, S15
-- **State:** open
-- **Test:** `e2e/known/streams4-long-read-spoils-clean-stop.mjs`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped`
+- **Cost:** such a stop holds the shard's streams twice, for up to 1.5 s each time
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is what is left of [streams at a clean stop](streams-clean-stop-stored-sql.md).
+An independent test of [streams at a clean stop](streams-clean-stop-stored-sql.md) found it. With a read of 10 s on an open stream, SIGTERM cost another account its streams with stored SQL and its open transaction.
 
-With a read of 10 s on an open stream, SIGTERM cost another account its streams with stored SQL and its open transaction.
+**Cause.** The read counts as half done, so the preparation waited for it, and did not know that the leader would go after 3.5 s.
 
-**Cause.** The read counts as half done, so the preparation waits for it. After 3.5 s the leader goes without having sent the streams.
+**Fix.** It knows how long is left. At 1.5 s it holds the shard and gives transactions their second. It then sends back the requests that have left no trace, however long they have run, and sends the streams on.
 
-**To try.** A leader that is stopping drains and sends in its last 1.5 s, whatever is half done.
+**Set aside.** Not counting reads as half done would leave the same bug for a long script, and have a drain run a long read again with too little time.

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import com.google.protobuf.Empty;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Membership;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +55,11 @@ final class Handover {
   /** Unless it is urgent, a hand-over waits until {@code preparation} runs what it is given. */
   void prepareWith(BiConsumer<String, Runnable> preparation) {
     this.preparation = preparation;
+  }
+
+  /** How long a preparation may yet take if this leader is being stopped, or were from now on. */
+  Duration timeLeft() {
+    return Timing.TICK.multipliedBy(Timing.LEAVING_TICKS - leavingTicks);
   }
 
   void tick() {

@@ -292,7 +292,9 @@ final class Member implements Replica {
         .loop()
         .execute(() -> {
           if (machine != null && leader() == leader) {
-            machine.prepareHandOver(successor).thenRun(() -> context.loop().execute(resume));
+            machine
+                .prepareHandOver(successor, leader.handover()::timeLeft)
+                .thenRun(() -> context.loop().execute(resume));
           }
         });
   }

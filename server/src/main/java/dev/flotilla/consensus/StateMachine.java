@@ -3,7 +3,9 @@ package dev.flotilla.consensus;
 import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * What a Raft group replicates. Every method runs on the loop.
@@ -54,8 +56,10 @@ public interface StateMachine {
   /**
    * This leader means to hand over, and is in no hurry. It waits for the future, which must not
    * fail or take long.
+   *
+   * @param timeLeft until it goes without waiting. That runs down only once it is being stopped.
    */
-  default CompletableFuture<Void> prepareHandOver(String successor) {
+  default CompletableFuture<Void> prepareHandOver(String successor, Supplier<Duration> timeLeft) {
     return CompletableFuture.completedFuture(null);
   }
 

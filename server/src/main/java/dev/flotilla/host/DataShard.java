@@ -22,8 +22,10 @@ import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.ObjectPage;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard that holds tenants' databases. */
@@ -189,12 +191,12 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public CompletableFuture<Void> prepareHandOver(String successor) {
+  public CompletableFuture<Void> prepareHandOver(String successor, Supplier<Duration> timeLeft) {
     if (awaitsCatalog()) {
       return completedFuture(null);
     }
     Leadership leaving = leadership();
-    return leaving.handoff.prepare(successor).thenRun(leaving.billing::logReads);
+    return leaving.handoff.prepare(successor, timeLeft).thenRun(leaving.billing::logReads);
   }
 
   @Override

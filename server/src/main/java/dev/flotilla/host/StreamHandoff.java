@@ -1,6 +1,7 @@
 package dev.flotilla.host;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
@@ -18,9 +19,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,14 @@ final class StreamHandoff {
   /** Between attempts, for what was held back. */
   private static final Duration REST = Duration.ofSeconds(3);
 
+  /**
+   * A leader that is being stopped holds the shard for the last time when it has this long left.
+   */
+  private static final Duration LAST_CALL = PATIENCE.plus(LAST_WAIT);
+
+  /** How long it then waits for the requests that it sends back. */
+  private static final Duration SEND_BACK = Duration.ofMillis(200);
+
   /** A hand-over that has not happened by then has been given up. */
   static final Duration HAND_OVER = Duration.ofSeconds(1);
 
@@ -58,9 +69,13 @@ final class StreamHandoff {
   private final Map<Long, DatabaseObject> awake;
   private final CutOverGate gate;
 
-  /** The databases whose long requests have been in this hand-over's way. */
-  private final Set<Long> slow = new TreeSet<>();
+  /** When a database was first and last in the way, since it has been held. */
+  private record Delay(long sinceNanos, long untilNanos) {}
 
+  /** The databases that are held for their own long requests. */
+  private final Map<Long, Delay> slow = new TreeMap<>();
+
+  private Supplier<Duration> timeLeft = () -> Duration.ZERO;
   private Loop.@Nullable Timer reopening;
 
   StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
@@ -90,15 +105,15 @@ final class StreamHandoff {
   }
 
   /** Completes when the hand-over may go ahead. It never fails. */
-  CompletableFuture<Void> prepare(String successor) {
+  CompletableFuture<Void> prepare(String successor, Supplier<Duration> timeLeft) {
     if (reopening != null) {
       reopening.cancel();
     }
-    slow.clear();
+    this.timeLeft = timeLeft;
     return drain()
-        .thenCompose(ready -> ready ? completedFuture(true) : awaitLongRequests())
-        .thenCompose(ready -> ready ? completedFuture(true) : holdSlowDatabases(FIRST_EXTENSION))
-        .thenCompose(_ -> sendStreams(successor))
+        .thenCompose(ready -> unlessOver(ready, this::awaitLongRequests))
+        .thenCompose(ready -> unlessOver(ready, () -> holdSlowDatabases(FIRST_EXTENSION)))
+        .thenCompose(ready -> ready ? sendStreams(successor) : leaveInTime(successor))
         .handle((_, _) -> {
           reopening = context.loop().schedule(HAND_OVER, this::stop);
           return null;
@@ -109,52 +124,83 @@ final class StreamHandoff {
     gate.openAll();
   }
 
+  private boolean isLastCall() {
+    return timeLeft.get().compareTo(LAST_CALL) <= 0;
+  }
+
+  private CompletableFuture<Boolean> unlessOver(
+      boolean ready, Supplier<CompletableFuture<Boolean>> next) {
+    return ready || isLastCall() ? completedFuture(ready) : next.get();
+  }
+
+  /** Whether the condition came to hold in time. The last call ends the wait too. */
+  private CompletableFuture<Boolean> waitFor(Duration patience, BooleanSupplier condition) {
+    return poll(patience, () -> isLastCall() || condition.getAsBoolean())
+        .thenApply(holds -> holds && !isLastCall());
+  }
+
+  private CompletableFuture<Boolean> poll(Duration patience, BooleanSupplier condition) {
+    return Futures.poll(context.loop(), POLL, patience, condition);
+  }
+
   /** Holds the whole shard, and so never waits for long. True if the leader may go. */
   private CompletableFuture<Boolean> drain() {
     gate.close(SHARD);
-    return Futures.poll(context.loop(), POLL, PATIENCE, this::isQuiet)
-        .thenCompose(_ -> Futures.poll(context.loop(), POLL, LAST_WAIT, this::mayCutOff));
+    return waitFor(PATIENCE, this::isQuiet).thenCompose(_ -> waitFor(LAST_WAIT, this::mayCutOff));
+  }
+
+  /** Saves the streams whatever is half done, and leaves that the rest of the time. */
+  private CompletableFuture<Void> leaveInTime(String successor) {
+    gate.close(SHARD);
+    return poll(timeLeft.get().minus(LAST_WAIT), this::isQuiet)
+        .thenCompose(_ -> poll(SEND_BACK, () -> onAll(DatabaseObject::sendBackLongOnes)))
+        .thenCompose(_ -> sendStreams(successor))
+        .thenCompose(_ -> poll(timeLeft.get(), this::mayCutOff))
+        .thenRun(() -> {});
   }
 
   /** Holds nothing back, for as long as a request may run. */
   private CompletableFuture<Boolean> awaitLongRequests() {
     stop();
     Duration longest = Duration.ofMillis(context.limits().requestMillis());
-    return Futures.poll(context.loop(), POLL, longest, () -> !noteSlowDatabases())
+    return waitFor(
+            longest,
+            () -> awake.values().stream().noneMatch(DatabaseObject::hasLongHalfDoneRequest))
         .thenCompose(over -> over ? drain() : completedFuture(false));
   }
 
   /** For long requests that follow each other with no gap. Only their own databases wait. */
   private CompletableFuture<Boolean> holdSlowDatabases(Duration extension) {
-    var _ = noteSlowDatabases();
+    slow.clear();
     stop();
-    return Futures.delay(context.loop(), REST)
-        .thenCompose(_ -> Futures.poll(context.loop(), POLL, extension, this::haveSlowOnesStopped))
+    return waitFor(REST, () -> false)
+        .thenCompose(_ -> waitFor(extension, this::haveSlowOnesStopped))
         .thenCompose(stopped -> stopped ? drain() : completedFuture(false))
         .thenCompose(
-            ready -> ready ? completedFuture(true) : holdSlowDatabases(extension.multipliedBy(2)));
+            ready -> unlessOver(ready, () -> holdSlowDatabases(extension.multipliedBy(2))));
   }
 
-  /** Returns whether there are any now. */
-  private boolean noteSlowDatabases() {
-    List<Long> now =
-        awake.values().stream()
-            .filter(DatabaseObject::hasLongHalfDoneRequest)
-            .map(object -> object.database().getRoute().getSequence())
-            .toList();
-    slow.addAll(now);
-    return !now.isEmpty();
-  }
-
+  /** One that has stopped waits for the others only for as long as they have waited for it. */
   private boolean haveSlowOnesStopped() {
-    var _ = noteSlowDatabases();
+    long now = context.loop().nanoTime();
+    awake.forEach((sequence, object) -> {
+      if (object.hasLongHalfDoneRequest()) {
+        slow.putIfAbsent(sequence, new Delay(now, now));
+        gate.close(sequence);
+      }
+    });
     boolean stopped = true;
-    for (long sequence : slow) {
-      gate.close(sequence);
+    for (long sequence : List.copyOf(slow.keySet())) {
       DatabaseObject object = awake.get(sequence);
-      stopped &=
-          object == null
-              || (object.sendBack(/* runningToo= */ true) && !object.hasHalfDoneRequest());
+      Delay delay = requireNonNull(slow.get(sequence));
+      if (object != null
+          && (!object.sendBack(/* runningToo= */ true) || object.hasHalfDoneRequest())) {
+        slow.put(sequence, new Delay(delay.sinceNanos(), now));
+        stopped = false;
+      } else if (now - delay.untilNanos() > delay.untilNanos() - delay.sinceNanos()) {
+        slow.remove(sequence);
+        gate.open(sequence);
+      }
     }
     return stopped;
   }
@@ -166,9 +212,13 @@ final class StreamHandoff {
 
   /** One that got the lock now would open a transaction that has no time left. */
   private boolean sendBack(boolean runningToo) {
+    return onAll(object -> object.sendBack(runningToo));
+  }
+
+  private boolean onAll(Predicate<DatabaseObject> step) {
     boolean done = true;
     for (DatabaseObject object : List.copyOf(awake.values())) {
-      done &= object.sendBack(runningToo);
+      done &= step.test(object);
     }
     return done;
   }
@@ -179,7 +229,7 @@ final class StreamHandoff {
   }
 
   /** The smallest go first, in case there is no time for all. */
-  private CompletableFuture<?> sendStreams(String successor) {
+  private CompletableFuture<Void> sendStreams(String successor) {
     List<HandedStreams.Streams> streams = new ArrayList<>();
     for (DatabaseObject object : awake.values()) {
       Route route = object.database().getRoute();
@@ -196,6 +246,6 @@ final class StreamHandoff {
           sent.thenCompose(
               _ -> context.network().call(successor, FleetCalls.HAND_OFF_STREAMS, handed, TIMEOUT));
     }
-    return sent;
+    return sent.thenRun(() -> {});
   }
 }

@@ -246,10 +246,30 @@ public final class DatabaseObject {
           request.state == State.PARKED
               || (runningToo && (request.state == State.ON_WORKER || request.state == State.READY));
       if (isDue && request.restartable && !isSimple(request.call) && !isHalfDone(request)) {
-        engine.drop(request, Code.FENCED.because("the database's leader is about to change"));
+        engine.drop(request, leaderChanges());
       }
     }
+    return areStreamsBack();
+  }
+
+  /** The same, however long they have run, for a leader that is about to go in any case. */
+  public boolean sendBackLongOnes() {
+    for (Request request : List.copyOf(requests)) {
+      if ((request.state == State.ON_WORKER || request.state == State.PARKED)
+          && request.restartable
+          && !isSimple(request.call)) {
+        engine.drop(request, leaderChanges());
+      }
+    }
+    return areStreamsBack();
+  }
+
+  private boolean areStreamsBack() {
     return requests.stream().noneMatch(it -> it.dropped != null && it.carried != null);
+  }
+
+  private static Failure leaderChanges() {
+    return Code.FENCED.because("the database's leader is about to change");
   }
 
   /** A baton's turn, unless this object alone can tell whether it has been used. */

@@ -176,6 +176,58 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped() {
+    Database neighbour = rig.create();
+    rig.run(neighbour, "CREATE TABLE t(v)");
+    Query.Builder store = rig.open(neighbour);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    Query.Builder next = rig.open(neighbour).setBaton(rig.run(store).getBaton());
+    next.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> script = sendScriptThatWaitsAfterLongWork();
+
+    CompletableFuture<Void> handedOver = rig.handOver("a");
+    world.runFor(Duration.ofMillis(1_800));
+    String open = rig.run(rig.open(neighbour, "BEGIN", INSERT)).getBaton();
+    world.runFor(Duration.ofMillis(900));
+    rig.run(rig.query(neighbour, "COMMIT").setBaton(open));
+    world.await(handedOver);
+
+    assertThat(rig.leads("a")).isFalse();
+    assertThat(HostRig.number(rig.run(next))).isOne();
+    assertThat(world.awaitFailure(script).code()).isEqualTo(Code.FENCED);
+  }
+
+  @Test
+  void aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers() {
+    Database neighbour = rig.create();
+    rig.run(neighbour, "CREATE TABLE t(v)");
+    world.runFor(Duration.ofSeconds(10));
+    String holder = rig.run(rig.open(neighbour, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> brief = sendScriptThatWaitsAfterLongWork(neighbour);
+    String stubborn = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var _ = sendScriptThatWaitsAfterLongWork();
+    moveLeader();
+    world.runFor(Duration.ofSeconds(3));
+    rig.run(rig.query(neighbour, "COMMIT").setBaton(holder));
+    world.await(brief);
+
+    // Long requests overlap, until the hand-over has held their database for some time.
+    for (int second = 3; second < 43; second++) {
+      stubborn = rig.run(rig.open(database, COUNT).setBaton(stubborn)).getBaton();
+      if (second == 20) {
+        var _ = sendScriptThatWaitsAfterLongWork();
+      }
+      var batch = rig.send(rig.query(neighbour, "BEGIN", INSERT, "COMMIT"));
+      world.runFor(Duration.ofSeconds(1));
+      assertThat(batch).as("at second %s", second).isCompleted();
+    }
+    assertThat(rig.leads("a")).isTrue();
+    rig.run(rig.query(database, "COMMIT").setBaton(stubborn));
+    world.runUntil(() -> rig.leads("b"));
+  }
+
+  @Test
   void aWriteThatWasHeldBackRunsOnlyIfItsEdgeStillAwaitsIt() {
     Database neighbour = rig.create();
     rig.run(neighbour, "CREATE TABLE t(v)");
@@ -213,10 +265,14 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   private CompletableFuture<Answer> sendScriptThatWaitsAfterLongWork() {
+    return sendScriptThatWaitsAfterLongWork(database);
+  }
+
+  private CompletableFuture<Answer> sendScriptThatWaitsAfterLongWork(Database to) {
     String read =
         "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 12000000) SELECT"
             + " count(*) FROM n";
-    CompletableFuture<Answer> script = rig.send(rig.query(database, read, INSERT));
+    CompletableFuture<Answer> script = rig.send(rig.query(to, read, INSERT));
     world.runFor(Duration.ofMillis(10));
     return script;
   }
