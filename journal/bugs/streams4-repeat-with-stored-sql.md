@@ -1,12 +1,12 @@
-# A keyed repeat with stored SQL loses its stream
+# A keyed repeat with stored SQL lost its stream
 
 - **Promise:** D16, D24
-- **State:** open
-- **Test:** `e2e/known/streams4-repeat-with-stored-sql.mjs`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `DeduplicatorTest.aRepeatThatStoresSqlGetsAStreamOfItsOwn` and `aRepeatKeepsWhatItsStreamHadStoredAndSet`
+- **Cost:** the baton of a stream with stored SQL is a few bytes longer
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is what is left of [the repeat that took another's stream](clients3-repeat-takes-other-stream.md).
+An independent test of [the repeat that took another's stream](clients3-repeat-takes-other-stream.md) found it. The repeat got the right results, but a dead baton, or the first's if neither came with one.
 
-The repeat gets the right results, but a dead baton, or the first's if neither came with one. The next request of one of the two gets `STREAM_EXPIRED`.
+**Cause.** The baton of a stream with stored SQL held no state, so the receipt had nothing to make a second stream from.
 
-**Cause.** A baton does not hold stored SQL, so the receipt has nothing to make a second stream from.
+**Fix.** It holds all but the texts. Those come from the repeat's own stream and requests, and must match the hash in the first's baton.

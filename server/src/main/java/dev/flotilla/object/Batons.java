@@ -48,6 +48,8 @@ final class Batons {
     if (stream.fitsInBaton()) {
       baton.setDatabase(database).setIssuer(issuer).setIssuedNanos(stream.issuedNanos);
       baton.setState(stream.state);
+    } else if (stream.connection == null) {
+      baton.setBesideStoredSql(stream.state.toBuilder().clearStoredSql());
     }
     stream.baton =
         stream.mark
@@ -79,6 +81,14 @@ final class Batons {
         : null;
   }
 
+  /** The same but for stored SQL, which a baton does not carry. */
+  @Nullable StreamState numbersIn(String text) {
+    Baton baton = parse(text);
+    return baton.hasBesideStoredSql()
+        ? baton.getBesideStoredSql().toBuilder().clearStoredSql().build()
+        : stateIn(text);
+  }
+
   /** See {@link Baton}. */
   static long contextOf(String text) {
     return text.isEmpty() || text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)
@@ -101,7 +111,8 @@ final class Batons {
   static boolean hasKeysOff(String text) {
     return BatonMarks.has(text, BatonMarks.KEYS_OFF)
         || text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)
-        || parse(text).getState().getForeignKeysOff();
+        || parse(text).getState().getForeignKeysOff()
+        || parse(text).getBesideStoredSql().getForeignKeysOff();
   }
 
   /** The same of a transaction that has gone on with {@code requests}, or that they began. */

@@ -7,6 +7,9 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
@@ -79,19 +82,24 @@ final class IdleStreams {
   String batonForRepeat(QueryCall repeat, Receipt first, String left) {
     String own = repeat.baton;
     boolean isResent = first.getBaton() == (own.isEmpty() ? 0 : Batons.hash(own));
-    StreamState after = batons.stateIn(left);
+    StreamState after = batons.numbersIn(left);
     if (isResent && (!own.isEmpty() || after == null)) {
       return left;
     }
-    StreamState before = batons.stateIn(own);
+    StreamState before = batons.numbersIn(own);
     boolean isPlain =
         own.isEmpty()
             || before != null
             || (Batons.contextOf(own) != 0 && !BatonMarks.has(own, BatonMarks.TIED));
-    if (after == null || !isPlain || mayHideSetting(repeat, first, after)) {
+    long context = Batons.contextOf(left);
+    Map<Integer, String> storedSql = context == 0 ? Map.of() : storedSqlAfter(repeat);
+    if (after == null
+        || !isPlain
+        || mayHideSetting(repeat, first, after)
+        || (context != 0 && context != Batons.contextOf(storedSql))) {
       return left.substring(0, left.lastIndexOf('.') + 1) + BatonMarks.DEAD;
     }
-    StreamState.Builder state = after.toBuilder();
+    StreamState.Builder state = after.toBuilder().putAllStoredSql(storedSql);
     if (after.getForeignKeysOff() == first.getForeignKeysOff()) {
       state.setForeignKeysOff(Batons.hasKeysOff(own));
     }
@@ -99,9 +107,26 @@ final class IdleStreams {
       state.setTotalChanges(before.getTotalChanges());
     }
     Stream stream = new Stream(account, state.build());
+    stream.context = context;
     batons.issue(stream, null);
     suspend(stream);
     return stream.baton;
+  }
+
+  /** What a request would leave stored on its stream, if it met no limit. */
+  private Map<Integer, String> storedSqlAfter(QueryCall call) {
+    Stream own = streams.get(call.baton);
+    Map<Integer, String> texts =
+        new HashMap<>(own == null ? Map.of() : own.state.getStoredSqlMap());
+    for (StreamRequest request :
+        Records.parse(PipelineRequest.parser(), call.requests.toByteString()).getRequestsList()) {
+      if (request.hasStoreSql()) {
+        texts.putIfAbsent(request.getStoreSql().getSqlId(), request.getStoreSql().getSql());
+      } else if (request.hasCloseSql()) {
+        texts.remove(request.getCloseSql().getSqlId());
+      }
+    }
+    return texts;
   }
 
   /** A {@code PRAGMA} that changed nothing on the first stream would have changed this one. */

@@ -261,6 +261,45 @@ class DeduplicatorTest extends OneDatabase {
   }
 
   @Test
+  void aRepeatThatStoresSqlGetsAStreamOfItsOwn() {
+    Query.Builder write = storing(keyed(INSERT));
+    String first = rig.run(write).getBaton();
+    String repeat = rig.run(write).getBaton();
+
+    assertThat(storedRowid(repeat)).isOne();
+    assertThat(storedRowid(first)).isOne();
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void aRepeatKeepsWhatItsStreamHadStoredAndSet() {
+    String strict = rig.run(storing(rig.open(database))).getBaton();
+    String lax = rig.run(storing(rig.open(database, "PRAGMA foreign_keys = OFF"))).getBaton();
+    String first = rig.run(keyed(INSERT).setBaton(strict)).getBaton();
+    String repeat = rig.run(keyed(INSERT).setBaton(lax)).getBaton();
+
+    Answer setting = rig.run(rig.open(database, "PRAGMA foreign_keys").setBaton(repeat));
+    assertThat(HostRig.number(setting)).isZero();
+    assertThat(storedRowid(setting.getBaton())).isOne();
+    assertThat(storedRowid(first)).isOne();
+  }
+
+  private static Query.Builder storing(Query.Builder query) {
+    query
+        .addRequestsBuilder()
+        .getStoreSqlBuilder()
+        .setSqlId(1)
+        .setSql("SELECT last_insert_rowid()");
+    return query;
+  }
+
+  private long storedRowid(String baton) {
+    Query.Builder query = rig.open(database).setBaton(baton);
+    query.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    return HostRig.number(rig.run(query));
+  }
+
+  @Test
   void aRepeatKeepsASettingThatItsOwnStatementsMake() {
     String first = rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT)).getBaton();
 
