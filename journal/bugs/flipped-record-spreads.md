@@ -1,13 +1,28 @@
-# A bit that flips in memory can spread by snapshot, and outvote the sound copy
+# A bit that flipped in memory could spread by snapshot, and outvote the sound copy
 
 - **Promise:** B8, F14
-- **State:** open
-- **Test:** `consensus.KnownBugsTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy`, expected to fail
-- **Cost:** none
+- **State:** partly fixed
+- **Test:** `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail
+- **Cost:** A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed.
 
 Known bug 1.8, which was [reasoned](../raft-log-and-snapshots.md#installing-a-snapshot) and has not been seen on a real machine. The test flips one bit of a leader's record, and empties a follower.
-The follower copies the leader, and the next scrub replaces the third copy by two votes to one.
+The follower copied the leader, and the next scrub replaced the third copy by two votes to one. Reading found a second way: a move of two members removed both sound copies, with no scrub at all.
 
-**Cause.** Only pages have a checksum of their own. Other records get RocksDB's when they are stored, so damage before that, or in its cache, passes for data. F14 assumes that a checksum finds all damage.
+**Cause.** Only pages have a checksum of their own, so other damage is found only by comparing copies. A copy of a copy counted as a second witness.
 
-**No fix was tried.** A checksum in every record would change every stored format. A scrub could give no vote to a copy that came from another since the last scrub; the shard would then report that its copies differ.
+**Fix.** A replica stores the nodes through which its state has come by snapshot (`consensus/Lineage`), until a scrub finds it right.
+
+- A majority prevails only if it is unanimous, or has two copies with no node in common. Otherwise nothing is replaced, and the status names the sides.
+- A voter is not removed if no two of the remaining copies are unrelated. The leader scrubs at once, with the leaver, and goes on if that clears them. It does not wait while some voter has been unfit for 1.5 s, since that scrub could not end.
+
+**Safety.** Neither rule touches terms, votes or commits. The first sends a subset of the orders to rebuild that were sent before. The second delays a step, as a slow leader could. The sources are stored
+in the batch that makes a snapshot count, and a verdict clears them only on the copy that was hashed. A copy that is taken during a scrub names its sender, so clearing the sender does not make the two unrelated.
+
+**Left.** With one flipped copy and one sound one, nothing says which is which: flip the other instead, and the two states swap. So the shard cannot heal alone, and the leader may be the wrong one.
+For the same reason the flip still reaches every copy if both others need a snapshot before a scrub, as when one is empty and one is behind the log. A copy at another entry cannot be compared, and keeping it would leave the shard short for good.
+
+| Other ways, on paper | Why not |
+|---|---|
+| A checksum in every record | It changes every stored format, and misses a flip in a shard's memory before the record is encoded. |
+| A running sum over the whole state | Each write and each deleted range would have to read what it replaces, and followers read nothing. |
+| A scrub before each snapshot | The shard would stay short of a copy for that long, and with two copies left there is still no majority. |

@@ -203,6 +203,7 @@ final class Follower implements Role {
             .setRound(heartbeat.getRound())
             .setLastIndex(log.lastIndex())
             .setWantsSnapshot(!isSound)
+            .addAllSources(raft.sources())
             .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);
     earlierCommit = log.commit();
     raft.send(leader, raft.message().setHeartbeatReply(reply));

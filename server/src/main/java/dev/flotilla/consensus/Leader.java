@@ -38,6 +38,7 @@ final class Leader implements Role {
   private volatile long confirmedRound;
   private int ticks;
   private int backedUpTicks;
+  private boolean awaitsScrub;
 
   /** The backup has the entries up to here. */
   private long released;
@@ -99,6 +100,11 @@ final class Leader implements Role {
 
   boolean isBackedUp() {
     return log.isBackedUp();
+  }
+
+  /** Whether a voter stays on only until its copy has been compared with the others. */
+  boolean awaitsScrub() {
+    return awaitsScrub;
   }
 
   Handover handover() {
@@ -176,6 +182,7 @@ final class Leader implements Role {
     if (backedUpTicks > Timing.SILENCE_TICKS) {
       raft.avoidLeading();
     }
+    awaitsScrub = false;
     if (mayChangeMembers()
         && (!Memberships.isAtRest(log.membership())
             || followers.values().stream().anyMatch(Progress::isAway))) {
@@ -186,9 +193,31 @@ final class Leader implements Role {
               node -> !node.equals(leader()) && progressOf(node).isSilent(),
               node -> !node.equals(leader()) && progressOf(node).isAway(),
               raft.node.sharesSite())
-          .ifPresent(this::changeMembers);
+          .ifPresent(this::takeStep);
     }
     handover.tick();
+  }
+
+  private void takeStep(Membership next) {
+    awaitsScrub = dropsLastWitness(next);
+    if (!awaitsScrub) {
+      changeMembers(next);
+    }
+  }
+
+  /**
+   * Whether the step removes a voter, and leaves only copies that may share one flaw. While some
+   * voter is in trouble no scrub could end, and the step may be the cure.
+   */
+  private boolean dropsLastWitness(Membership next) {
+    List<String> voters = log.membership().getVotersList();
+    return next.getVotersCount() < voters.size()
+        && voters.stream()
+            .noneMatch(node -> !node.equals(leader()) && progressOf(node).isLongUnfit())
+        && !Lineage.areAnyTwoUnrelated(
+            next.getVotersList().stream()
+                .map(node -> node.equals(leader()) ? raft.lineage() : progressOf(node).lineage())
+                .toList());
   }
 
   @Override

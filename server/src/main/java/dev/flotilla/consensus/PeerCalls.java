@@ -30,5 +30,9 @@ final class PeerCalls {
   static final Method<ScrubPoint, Empty> DIVERGED =
       new Method<>(514, "raft.diverged", Lane.BULK, ScrubPoint.parser(), Empty.parser());
 
+  /** The replica's hash at that point was right, so its copy stands on its own from then on. */
+  static final Method<ScrubPoint, Empty> VERIFIED =
+      new Method<>(515, "raft.verified", Lane.BULK, ScrubPoint.parser(), Empty.parser());
+
   private PeerCalls() {}
 }

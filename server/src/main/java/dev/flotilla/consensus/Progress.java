@@ -41,6 +41,11 @@ final class Progress {
   /** For how many heartbeats in a row the follower has kept up. */
   private int fitTicks;
 
+  private int unfitTicks;
+
+  /** Until the follower has said, its copy may have come from the leader. */
+  private List<String> sources;
+
   /** Since the follower last had all that was committed a heartbeat earlier. */
   private int behindTicks = Timing.SILENCE_TICKS;
 
@@ -54,6 +59,7 @@ final class Progress {
     this.stream = raft.node.random().nextInt(Integer.MAX_VALUE);
     this.next = log.lastIndex() + 1;
     this.earlierCommit = log.commit();
+    this.sources = raft.lineage().nodes().asList();
   }
 
   String follower() {
@@ -89,6 +95,14 @@ final class Progress {
     return fitTicks;
   }
 
+  boolean isLongUnfit() {
+    return unfitTicks > Timing.SILENCE_TICKS;
+  }
+
+  Lineage lineage() {
+    return Lineage.of(follower, sources);
+  }
+
   /** Whether commits would wait for it if another member stopped. */
   boolean isBehind() {
     return behindTicks >= Timing.SILENCE_TICKS;
@@ -111,6 +125,7 @@ final class Progress {
     if (++silentTicks > Timing.HANDOVER_TICKS) {
       fitTicks = 0;
     }
+    unfitTicks = fitTicks > 0 ? 0 : unfitTicks + 1;
   }
 
   /** Sends one message of entries, if there are any and the window has room. */
@@ -162,6 +177,7 @@ final class Progress {
     onConfirmed(reply.getRound());
     wantsSnapshot = reply.getWantsSnapshot();
     isKnownSound = !wantsSnapshot;
+    sources = reply.getSourcesList();
     boolean keepsUp = match > 0 && match >= earlierCommit;
     fitTicks = reply.getFit() && keepsUp ? fitTicks + 1 : 0;
     if (keepsUp || wantsSnapshot) {

@@ -63,6 +63,7 @@ final class Raft {
   private volatile Role role;
 
   private Condition condition;
+  private List<String> sources;
   private boolean conditionChanged;
   private boolean stateDiscarded;
   private int discards;
@@ -83,6 +84,7 @@ final class Raft {
     this.log = log;
     this.hardState = new HardState(record);
     this.condition = record.getCondition();
+    this.sources = record.getSourcesList();
     this.now = now;
     // A leader that is well gets the time to reach this node.
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
@@ -233,7 +235,8 @@ final class Raft {
       return wrote;
     }
     conditionChanged = false;
-    ReplicaRecord record = hardState.save().setFormat(FORMAT).setCondition(condition).build();
+    ReplicaRecord record =
+        hardState.save().setFormat(FORMAT).setCondition(condition).addAllSources(sources).build();
     batch.put(Space.LOG, Keys.record(shard), record.toByteArray());
     return true;
   }
@@ -284,7 +287,22 @@ final class Raft {
     if (next == Condition.ABSENT) {
       stateDiscarded = true;
       discards++;
+      sources = List.of();
     }
+  }
+
+  /** See {@link Lineage}. */
+  List<String> sources() {
+    return sources;
+  }
+
+  void setSources(List<String> next) {
+    sources = next;
+    conditionChanged = true;
+  }
+
+  Lineage lineage() {
+    return Lineage.of(node.name(), sources);
   }
 
   /** How often the state has been deleted since the node started. */

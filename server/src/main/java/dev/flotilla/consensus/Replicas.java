@@ -31,6 +31,7 @@ import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
+import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -106,8 +107,9 @@ public final class Replicas {
     network.listen(PeerCalls.REPLICATE, this::receive);
     network.serve(
         PeerCalls.SNAPSHOT, (_, chunk) -> receiver.receive(member(chunk.getShard()), chunk));
-    network.serve(PeerCalls.HASH, (_, point) -> member(point.getShard()).hashAt(point.getIndex()));
+    network.serve(PeerCalls.HASH, (_, point) -> hashAt(point));
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
+    network.listen(PeerCalls.VERIFIED, (_, point) -> onVerified(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
     new OrderReceiver(context).serve(ReplicaCalls.OVERRIDE, this::override);
     network.serve(ReplicaCalls.DESCRIBE_COPY, (_, about) -> describeCopy(about.getShard()));
@@ -371,6 +373,22 @@ public final class Replicas {
             };
         context.loop().schedule(Duration.ofNanos(heldNanos + laterNanos), tell);
       }
+    }
+  }
+
+  private CompletableFuture<StateHash> hashAt(ScrubPoint point) {
+    Member member = member(point.getShard());
+    List<String> sources = member.raft.sources();
+    return member
+        .hashAt(point.getIndex())
+        .thenApply(hash -> hash.toBuilder().addAllSources(sources).build());
+  }
+
+  private void onVerified(ScrubPoint point) {
+    if (hashes.at(point.getShard(), point.getIndex()).isPresent()) {
+      Member member = member(point.getShard());
+      member.raft.setSources(List.of());
+      member.settle();
     }
   }
 

@@ -1,15 +1,16 @@
 package dev.flotilla.consensus;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.ScrubPoint;
+import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.Collection;
@@ -18,14 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares the copies of the shards that this node leads, one shard at a time. Each voter hashes
- * its state at the same log entry, and one that disagrees with the majority is rebuilt.
+ * its state at the same log entry, and one that disagrees with the majority is rebuilt. A majority
+ * counts only if two of its copies have no {@link Lineage} in common.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -37,8 +38,10 @@ final class Scrubber {
   private final long periodNanos;
   private final Map<Integer, Long> dueNanos = new HashMap<>();
 
-  /** Shards whose copies differed, with no majority, at their last scrub. */
-  private final SortedSet<Integer> disputed = new TreeSet<>();
+  private final Map<Integer, Long> endedNanos = new HashMap<>();
+
+  /** The sides of each shard whose copies differed, with no majority, at its last scrub. */
+  private final Map<Integer, String> disputed = new TreeMap<>();
 
   /** By shard, when each scrub that is under way began. */
   private final Map<Integer, Long> begunNanos = new HashMap<>();
@@ -56,11 +59,16 @@ final class Scrubber {
     Member next = null;
     long earliest = now;
     for (Member member : members) {
-      if (member.leader() == null) {
+      Leader leader = member.leader();
+      if (leader == null) {
         disputed.remove(member.shard());
         continue;
       }
       long due = dueNanos.computeIfAbsent(member.shard(), _ -> now + drawWait());
+      if (leader.awaitsScrub() && !disputed.containsKey(member.shard())) {
+        // The pause lets the last scrub's verdict arrive.
+        due = endedNanos.computeIfAbsent(member.shard(), _ -> now) + POLL.toNanos();
+      }
       if (!busy && due < earliest && !begunNanos.containsKey(member.shard()) && isReady(member)) {
         next = member;
         earliest = due;
@@ -72,16 +80,19 @@ final class Scrubber {
   }
 
   void describe(NodeStatus.Builder status) {
-    for (int shard : disputed) {
-      status.addStuck("shard " + shard + " has copies that differ, and no majority agrees");
-    }
+    disputed.forEach((shard, sides) ->
+        status.addStuck(
+            "shard %s has copies that differ, and no independent majority agrees: %s"
+                .formatted(shard, sides)));
   }
 
   private static boolean isReady(Member member) {
     Leader leader = requireNonNull(member.leader());
     return !member.isOnlyVoter()
         && !leader.isHandingOver()
-        && leader.followers().stream().allMatch(follower -> follower.fitTicks() > 0);
+        && leader.followers().stream()
+            .filter(each -> !leader.awaitsScrub() || member.members().contains(each.follower()))
+            .allMatch(each -> each.fitTicks() > 0);
   }
 
   private void begin(Member member, Leader leader) {
@@ -100,7 +111,7 @@ final class Scrubber {
     private final Leader leader;
     private final ScrubPoint point;
     private final List<String> voters;
-    private final Map<String, ByteString> hashes = new LinkedHashMap<>();
+    private final Map<String, StateHash> hashes = new LinkedHashMap<>();
 
     Round(Member member, Leader leader, long index) {
       this.member = member;
@@ -115,14 +126,14 @@ final class Scrubber {
       Futures.on(
           context.loop(),
           context.network().call(voter, PeerCalls.HASH, point, TIMEOUT),
-          answer -> onHash(voter, answer.getHash()),
+          answer -> onHash(voter, answer),
           _ -> end());
     }
 
-    private void onHash(String voter, ByteString hash) {
+    private void onHash(String voter, StateHash hash) {
       if (member.leader() != leader || !member.members().contains(voter)) {
         end();
-      } else if (hash.isEmpty()) {
+      } else if (hash.getHash().isEmpty()) {
         context.loop().schedule(POLL, this::collect);
       } else {
         hashes.put(voter, hash);
@@ -137,27 +148,43 @@ final class Scrubber {
 
     private void judge() {
       context.metrics().counter("flotilla.raft.scrubs").increment();
-      Optional<ByteString> majority =
-          hashes.values().stream().collect(groupingBy(hash -> hash, counting())).entrySet().stream()
-              .filter(votes -> 2 * votes.getValue() > voters.size())
-              .map(Map.Entry::getKey)
-              .findAny();
-      if (majority.isEmpty()) {
-        LOG.error("The copies of shard {} differ, and no majority agrees", member.shard());
-        disputed.add(member.shard());
+      Collection<List<String>> sides =
+          voters.stream()
+              .collect(groupingBy(voter -> hashOf(voter).getHash(), LinkedHashMap::new, toList()))
+              .values();
+      Optional<List<String>> right = sides.stream().filter(this::prevails).findAny();
+      if (right.isEmpty()) {
+        String named =
+            sides.stream().map(side -> String.join(" and ", side)).collect(joining(" against "));
+        LOG.error("The copies of shard {} differ: {}", member.shard(), named);
+        disputed.put(member.shard(), named);
         return;
       }
       disputed.remove(member.shard());
-      hashes.forEach((voter, hash) -> {
-        if (!hash.equals(majority.get())) {
-          // If the message is lost, the next scrub finds the same.
+      // If a message is lost, the next scrub finds the same.
+      for (String voter : voters) {
+        if (!right.get().contains(voter)) {
           context.network().send(voter, PeerCalls.DIVERGED, point);
+        } else if (hashOf(voter).getSourcesCount() > 0) {
+          context.network().send(voter, PeerCalls.VERIFIED, point);
         }
-      });
+      }
+    }
+
+    private boolean prevails(List<String> side) {
+      List<Lineage> copies =
+          side.stream().map(voter -> Lineage.of(voter, hashOf(voter).getSourcesList())).toList();
+      return side.size() == voters.size()
+          || (2 * side.size() > voters.size() && Lineage.areAnyTwoUnrelated(copies));
+    }
+
+    private StateHash hashOf(String voter) {
+      return requireNonNull(hashes.get(voter));
     }
 
     private void end() {
       begunNanos.remove(member.shard());
+      endedNanos.put(member.shard(), driver.now());
       dueNanos.put(member.shard(), driver.now() + drawWait());
     }
   }

@@ -135,6 +135,7 @@ final class SnapshotReceiver {
       transfers.remove(shard());
       raft.log.restore(header.getPosition(), header.getMembership());
       raft.setCondition(Condition.SOUND);
+      raft.setSources(header.getSourcesList());
       raft.writeTo(batch);
       LOG.info("Installed a snapshot of shard {} at entry {}", shard(), raft.log.applied());
       context.metrics().counter("flotilla.raft.snapshots.installed").increment();

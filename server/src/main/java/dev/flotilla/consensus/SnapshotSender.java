@@ -105,7 +105,8 @@ final class SnapshotSender {
               .setTerm(member.raft.term())
               .setPosition(log.positionAt(log.applied()))
               .setMembership(log.membershipAt(log.applied()))
-              .setLogBase(log.base());
+              .setLogBase(log.base())
+              .addAllSources(member.raft.lineage().nodes());
       send(
           SnapshotChunk.newBuilder().setHeader(header),
           reply -> followerHoldsMore = reply.getHoldsMore());

@@ -11,6 +11,7 @@ import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +187,57 @@ final class HealingTest {
     rig.runSeconds(1);
     assertThat(List.of("a", "b", "c")).allMatch(node -> rig.counter(node, "rebuilds") == 0);
     assertThat(rig.status("a").getStuck(0)).contains("copies that differ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy(boolean reboot) {
+    Map<ByteString, ByteString> sound = rig.state("c", SHARD);
+    corrupt("a", 1);
+    rig.restartEmpty("b");
+    rig.awaitAgreement("a", "b");
+    if (reboot) {
+      rig.runSeconds(1);
+      List.of("a", "b", "c").forEach(rig::reboot);
+    }
+    rig.runSeconds(120);
+
+    assertThat(rig.state("c", SHARD)).isEqualTo(sound);
+    assertThat(rig.status("a").getStuckList())
+        .containsExactly(
+            "shard 1000 has copies that differ, and no independent majority agrees:"
+                + " a and b against c");
+  }
+
+  @Test
+  void aCopyThatCameFromAnotherCountsOnceAScrubHasFoundItRight() {
+    rig.restartEmpty("b");
+    rig.world.runUntil(() -> rig.counter("a", "scrubs") == 1);
+    corrupt("c", 1);
+    rig.world.runUntil(() -> rig.counter("c", "snapshots.installed") == 1);
+    rig.awaitAgreement("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a d e", "d e"})
+  void theLastSoundCopyDoesNotLeaveAShardWhoseOthersCameFromAFlippedOne(String target) {
+    Map<ByteString, ByteString> sound = rig.state("c", SHARD);
+    corrupt("a", 1);
+    rig.world.await(rig.changeMembers(SHARD, List.of(target.split(" "))));
+    rig.runSeconds(120);
+
+    assertThat(List.of("b", "c")).anyMatch(node -> rig.state(node, SHARD).equals(sound));
+    assertThat(rig.status(rig.awaitLeader()).getStuck(0)).contains("copies that differ");
+  }
+
+  @Test
+  void aMoveOffEveryIndependentCopyDoesNotWaitForTheHourlyScrub() {
+    Rig hourly = Rig.ofThree();
+    hourly.world.await(hourly.changeMembers(SHARD, List.of("a", "d", "e")));
+    hourly.runSeconds(8);
+
+    assertThat(hourly.replica("a").getMembersList()).containsExactly("a", "d", "e");
+    assertThat(hourly.counter("a", "scrubs")).isEqualTo(1);
   }
 
   @Test

@@ -90,13 +90,17 @@ final class KnownBugsTest {
 
   @Test
   @ExpectedToFail("the sound copy")
-  void aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy() {
+  void aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot() {
+    rig.machine("c").crash();
+    rig.write(1_000);
+    rig.runSeconds(3);
     byte[] key = Tally.slotKey(SHARD, 0);
-    ByteString sound = rig.state("c", SHARD).get(ByteString.copyFrom(key));
+    ByteString sound = rig.state("a", SHARD).get(ByteString.copyFrom(key));
     byte[] flipped = sound.toByteArray();
     flipped[0] ^= 1;
     rig.world.context("a").store().write(new Batch().put(Space.STATE, key, flipped));
     rig.restartEmpty("b");
+    rig.machine("c").restart();
 
     rig.awaitAgreement("a", "b", "c");
     assertThat(rig.state("c", SHARD).get(ByteString.copyFrom(key)))
