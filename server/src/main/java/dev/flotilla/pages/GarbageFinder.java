@@ -50,6 +50,7 @@ public final class GarbageFinder {
   private final PageKeys keys;
   private final Lineage lineage;
   private final LongFunction<Optional<Volume>> liveVolumes;
+  private final LongFunction<List<byte[]>> belongings;
   private final Garbage.Builder garbage = Garbage.newBuilder();
   private int steps;
   private int page;
@@ -58,8 +59,14 @@ public final class GarbageFinder {
    * Prepares a pass.
    *
    * @param liveVolumes a layer's volume in the same snapshot, unless its database has been deleted
+   * @param belongings the prefixes of the other keys that go with a deleted database
    */
-  public GarbageFinder(View snapshot, int shard, LongFunction<Optional<Volume>> liveVolumes) {
+  public GarbageFinder(
+      View snapshot,
+      int shard,
+      LongFunction<Optional<Volume>> liveVolumes,
+      LongFunction<List<byte[]>> belongings) {
+    this.belongings = belongings;
     this.snapshot = snapshot;
     this.keys = new PageKeys(shard);
     this.lineage = new Lineage(snapshot, shard, liveVolumes);
@@ -85,6 +92,9 @@ public final class GarbageFinder {
   /** False if the pass filled up first. */
   private boolean visit(long layer) {
     Optional<Revision> floor = liveVolumes.apply(layer).map(Volume::getFloor);
+    if (floor.isEmpty()) {
+      belongings.apply(layer).forEach(this::removeAll);
+    }
     Ancestry ancestry = lineage.ancestryOf(layer);
     long family = ancestry == null ? layer : ancestry.getLayersList().getLast();
     long newest = floor.map(Revision::getVersion).orElse(Long.MAX_VALUE);

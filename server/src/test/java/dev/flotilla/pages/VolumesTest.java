@@ -299,7 +299,10 @@ class VolumesTest {
   private GarbageFinder.Result collectOnce() {
     GarbageFinder.Result found =
         new GarbageFinder(
-                store, SHARD, layer -> Optional.ofNullable(live.get(layer)).map(it -> it.volume))
+                store,
+                SHARD,
+                layer -> Optional.ofNullable(live.get(layer)).map(it -> it.volume),
+                _ -> List.of())
             .find(position);
     position = found.next();
     Batch batch = new Batch();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.pages.GarbageFinder;
 import dev.flotilla.pages.GarbageFinder.Position;
@@ -112,7 +113,10 @@ public final class Reclaimer {
     try (Store.Snapshot snapshot = context.store().snapshot()) {
       StoredRecords records = new StoredRecords(snapshot, number);
       return new GarbageFinder(
-              snapshot, number, layer -> records.get(layer).map(ObjectRecord::getVolume))
+              snapshot,
+              number,
+              layer -> records.get(layer).map(ObjectRecord::getVolume),
+              Receipts.prefixesIn(snapshot, number))
           .find(from);
     }
   }

@@ -19,9 +19,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -71,9 +73,22 @@ public final class Receipts {
   Receipts(View store, int shard) {
     this.store = store;
     this.shard = shard;
-    byte[] stored = store.get(STATE, Shard.key(shard, 'e').bytes());
-    this.age = stored == null ? PERIODS_A_DAY : Longs.fromByteArray(stored);
+    this.age = ageIn(store, shard);
     loadFences();
+  }
+
+  /** By its sequence number, the prefixes of a database's receipts, which may hold its rows. */
+  public static LongFunction<List<byte[]>> prefixesIn(View store, int shard) {
+    long today = ageIn(store, shard) / PERIODS_A_DAY;
+    return sequence ->
+        List.of(
+            ofDatabase(shard, today - 1, sequence).bytes(),
+            ofDatabase(shard, today, sequence).bytes());
+  }
+
+  private static long ageIn(View store, int shard) {
+    byte[] stored = store.get(STATE, Shard.key(shard, 'e').bytes());
+    return stored == null ? PERIODS_A_DAY : Longs.fromByteArray(stored);
   }
 
   /** The command for the last part of a commit, with its request's receipt. */
@@ -250,10 +265,18 @@ public final class Receipts {
   }
 
   private byte[] key(long day, long sequence, String key) {
-    return day(day).tag('k').int64(sequence).text(key).bytes();
+    return ofDatabase(shard, day, sequence).text(key).bytes();
+  }
+
+  private static Key ofDatabase(int shard, long day, long sequence) {
+    return day(shard, day).tag('k').int64(sequence);
   }
 
   private Key day(long day) {
+    return day(shard, day);
+  }
+
+  private static Key day(int shard, long day) {
     return Shard.key(shard, 'r').int64(day);
   }
 
