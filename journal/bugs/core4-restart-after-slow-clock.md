@@ -1,12 +1,15 @@
-# A restart after slow clocks were put right expires history early
+# A restart after slow clocks were put right expired history early
 
 - **Promise:** U25, F2
-- **State:** open
-- **Test:** `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `WrongClocksTest.anyWrongClocksExpireNothingEarly`
+- **Cost:** After most of a shard's clocks have been set back and forth, history outstays its period by that much, or by one period at most
 
-An independent test of this round's fixes found it, too late in the session for a fix to be tested. It is what is left of [the slow start](core3-slow-start-expires-history.md), and needs all of a shard's hosts to have been slow.
+An independent test of this round's fixes found it. It is what was left of [the slow start](core3-slow-start-expires-history.md), and needs all of a shard's hosts to have been slow.
 
-**Cause.** Only the slewed clock, which is in memory, holds expiry back. The stored time has leapt with the wall clock.
+**Cause.** Only the slewed clock, which is in memory, held expiry back. The stored time leapt with the wall clock.
 
-**To try.** Store the lesser of the two.
+**Fix.** The stored time follows the wall clock back at once, and ahead only slowly. It governs expiry for a period after each jump ahead, as it did after a start.
+That also covers clocks that all go back and return with no restart, a lone host's included.
+
+**Its limit.** What a host knows of its slow time stays with it. If most of a shard's clocks were slow, and the database moves to other hosts within the period, those go by the dates that its commits have.

@@ -5,6 +5,7 @@ import dev.flotilla.catalog.Changes;
 import dev.flotilla.consensus.Restoration;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.runtime.Failure;
@@ -88,8 +89,12 @@ public final class DatabaseRestore {
       ShardReplay shard = replay(snapshot, lostInEra, store);
       Optional<ObjectRecord> record = shard.state.records.find(stay.route());
       hasStayEnded |= record.filter(ObjectRecords::isFrozen).isPresent();
-      Optional<Revision> revision =
-          record.flatMap(it -> shard.state.volumes.history(layer, it.getVolume()).at(atMillis));
+      Optional<History> history =
+          record.map(it -> shard.state.volumes.history(layer, it.getVolume()));
+      if (history.filter(it -> it.isInDoubt(atMillis, Long.MAX_VALUE)).isPresent()) {
+        throw inDoubt();
+      }
+      Optional<Revision> revision = history.flatMap(it -> it.at(atMillis));
       if (revision.isPresent()) {
         writePages(
             shard.state.volumes.reader(layer, record.orElseThrow().getVolume()), revision.get());
@@ -153,6 +158,9 @@ public final class DatabaseRestore {
     if (CommitEntry.isOne(command)) {
       CommitEntry commit = new CommitEntry(command);
       if (commit.layer() == stay.route().getSequence() && commit.timeMillis() > atMillis) {
+        if (commit.clockMillis() != 0 && commit.clockMillis() <= atMillis) {
+          throw inDoubt();
+        }
         return false;
       }
     } else if (Changes.ending(ShardReplay.feedEntryOf(command)).equals(stay.route())) {
@@ -161,6 +169,12 @@ public final class DatabaseRestore {
     }
     shard.apply(entry.index(), command);
     return true;
+  }
+
+  private Failure inDoubt() {
+    return Code.BAD_REQUEST.because(
+        "a clock jumped, so it is not known which writes came before "
+            + Instant.ofEpochMilli(atMillis));
   }
 
   private void writePages(PageReader reader, Revision revision) throws IOException {

@@ -9,6 +9,7 @@ import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.Totals;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One replica of a shard that holds tenants' databases. */
 final class DataShard extends Shard implements ShardState.Listener {
   private static final int PAGE_OBJECTS = 500;
+  private static final Duration CLOCK_RETRY = Duration.ofMillis(100);
 
   final ShardState state;
   private final RecentWrites recentWrites;
@@ -38,6 +40,10 @@ final class DataShard extends Shard implements ShardState.Listener {
   private final Services services;
   private @Nullable Leadership leadership;
   private @Nullable EraStart eraStart;
+
+  /** It leads, and waits for its host's clock to be checked. */
+  private boolean awaitsClock;
+
   private HandedStreams handed = HandedStreams.getDefaultInstance();
 
   DataShard(Services services, Replica replica) {
@@ -154,7 +160,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   protected boolean takesFeed() {
-    return !awaitsCatalog();
+    return !isStarting();
   }
 
   @Override
@@ -178,8 +184,34 @@ final class DataShard extends Shard implements ShardState.Listener {
     }
   }
 
+  private boolean isStarting() {
+    return awaitsCatalog() || awaitsClock;
+  }
+
+  /** A host that has just started may have a wrong clock, and must date no commit by it. */
+  private void checkClockAndServe() {
+    CompletableFuture<Void> check = services.commitClock().check(replica.members());
+    awaitsClock = true;
+    Futures.on(
+        context.loop(),
+        check.thenCompose(_ ->
+            services.commitClock().isChecked()
+                ? check
+                : Futures.delay(context.loop(), CLOCK_RETRY)),
+        _ -> {
+          if (awaitsClock) {
+            serve();
+          }
+        });
+  }
+
   private void serve() {
     eraStart = null;
+    awaitsClock = false;
+    if (!services.commitClock().isChecked()) {
+      checkClockAndServe();
+      return;
+    }
     resumeFeed();
     leadership = new Leadership(services, this, state, recentWrites);
     if (cursor() > 0) {
@@ -192,7 +224,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public CompletableFuture<Void> prepareHandOver(String successor, Supplier<Duration> timeLeft) {
-    if (awaitsCatalog()) {
+    if (isStarting()) {
       return completedFuture(null);
     }
     Leadership leaving = leadership();
@@ -201,6 +233,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public void onDeposed() {
+    awaitsClock = false;
     if (eraStart != null) {
       eraStart.stop();
       eraStart = null;

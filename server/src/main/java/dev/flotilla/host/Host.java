@@ -80,7 +80,6 @@ public final class Host {
       Quotas quotas) {
     this.context = context;
     AwakeDatabases awake = new AwakeDatabases(context, sessions, sqlWorkers, objectMemoryBytes);
-    HistoryClock historyClock = new HistoryClock(context);
     this.services =
         new Services(
             context,
@@ -90,8 +89,8 @@ public final class Host {
             quotas,
             meter,
             new Retention(context.loop(), routing),
-            historyClock,
-            new CommitClock(context.loop(), historyClock),
+            new HistoryClock(context),
+            new CommitClock(context),
             new DiskWatch(context, this::diskShares),
             new Quarantine(context),
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
@@ -106,6 +105,7 @@ public final class Host {
     services.quarantine().start();
     replicas.start();
     services.historyClock().start();
+    services.commitClock().start();
     services.disks().start();
     serve(context.network());
     Ledger.serve(context, number -> shard(number, LedgerShard.class));
@@ -310,9 +310,12 @@ public final class Host {
       services.disks().tick();
       services.historyClock().tick();
       dataShards().stream()
+          .filter(it -> it.replica().members().contains(context.name()))
+          // Most members of a shard that it serves answer.
+          .max(
+              Comparator.<DataShard>comparingInt(it -> it.replica().members().size())
+                  .thenComparing(DataShard::isServing))
           .map(it -> it.replica().members())
-          .filter(members -> members.contains(context.name()))
-          .max(Comparator.comparingInt(List::size))
           .ifPresent(services.commitClock()::tick);
       List<Placement> placements = services.shards().directory().known();
       replicas.askAround(placements);

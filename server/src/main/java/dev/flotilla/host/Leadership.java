@@ -19,6 +19,7 @@ import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.RequestShares;
 import dev.flotilla.object.ShardPort;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.RoutingCalls;
@@ -135,7 +136,7 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
-    long now = commitMillis();
+    CommitTime now = commitTime();
     return services
         .context()
         .offload(() -> commit.next(pages, now))
@@ -371,8 +372,8 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public long commitMillis() {
-    return services.commitClock().millis();
+  public CommitTime commitTime() {
+    return services.commitClock().now();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Freelist;
 import dev.flotilla.pages.Header;
@@ -60,14 +61,14 @@ final class CommitBuilder {
 
   /** It keeps the arrays or the file of {@code written}, and changes page 1's array. */
   Commit build(
-      StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, long nowMillis) {
+      StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, CommitTime now) {
     if (!written.isSpilled()) {
-      return encode(written, pageCount, rowsWritten, schema, nowMillis);
+      return encode(written, pageCount, rowsWritten, schema, now);
     }
     Spill files = new Spill(written.newFile(), previous.number + 1);
     spill = files;
     try {
-      Commit commit = encode(written, pageCount, rowsWritten, schema, nowMillis);
+      Commit commit = encode(written, pageCount, rowsWritten, schema, now);
       files.keepPages(written);
       return commit;
     } catch (RuntimeException | Error e) {
@@ -77,12 +78,12 @@ final class CommitBuilder {
   }
 
   private Commit encode(
-      StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, long nowMillis) {
+      StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, CommitTime now) {
     byte[] header = headerAfter(written.get(1), pageCount);
     Revision revision =
         CommitWriter.next(
-            previous.revision, pageCount, pageCount - Header.freePages(header), nowMillis);
-    writer.begin(pages.reader, revision, nowMillis);
+            previous.revision, pageCount, pageCount - Header.freePages(header), now.latestMillis());
+    writer.begin(pages.reader, revision, now.earliestMillis());
     int[] free = Freelist.leaves(header, written::get);
     addChanged(written, free);
     // SQLite leaves some new pages unwritten. They get records too, so that a page without one is

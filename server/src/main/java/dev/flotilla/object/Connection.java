@@ -220,7 +220,7 @@ final class Connection implements Backing {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
     Commit commit =
         new CommitBuilder(database.pages, latest, this::stored, this::onProgress)
-            .build(written, pageCount, rowsWritten, schema, database.nextMillis());
+            .build(written, pageCount, rowsWritten, schema, database.nextTime());
     commits.add(commit);
     committedBytes += commit.version().weightBytes;
     latest = commit.version();

@@ -466,10 +466,10 @@ public final class DatabaseObject {
             .thenRun(gate::resume);
   }
 
-  /** See {@link OpenDatabase#nextMillis}. */
+  /** See {@link OpenDatabase#nextTime}. */
   private void confirmInTime(Request request) {
     if (request.firstCommit == Request.NO_COMMIT
-        || database.pages.stored().revision.getTimeMillis() != database.nextMillis()) {
+        || database.pages.stored().revision.getTimeMillis() != database.nextTime().latestMillis()) {
       confirm(request);
       return;
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
@@ -37,8 +38,8 @@ final class OpenDatabase implements SqlThread.Subject {
    * The time of a commit that is made now. It is rounded up, and the commit is acknowledged only
    * once it has come. So a time that a client notes between two writes always tells them apart.
    */
-  long nextMillis() {
-    return shard.commitMillis() + 1;
+  CommitTime nextTime() {
+    return shard.commitTime().plusMillis(1);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.DeleteCeilings;
@@ -29,7 +30,7 @@ public interface ShardPort {
   DeleteCeilings deleteCeilings();
 
   /** The time to give a commit. For any thread. */
-  long commitMillis();
+  CommitTime commitTime();
 
   /** For any thread. */
   long diskReserveBytes();

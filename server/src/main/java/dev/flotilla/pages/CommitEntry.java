@@ -148,7 +148,8 @@ public final class CommitEntry {
     return bytes.getLong(TIME);
   }
 
-  long clockMillis() {
+  /** The earliest that the commit may be from, if that is well before its time. Else 0. */
+  public long clockMillis() {
     return bytes.getLong(CLOCK);
   }
 

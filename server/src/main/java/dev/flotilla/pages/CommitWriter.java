@@ -57,7 +57,10 @@ public final class CommitWriter {
     return writer.finish(flags, commit.getRowsWritten());
   }
 
-  /** Starts the commit that makes a revision from {@link #next}, dropping any that was begun. */
+  /**
+   * Starts the commit that makes a revision from {@link #next}, dropping any that was begun. Here
+   * and in {@link #stamp}, {@code nowMillis} is the earliest that the time may be.
+   */
   public void begin(PageReader database, Revision revision, long nowMillis) {
     begin(database.layer(), database.family());
     stamp(revision, nowMillis);

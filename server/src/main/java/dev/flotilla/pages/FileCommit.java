@@ -26,7 +26,7 @@ public final class FileCommit {
   }
 
   /** The part that holds the file's next pages. */
-  public CommitEntry next(ByteString pages, long nowMillis) {
+  public CommitEntry next(ByteString pages, CommitTime now) {
     for (int offset = 0; offset < pages.size(); offset += Page.BYTES) {
       byte[] bytes = pages.substring(offset, offset + Page.BYTES).toByteArray();
       if (nextPage == 1) {
@@ -34,7 +34,8 @@ public final class FileCommit {
       }
       writer.add(nextPage++, null, bytes);
     }
-    writer.stamp(CommitWriter.next(head, pageCount, pageCount - freePages, nowMillis), nowMillis);
+    Revision next = CommitWriter.next(head, pageCount, pageCount - freePages, now.latestMillis());
+    writer.stamp(next, now.earliestMillis());
     return pagesLeft() > 0 ? writer.endPart() : writer.end(0);
   }
 }

@@ -89,17 +89,22 @@ public final class History {
   }
 
   /**
-   * Whether a jump of the clock leaves it open which commits came before a time. If the clock has
-   * gone back to some moment, no commit from the last before that moment has a time to rely on.
+   * Whether a jump of the clock leaves it open which commits came before a time. If a clock that
+   * was believed has gone back to some moment, no commit from the last before that moment has a
+   * time to rely on.
    */
   public boolean isInDoubt(long timeMillis, long nowMillis) {
     long headMillis = volume.getHead().getTimeMillis();
     ClockJump jump =
         VolumeState.isBehind(nowMillis, headMillis)
-            ? VolumeState.joined(volume.getClockJump(), volume.getFloor(), nowMillis, headMillis)
+            ? VolumeState.joined(
+                volume.getClockJump(), volume.getFloor(), nowMillis, headMillis, headMillis)
             : volume.getClockJump();
     return timeMillis < jump.getUntilMillis()
-        && timeMillis >= at(jump.getFromMillis()).orElse(volume.getFloor()).getTimeMillis();
+        && timeMillis
+            >= (jump.getIsBounded()
+                ? jump.getFromMillis()
+                : at(jump.getFromMillis()).orElse(volume.getFloor()).getTimeMillis());
   }
 
   /**

@@ -135,6 +135,11 @@ public final class VolumeState {
     at = PackedRevisions.put(recent, at, history - last * historyBytes);
     recentLength = PackedRevisions.putPages(recent, at, pages);
 
+    if (commit.clockMillis() != 0) {
+      // Format 1 knew no doubt but that of the head's time.
+      long headMillis = commit.isOfFormat1() ? commit.timeMillis() : timeMillis;
+      clockJump = joined(clockJump, floor, commit.clockMillis(), headMillis, commit.timeMillis());
+    }
     version = commit.version();
     timeMillis = commit.timeMillis();
     pageCount = commit.pageCount();
@@ -142,9 +147,6 @@ public final class VolumeState {
     historyBytes = history;
     stagedParts = 0;
     stagedHistoryBytes = 0;
-    if (commit.clockMillis() != 0) {
-      clockJump = joined(clockJump, floor, commit.clockMillis(), timeMillis);
-    }
   }
 
   boolean hasManyRecent() {
@@ -165,13 +167,29 @@ public final class VolumeState {
     return clockMillis < timeMillis - SKEW_MILLIS;
   }
 
-  /** Jumps that are both within the history count as one. */
+  /**
+   * The doubt once a commit that may be from {@code clockMillis} is dated {@code timeMillis}. Jumps
+   * that are both within the history count as one.
+   */
   static ClockJump joined(
-      @Nullable ClockJump earlier, Revision floor, long clockMillis, long timeMillis) {
-    long fromMillis =
-        earlier != null && earlier.getUntilMillis() > floor.getTimeMillis()
-            ? Math.min(earlier.getFromMillis(), clockMillis)
-            : clockMillis;
-    return ClockJump.newBuilder().setFromMillis(fromMillis).setUntilMillis(timeMillis).build();
+      @Nullable ClockJump earlier,
+      Revision floor,
+      long clockMillis,
+      long headMillis,
+      long timeMillis) {
+    // A commit that has to take the head's time shows that the head may have been dated ahead.
+    boolean isBounded = timeMillis > headMillis;
+    long fromMillis = clockMillis;
+    if (earlier != null && earlier.getUntilMillis() > floor.getTimeMillis()) {
+      boolean wasKnown =
+          headMillis <= earlier.getUntilMillis() && !isBehind(clockMillis, earlier.getFromMillis());
+      isBounded = earlier.getIsBounded() && (isBounded || wasKnown);
+      fromMillis = Math.min(earlier.getFromMillis(), clockMillis);
+    }
+    return ClockJump.newBuilder()
+        .setFromMillis(fromMillis)
+        .setUntilMillis(timeMillis)
+        .setIsBounded(isBounded)
+        .build();
   }
 }

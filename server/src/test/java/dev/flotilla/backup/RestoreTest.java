@@ -69,6 +69,16 @@ class RestoreTest {
   }
 
   @Test
+  void timeThatAWrongClockLeavesInDoubtIsRefused() throws IOException {
+    shard.add(9_000, commit(2, 60_000, 3_000));
+    catalog.mark(9_000);
+
+    assertThat(stateAt(2_000)).isEqualTo(900);
+    assertThat(lastState()).isEqualTo(60_000);
+    assertThatThrownBy(() -> stateAt(5_000)).hasMessageContaining("a clock jumped");
+  }
+
+  @Test
   void timeAfterTheLastMarkIsRefused() throws IOException {
     shard.mark(5_000);
     catalog.mark(9_000);
@@ -312,8 +322,18 @@ class RestoreTest {
   }
 
   private static ByteString commit(long version, long timeMillis) {
+    return commit(version, timeMillis, 0);
+  }
+
+  private static ByteString commit(long version, long timeMillis, long clockMillis) {
     Revision.Builder revision = Revision.newBuilder().setVersion(version).setTimeMillis(timeMillis);
-    Commit commit = Commit.newBuilder().setLayer(2).setFamily(2).setRevision(revision).build();
+    Commit commit =
+        Commit.newBuilder()
+            .setLayer(2)
+            .setFamily(2)
+            .setRevision(revision)
+            .setClockMillis(clockMillis)
+            .build();
     return LogEntry.newBuilder()
         .setTerm(1)
         .setCommand(CommitWriter.convert(commit).command())

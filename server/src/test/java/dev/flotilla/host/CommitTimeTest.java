@@ -2,7 +2,6 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTimeTest extends OneDatabase {
   @Test
-  @ExpectedToFail("the history of")
   void aRestartAfterSlowClocksArePutRightLosesNoHistory() {
     rig.run(database, INSERT);
     Duration error = HostRig.HISTORY.multipliedBy(2);
@@ -36,7 +34,6 @@ class CommitTimeTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("rows at that time")
   void aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast() {
     world.machine("c").crash();
     world.machine("a").jumpWallClock(Duration.ofHours(6));
@@ -51,6 +48,26 @@ class CommitTimeTest extends OneDatabase {
     if (!snapshot.isCompletedExceptionally()) {
       assertThat(rig.number(rig.branch(snapshot.join()), COUNT)).as("rows at that time").isOne();
     }
+  }
+
+  @Test
+  void whatCameBeforeADoubtfulCommitCanStillBeRestored() {
+    rig.run(database, INSERT);
+    world.runFor(Duration.ofSeconds(5));
+    long before = world.context("b").loop().wallMillis();
+    world.machine("c").crash();
+    world.machine("a").jumpWallClock(Duration.ofHours(6));
+    List.of("a", "b").forEach(host -> world.machine(host).restart());
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(database, "DELETE FROM t");
+    world.machine("a").jumpWallClock(Duration.ofHours(-6));
+    world.runFor(Duration.ofSeconds(5));
+    rig.run(database, "CREATE TABLE other(v)");
+
+    var after = TakeSnapshot.newBuilder().setAtMillis(world.context("b").loop().wallMillis());
+    assertThat(world.awaitFailure(rig.snapshot(database, after))).hasMessageContaining("jumped");
+    var take = TakeSnapshot.newBuilder().setAtMillis(before);
+    assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT)).isOne();
   }
 
   @ParameterizedTest

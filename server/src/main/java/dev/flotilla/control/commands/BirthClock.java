@@ -1,63 +1,37 @@
 package dev.flotilla.control.commands;
 
-import static java.util.Comparator.naturalOrder;
-
-import com.google.common.collect.Comparators;
-import com.google.protobuf.Empty;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.pages.VolumeState;
-import dev.flotilla.protocol.FleetCalls;
-import dev.flotilla.runtime.Futures;
-import java.time.Duration;
-import java.util.ArrayList;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.pages.CommitTime;
+import dev.flotilla.shard.AgreedClock;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * The time at which a database is born. No commit is dated before that, so it must not be ahead of
- * the hosts' clocks, or the commits until then could not be told apart.
+ * The time at which a database is born: the sequencer's, as far as the hosts' clocks allow it. No
+ * commit is dated before that, so if it were ahead, the commits until then could not be told apart.
  */
 public final class BirthClock {
-  private static final Duration PERIOD = Duration.ofSeconds(2);
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
   private final Epoch epoch;
-  private long aheadMillis;
+  private final AgreedClock agreed;
 
   public BirthClock(Epoch epoch) {
     this.epoch = epoch;
+    this.agreed = new AgreedClock(epoch.context, 0);
   }
 
   public void start() {
-    long own = epoch.context.loop().wallMillis();
-    List<Long> readings = new ArrayList<>();
-    List<CompletableFuture<Void>> calls =
+    List<String> hosts =
         epoch.context.topology().active(Role.HOST).stream()
             .limit(Shards.MEMBERS)
-            .map(host ->
-                epoch
-                    .context
-                    .network()
-                    .call(host.name(), FleetCalls.CLOCK, Empty.getDefaultInstance(), TIMEOUT)
-                    .thenAccept(reading -> readings.add(reading.getWallMillis()))
-                    .exceptionally(_ -> null))
+            .map(Topology.Node::name)
             .toList();
-    epoch.after(
-        Futures.all(calls),
-        _ -> {
-          if (!readings.isEmpty()) {
-            // A birth that is dated early harms nothing, so the lower of two will do.
-            long hosts =
-                readings.stream().collect(Comparators.greatest(2, naturalOrder())).getLast();
-            aheadMillis = VolumeState.isBehind(hosts, own) ? own - hosts : 0;
-          }
-          epoch.after(PERIOD, this::start);
-        });
+    epoch.after(agreed.check(hosts), _ -> epoch.after(AgreedClock.PERIOD, this::start));
   }
 
   long millis() {
-    return epoch.context.loop().wallMillis() - aheadMillis;
+    CommitTime now = agreed.now();
+    return Math.clamp(epoch.context.loop().wallMillis(), now.earliestMillis(), now.latestMillis());
   }
 }

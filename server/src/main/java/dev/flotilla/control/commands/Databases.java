@@ -148,6 +148,10 @@ public final class Databases {
             .setCreatedAtMillis(births.millis());
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());
+      long seedMillis = create.getSeed().getRevision().getTimeMillis();
+      if (seedMillis > database.getCreatedAtMillis()) {
+        database.getSeedBuilder().setHistoryFromMillis(seedMillis);
+      }
     }
     if (create.getLifetimeSeconds() != 0) {
       database.setExpiry(expiryAfter(create.getLifetimeSeconds()));

@@ -11,6 +11,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Divergence;
 import dev.flotilla.pages.Page;
@@ -216,11 +217,12 @@ final class Restore {
     Revision head = volume.getHead();
     differing.set(Math.min(head.getPageCount(), pageCount) + 1, pageCount + 1);
     differing.clear(pageCount + 1, Math.max(pageCount + 1, differing.length()));
-    writer.begin(leader.state().volumes.reader(sequence, volume), after(head), 0);
+    writer.begin(leader.state().volumes.reader(sequence, volume), after(head, 0), 0);
     return Futures.whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
         .thenCompose(_ -> {
           checkedRecord();
-          writer.stamp(after(head), leader.commitMillis());
+          CommitTime now = leader.commitTime();
+          writer.stamp(after(head, now.latestMillis()), now.earliestMillis());
           return propose(writer.end(0));
         })
         // A delete that came first has made the log leave the commit out.
@@ -289,9 +291,9 @@ final class Restore {
     return record;
   }
 
-  private Revision after(Revision head) {
+  private Revision after(Revision head, long nowMillis) {
     int pagesInUse = request.getContent().getRevision().getPagesInUse();
-    return CommitWriter.next(head, pageCount, pagesInUse, leader.commitMillis());
+    return CommitWriter.next(head, pageCount, pagesInUse, nowMillis);
   }
 
   /** Takes as many of the first pages out of the set as one read may have. */

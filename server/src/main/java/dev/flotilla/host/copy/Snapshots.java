@@ -180,7 +180,7 @@ public final class Snapshots {
 
   private Revision revisionAt(ObjectRecord record, long atMillis) {
     Volume volume = record.getVolume();
-    long now = leader.commitMillis();
+    long now = leader.commitTime().latestMillis();
     History history = leader.state().volumes.history(sequenceOf(record), volume);
     if (history.isInDoubt(atMillis, now)) {
       throw Code.BAD_REQUEST.because(

@@ -1,73 +1,63 @@
 package dev.flotilla.host.history;
 
-import dev.flotilla.pages.VolumeState;
-import dev.flotilla.runtime.Loop;
-import dev.flotilla.wire.placer.ClockReading;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.CommitTime;
+import dev.flotilla.shard.AgreedClock;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The time that a host gives to commits. It is its own wall clock's, unless the other members of a
- * shard show that to be well off. A restore would then take the wrong commits, and one that looked
- * old would lose its history early. Any thread may read it.
+ * The time that a host gives to commits, as the members of one of its shards agree on it. By its
+ * own clock alone, a restore could take the wrong commits, and history could expire early.
  */
 public final class CommitClock {
-  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration SAVE_PERIOD = Duration.ofSeconds(5);
+  private static final byte[] KEY = "commit_clock".getBytes(UTF_8);
 
-  /** A time that had been reached by that reading of the monotonic clock. */
-  private record Reached(long millis, long nanos) {
-    long expectedAt(long nowNanos) {
-      return millis + (nowNanos - nanos) / 1_000_000;
-    }
+  private final NodeContext context;
+  private final AgreedClock agreed;
 
-    /** The monotonic clock may run a fifth fast. */
-    long leastAt(long nowNanos) {
-      return millis + (nowNanos - nanos) / 1_250_000;
-    }
+  public CommitClock(NodeContext context) {
+    byte[] saved = context.store().get(Space.STORE, KEY);
+    this.context = context;
+    this.agreed = new AgreedClock(context, saved == null ? 0 : Longs.fromByteArray(saved));
   }
 
-  private final Loop loop;
-  private final HistoryClock members;
-  private volatile Reached reached;
-  private volatile long aheadMillis;
-
-  public CommitClock(Loop loop, HistoryClock members) {
-    this.loop = loop;
-    this.members = members;
-    this.reached =
-        new Reached(members.lostMillis() - POLL.toMillis(), loop.nanoTime() - POLL.toNanos());
+  public void start() {
+    context.loop().repeat(SAVE_PERIOD, SAVE_PERIOD, this::save);
   }
 
-  public long millis() {
-    long own = loop.wallMillis() - aheadMillis;
-    long now = loop.nanoTime();
-    Reached agreed = reached;
-    return VolumeState.isBehind(own, agreed.leastAt(now)) ? agreed.expectedAt(now) : own;
+  /** For any thread. */
+  public CommitTime now() {
+    return agreed.now();
+  }
+
+  /** Until it is, the host must date no commit. */
+  public boolean isChecked() {
+    return agreed.isChecked();
+  }
+
+  /** It leaves the clock unchecked if too few of the members answer. */
+  public CompletableFuture<Void> check(List<String> members) {
+    return agreed.check(members);
   }
 
   /** Call it about once a second, with the members of one of the host's shards. */
-  public void tick(List<String> replicas) {
-    if (loop.nanoTime() - reached.nanos >= POLL.toNanos()) {
-      long own = loop.wallMillis();
-      members.ask(replicas).thenAccept(readings -> learn(readings, own));
+  public void tick(List<String> members) {
+    if (agreed.isDue()) {
+      agreed.check(members);
     }
   }
 
-  private void learn(HistoryClock.Readings readings, long ownBefore) {
-    // It takes two others to show that this clock is the wrong one.
-    long second = readings.latest(ClockReading::getWallMillis).getLast();
-    if (!VolumeState.isBehind(second, ownBefore)) {
-      aheadMillis = 0;
-    } else if (readings.answers().size() > 2) {
-      aheadMillis = ownBefore - second;
-    }
-    // While a member is silent, one slow clock must not undo what all three agreed on.
-    List<Long> latest = readings.latest(ClockReading::getMillis);
-    long now = loop.nanoTime();
-    if (latest.getLast() > 0) {
-      reached =
-          new Reached(
-              Math.clamp(reached.expectedAt(now), latest.getLast(), latest.getFirst()), now);
-    }
+  /** It goes to the disk with the next sync. An older one only rules out fewer clocks. */
+  private void save() {
+    byte[] millis = Longs.toByteArray(agreed.reachedMillis());
+    context.store().write(new Batch().put(Space.STORE, KEY, millis));
   }
 }

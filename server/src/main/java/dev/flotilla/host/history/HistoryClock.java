@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.VolumeState;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Batch;
@@ -52,37 +53,32 @@ public final class HistoryClock {
 
     /**
      * The time by which history of that period expires. A host may have started with a fast clock,
-     * so that counts only once all that came before the start is older than the period. Or with a
-     * slow one, and the time that it had stored must then not let it leap when that is put right.
+     * or have dated commits by a slow one that was then put right. So what its clock has gained
+     * counts only once all that came before its start, or its last jump ahead, is that old.
      */
     long expiringAfter(long periodMillis) {
-      return latest(it ->
-              it.getUptimeMillis() < periodMillis
-                  ? Math.min(it.getProvenMillis(), it.getMillis())
-                  : it.getMillis())
+      return latest(
+              it -> it.getSteadyMillis() < periodMillis ? it.getProvenMillis() : it.getMillis())
           .getLast();
     }
   }
 
   private final NodeContext context;
-  private final long startNanos;
   private double ceilingMillis;
   private double provenMillis;
   private long lastNanos;
+  private long lastWallMillis;
+  private long steadySinceNanos;
 
   public HistoryClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
     long now = context.loop().wallMillis();
     this.context = context;
     this.ceilingMillis = (double) now;
-    this.provenMillis = (double) (saved == null ? now : Longs.fromByteArray(saved));
-    this.startNanos = context.loop().nanoTime();
-    this.lastNanos = startNanos;
-  }
-
-  /** The time that the last run had reached, if this one's clock starts before it. Else 0. */
-  long lostMillis() {
-    return provenMillis > ceilingMillis ? (long) provenMillis : 0;
+    this.provenMillis = (double) (saved == null ? now : Math.min(now, Longs.fromByteArray(saved)));
+    this.lastWallMillis = now;
+    this.lastNanos = context.loop().nanoTime();
+    this.steadySinceNanos = lastNanos;
   }
 
   public void start() {
@@ -94,9 +90,17 @@ public final class HistoryClock {
   public void tick() {
     long now = context.loop().nanoTime();
     double elapsedMillis = (now - lastNanos) / 1e6;
+    long wall = context.loop().wallMillis();
+    long expected = lastWallMillis + (long) elapsedMillis;
     lastNanos = now;
+    lastWallMillis = wall;
     ceilingMillis = advanced(ceilingMillis, elapsedMillis);
-    provenMillis = advanced(provenMillis, elapsedMillis);
+    provenMillis = Math.min((double) wall, advanced(provenMillis, elapsedMillis));
+    if (VolumeState.isBehind(expected, wall)) {
+      steadySinceNanos = now;
+    } else if (VolumeState.isBehind(wall, expected)) {
+      save(); // Before any commit that is dated by this clock.
+    }
   }
 
   /**
@@ -134,18 +138,17 @@ public final class HistoryClock {
 
   private ClockReading read() {
     tick();
-    long wall = context.loop().wallMillis();
     return ClockReading.newBuilder()
-        .setWallMillis(wall)
-        .setMillis(Math.min(wall, (long) ceilingMillis))
-        .setProvenMillis(Math.min(wall, (long) provenMillis))
-        .setUptimeMillis((lastNanos - startNanos) / 1_000_000)
+        .setWallMillis(lastWallMillis)
+        .setMillis(Math.min(lastWallMillis, (long) ceilingMillis))
+        .setProvenMillis((long) provenMillis)
+        .setSteadyMillis((lastNanos - steadySinceNanos) / 1_000_000)
         .build();
   }
 
   /** It goes to the disk with the next sync. An older one only keeps history for longer. */
   private void save() {
-    byte[] millis = Longs.toByteArray(read().getProvenMillis());
+    byte[] millis = Longs.toByteArray((long) provenMillis);
     context.store().write(new Batch().put(Space.STORE, KEY, millis));
   }
 }

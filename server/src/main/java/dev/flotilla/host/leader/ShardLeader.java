@@ -3,6 +3,7 @@ package dev.flotilla.host.leader;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
@@ -24,7 +25,7 @@ public interface ShardLeader {
   ShardState state();
 
   /** The time to give a commit. */
-  long commitMillis();
+  CommitTime commitTime();
 
   CompletableFuture<Void> propose(DataCommand.Builder command);
 

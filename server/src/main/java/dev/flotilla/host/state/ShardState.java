@@ -321,7 +321,7 @@ public final class ShardState {
     Seed seed = database.getSeed();
     Revision start = seed.getRevision();
     long layer = database.getRoute().getSequence();
-    long now = database.getCreatedAtMillis();
+    long now = Math.max(database.getCreatedAtMillis(), seed.getHistoryFromMillis());
     return records
         .get(seed.getLayer())
         .filter(ObjectRecord::hasVolume)

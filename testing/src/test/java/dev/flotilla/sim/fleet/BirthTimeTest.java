@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.within;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
-import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
@@ -35,7 +37,6 @@ class BirthTimeTest {
   }
 
   @Test
-  @ExpectedToFail("time of birth")
   void oneSlowHostDoesNotBackdateItWhileAnotherIsDown() {
     fleet.awaitHealth();
     world.machine("site-2-a").jumpWallClock(ofMinutes(-10));
@@ -44,16 +45,40 @@ class BirthTimeTest {
     assertABirthIsOnTime();
   }
 
-  private void assertABirthIsOnTime() {
-    world.runFor(ofSeconds(5));
+  @Test
+  void aBranchThatIsDatedEarlyHasNoPastFromBeforeItsContent() {
+    fleet.awaitHealth();
     Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    world.runFor(ofSeconds(30));
+    Instant before = World.wallTime(world.nanos()).minusSeconds(5);
+    world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+    world.machines().forEach(it -> it.jumpWallClock(ofSeconds(-20)));
+    world.runFor(ofSeconds(5));
+
+    Database branch =
+        world.await(NewDatabases.create(edge, account, NewDatabases.branch("copy", "", "app")));
+
+    assertThat(branch.getCreatedAtMillis()).isLessThan(before.toEpochMilli());
+    NewDatabase past = NewDatabases.restore("past", "", "copy", before);
+    assertThat(world.awaitFailure(NewDatabases.create(edge, account, past)).code())
+        .isEqualTo(Code.BAD_REQUEST);
+  }
+
+  private Claims.Api newAccount(Edge edge) {
     Deadline now = new Deadline(edge.context().loop());
     Account made =
         world.await(
             edge.management()
                 .accounts()
                 .create("org", OptionalLong.empty(), OptionalLong.empty(), now));
-    Claims.Api account = new Claims.Api(made.getId(), "org", made.getLedgerShard());
+    return new Claims.Api(made.getId(), "org", made.getLedgerShard());
+  }
+
+  private void assertABirthIsOnTime() {
+    world.runFor(ofSeconds(5));
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
 
     Database born = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
 

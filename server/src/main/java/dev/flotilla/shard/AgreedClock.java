@@ -1,0 +1,196 @@
+package dev.flotilla.shard;
+
+import static dev.flotilla.pages.VolumeState.isBehind;
+import static java.util.Comparator.comparingLong;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.CommitTime;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time by the wall clocks of a few hosts, of which any one may be wrong and any one silent. It
+ * is the time that most of them agree on. Failing that, it is what agrees with the monotonic
+ * clock's count since the last check, and failing that too, the whole span of their readings.
+ */
+public final class AgreedClock {
+  public static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** A time, and the monotonic clock's reading at it. That clock's rate may be off by a fifth. */
+  private record Reading(long millis, long nanos) {
+    long expectedAt(long nowNanos) {
+      return millis + (nowNanos - nanos) / 1_000_000;
+    }
+
+    long leastAt(long nowNanos) {
+      return millis + (nowNanos - nanos) / 1_250_000;
+    }
+
+    long mostAt(long nowNanos) {
+      return millis + (nowNanos - nanos) / 800_000;
+    }
+  }
+
+  /** What a check found, and what this node's wall clock read then. */
+  private record Verdict(Reading earliest, Reading latest, Reading own) {
+    boolean allows(long millis, long nowNanos) {
+      return !isBehind(millis, earliest.leastAt(nowNanos))
+          && !isBehind(latest.mostAt(nowNanos), millis);
+    }
+  }
+
+  private final NodeContext context;
+  private volatile @Nullable Verdict verdict;
+
+  /** The last time that two clocks agreed on. A clock that is behind it is a wrong one. */
+  private Reading reached;
+
+  /** {@code reachedMillis} is from {@link #reachedMillis} before a restart, or 0. */
+  public AgreedClock(NodeContext context, long reachedMillis) {
+    this.context = context;
+    this.reached = new Reading(reachedMillis, context.loop().nanoTime());
+  }
+
+  public long reachedMillis() {
+    return reached.millis;
+  }
+
+  /** Until it is, {@link #now} has only this node's wall clock to go by. */
+  public boolean isChecked() {
+    return verdict != null;
+  }
+
+  /** Whether the last check is a period old, or this node's wall clock has jumped since. */
+  public boolean isDue() {
+    Verdict last = verdict;
+    long now = context.loop().nanoTime();
+    return last == null
+        || now - last.own.nanos >= PERIOD.toNanos()
+        || !agree(context.loop().wallMillis(), last.own.expectedAt(now));
+  }
+
+  /** For any thread. */
+  public CommitTime now() {
+    Verdict last = verdict;
+    long own = context.loop().wallMillis();
+    if (last == null) {
+      return CommitTime.at(own);
+    }
+    long now = context.loop().nanoTime();
+    long earliest = last.earliest.expectedAt(now);
+    long latest = last.latest.expectedAt(now);
+    if (agree(own, earliest) && agree(own, latest)) {
+      return CommitTime.at(own);
+    }
+    // A jump ahead is right if the machine has slept, which only the next check can tell.
+    boolean hasJumpedAhead = isBehind(last.own.expectedAt(now), own);
+    return new CommitTime(earliest, hasJumpedAhead ? Math.max(latest, own) : latest);
+  }
+
+  /** It ends as soon as most of the hosts agree, or else when the rest have had their time. */
+  public CompletableFuture<Void> check(List<String> hosts) {
+    Check check = new Check(hosts);
+    List<CompletableFuture<Void>> calls =
+        hosts.stream().filter(it -> !it.equals(context.name())).map(check::ask).toList();
+    Futures.all(calls).thenRun(() -> check.judge(/* isOver= */ true));
+    return check.judged;
+  }
+
+  private static boolean agree(long one, long other) {
+    return !isBehind(one, other) && !isBehind(other, one);
+  }
+
+  private static CommitTime spanOf(List<Long> sorted) {
+    return new CommitTime(sorted.getFirst(), sorted.getLast());
+  }
+
+  private final class Check {
+    final CompletableFuture<Void> judged = new CompletableFuture<>();
+    private final List<String> hosts;
+    private final int majority;
+    private final List<Reading> answers = new ArrayList<>();
+
+    Check(List<String> hosts) {
+      this.hosts = hosts;
+      this.majority = hosts.size() / 2 + 1;
+    }
+
+    CompletableFuture<Void> ask(String host) {
+      long asked = context.loop().nanoTime();
+      return context
+          .network()
+          .call(host, FleetCalls.CLOCK, Empty.getDefaultInstance(), TIMEOUT)
+          .thenAccept(answer -> {
+            long took = context.loop().nanoTime() - asked;
+            // After a pause of this node, an answer can come before its timeout is seen.
+            if (took <= TIMEOUT.toNanos()) {
+              answers.add(new Reading(answer.getWallMillis(), asked + took / 2));
+              judge(/* isOver= */ false);
+            }
+          })
+          .exceptionally(_ -> null);
+    }
+
+    void judge(boolean isOver) {
+      long now = context.loop().nanoTime();
+      Reading own = new Reading(context.loop().wallMillis(), now);
+      List<Long> all = new ArrayList<>(answers.stream().map(it -> it.expectedAt(now)).toList());
+      if (hosts.contains(context.name())) {
+        all.add(own.millis);
+      }
+      all.sort(null);
+      long least = reached.leastAt(now);
+      List<Long> onward = all.stream().filter(it -> !isBehind(it, least)).toList();
+      // If every clock has gone back, they had been wrong.
+      List<Long> credible = onward.isEmpty() && all.size() == hosts.size() ? all : onward;
+      Optional<CommitTime> agreed = agreedAmong(credible);
+      if (agreed.isPresent()) {
+        settle(agreed.get(), own);
+        if (majority > 1) {
+          reached = new Reading(agreed.get().earliestMillis(), now);
+        }
+      } else if (isOver && all.size() >= majority) {
+        settle(
+            credible.isEmpty()
+                ? new CommitTime(all.getFirst(), least)
+                : spanOfSteady(credible, now),
+            own);
+      }
+      if (isOver || agreed.isPresent()) {
+        judged.complete(null);
+      }
+    }
+
+    private Optional<CommitTime> agreedAmong(List<Long> sorted) {
+      return IntStream.rangeClosed(0, sorted.size() - majority)
+          .mapToObj(first -> spanOf(sorted.subList(first, first + majority)))
+          .filter(it -> agree(it.earliestMillis(), it.latestMillis()))
+          .min(comparingLong(it -> it.latestMillis() - it.earliestMillis()));
+    }
+
+    /** Leaves out the clocks that have jumped since the last check, unless all have. */
+    private CommitTime spanOfSteady(List<Long> sorted, long now) {
+      Verdict last = verdict;
+      List<Long> steady =
+          sorted.stream().filter(it -> last != null && last.allows(it, now)).toList();
+      return spanOf(steady.isEmpty() ? sorted : steady);
+    }
+
+    private void settle(CommitTime time, Reading own) {
+      verdict =
+          new Verdict(
+              new Reading(time.earliestMillis(), own.nanos),
+              new Reading(time.latestMillis(), own.nanos),
+              own);
+    }
+  }
+}

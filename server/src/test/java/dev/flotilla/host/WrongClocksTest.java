@@ -1,0 +1,222 @@
+package dev.flotilla.host;
+
+import static dev.flotilla.host.HostRig.HOSTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random clock jumps, crashes, restarts and moves between writes. A past time gives the state at
+ * that time or 400, and no state expires within its period.
+ */
+class WrongClocksTest extends OneDatabase {
+  private static final int STEPS = 60;
+  private static final List<Integer> ERROR_SECONDS = List.of(5, 30, 300, 21_600);
+
+  /** Clocks may differ by a second unnoticed. */
+  private static final long SLACK_MILLIS = 1_100;
+
+  /** A commit, the true times between which it was made, and the time that it was given. */
+  private record Write(
+      long version,
+      long sentMillis,
+      long answeredMillis,
+      long datedMillis,
+      boolean isFirstAtItsDate) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private final Map<String, Duration> errors = new HashMap<>();
+  private final List<String> story = new ArrayList<>();
+  private Random random;
+  private MoveRig moves;
+  private int answered;
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("clockSeeds", 25));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oneWrongClockAtATimeGivesNoWrongPastAndExpiresNothingEarly(int seed) {
+    begin(seed);
+    for (int step = 0; step < STEPS; step++) {
+      switch (random.nextInt(8)) {
+        case 0, 1 -> setClocks(List.of(anyHost()));
+        case 2 -> crashOrRestart();
+        case 3 -> restartAtOnce();
+        case 4 -> move();
+        default -> pause();
+      }
+      write();
+      checkNothingExpiredEarly();
+      checkPast(writes.get(Math.max(0, writes.size() - 1 - random.nextInt(8))));
+    }
+    assertThat(answered).as("times that were not refused").isPositive();
+  }
+
+  /** No time is right if most clocks are wrong alike, but the history must last. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyWrongClocksExpireNothingEarly(int seed) {
+    begin(seed);
+    for (int step = 0; step < STEPS; step++) {
+      switch (random.nextInt(8)) {
+        case 0 -> setClocks(HOSTS);
+        case 1 -> setClocks(List.of(anyHost(), anyHost()));
+        case 2 -> crashOrRestart();
+        case 3 -> restartAtOnce();
+        default -> pause();
+      }
+      write();
+      checkNothingExpiredEarly();
+    }
+  }
+
+  private void begin(int seed) {
+    random = new Random(seed);
+    moves = new MoveRig(rig);
+    world.runFor(Duration.ofSeconds(3));
+    write();
+    world.runFor(Duration.ofSeconds(3));
+    write();
+    checkPast(writes.getFirst());
+  }
+
+  /** Puts the wrong clocks right, and mostly then makes those of the hosts wrong. */
+  private void setClocks(List<String> hosts) {
+    errors.forEach((host, error) -> world.machine(host).jumpWallClock(error.negated()));
+    errors.clear();
+    if (random.nextInt(3) > 0) {
+      int seconds = ERROR_SECONDS.get(random.nextInt(ERROR_SECONDS.size()));
+      Duration error = Duration.ofSeconds(random.nextBoolean() ? seconds : -seconds);
+      hosts.forEach(host -> errors.put(host, error));
+      errors.keySet().forEach(host -> world.machine(host).jumpWallClock(error));
+    }
+    note("clocks " + errors);
+  }
+
+  private void crashOrRestart() {
+    String down = HOSTS.stream().filter(it -> !world.machine(it).isUp()).findAny().orElse(null);
+    if (down == null) {
+      String host = anyHost();
+      world.runFor(Duration.ofSeconds(8)); // A member that was down gets its vote back.
+      note("crash " + host);
+      world.machine(host).crash();
+    } else {
+      note("start " + down);
+      world.machine(down).restart();
+    }
+  }
+
+  private void restartAtOnce() {
+    for (String host : random.nextBoolean() ? HOSTS : List.of(anyHost())) {
+      if (world.machine(host).isUp()) {
+        note("restart " + host);
+        world.machine(host).restart();
+      }
+    }
+  }
+
+  private void move() {
+    note("move");
+    boolean isHome = database.getRoute().getShard() == HostRig.SHARD;
+    int target = isHome ? HostRig.OTHER_SHARD : HostRig.SHARD;
+    // The test feeds each entry only once, so the target must be serving.
+    var query = BreakdownQuery.newBuilder().setShard(target).build();
+    answerOf(() -> rig.call(target, ShardCalls.BREAKDOWN, query));
+    database = moves.move(database, target);
+  }
+
+  private void pause() {
+    world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 3_000 : 30_000)));
+  }
+
+  private void write() {
+    var before = head();
+    long sent = trueMillis();
+    assertThat(answerOf(() -> rig.send(rig.query(database, INSERT))).getResults(0).hasOk())
+        .isTrue();
+    long answer = trueMillis();
+    var head = head();
+    boolean isFirst = head.getTimeMillis() > before.getTimeMillis();
+    writes.add(new Write(head.getVersion(), sent, answer, head.getTimeMillis(), isFirst));
+    note("version %s dated %s".formatted(head.getVersion(), head.getTimeMillis() - sent));
+  }
+
+  private void checkPast(Write near) {
+    long at = near.answeredMillis + random.nextInt(-3_000, 3_000);
+    var snapshot = settled(() -> rig.snapshot(database, TakeSnapshot.newBuilder().setAtMillis(at)));
+    if (snapshot.isCompletedExceptionally()) {
+      return;
+    }
+    answered++;
+    Snapshot past = snapshot.join();
+    for (Write write : writes) {
+      boolean isIn = write.version <= past.getRevision().getVersion();
+      assertThat(isIn ? write.sentMillis - at : at - write.answeredMillis)
+          .as("how far %s is on the wrong side of %s, after %s", write, at, story)
+          .isLessThan(SLACK_MILLIS);
+    }
+  }
+
+  /** A state is due once the write that ended it is as old as the period. */
+  private void checkNothingExpiredEarly() {
+    long floorMillis = rig.describe(database).getHistoryFromMillis();
+    long due = trueMillis() - HostRig.HISTORY.toMillis() + SLACK_MILLIS;
+    assertThat(writes)
+        .as("writes before the history's start at %s, after %s", floorMillis, story)
+        .noneMatch(
+            it -> it.isFirstAtItsDate && it.datedMillis <= floorMillis && it.sentMillis > due);
+  }
+
+  private Revision head() {
+    return answerOf(() -> rig.snapshot(database, TakeSnapshot.newBuilder())).getRevision();
+  }
+
+  private <T> T answerOf(Supplier<CompletableFuture<T>> call) {
+    return settled(call).join();
+  }
+
+  /** Repeats a call through changes of leader, until it has an answer or gets 400. */
+  private <T> CompletableFuture<T> settled(Supplier<CompletableFuture<T>> call) {
+    long deadline = world.nanos() + Duration.ofSeconds(20).toNanos();
+    while (true) {
+      CompletableFuture<T> answer = call.get();
+      world.runUntil(answer::isDone);
+      if (!answer.isCompletedExceptionally()
+          || Failure.of(answer.exceptionNow()).code() == Failure.Code.BAD_REQUEST) {
+        return answer;
+      }
+      assertThat(world.nanos()).as("%s after %s", answer, story).isLessThan(deadline);
+    }
+  }
+
+  private String anyHost() {
+    return HOSTS.get(random.nextInt(HOSTS.size()));
+  }
+
+  private long trueMillis() {
+    return World.wallTime(world.nanos()).toEpochMilli();
+  }
+
+  private void note(String event) {
+    story.add("\n%s %s".formatted(trueMillis(), event));
+  }
+}
