@@ -30,7 +30,7 @@ final class Deliveries implements EdgeInquiries.Edge {
   /** Within which a query must be answered, however many routes it is sent along. */
   final long timeoutNanos;
 
-  /** By the number of the attempt. One that ends at once is never here. */
+  /** By the number of the attempt. One that ends at once is never here, unless it is settled. */
   private final NumberedTable<Delivery> underWay = new NumberedTable<>();
 
   private long lastNumber;
@@ -83,6 +83,11 @@ final class Deliveries implements EdgeInquiries.Edge {
   public boolean isRevoked(Attempt attempt) {
     Delivery delivery = deliveryOf(attempt);
     return delivery != null && delivery.isRevoked();
+  }
+
+  @Override
+  public boolean knows(Attempt attempt) {
+    return deliveryOf(attempt) != null;
   }
 
   @Override

@@ -132,7 +132,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   boolean isAwaited() {
-    return sender.isAwaited() && !isRevoked();
+    return holder != Holder.NOBODY && sender.isAwaited() && !isRevoked();
   }
 
   boolean isRevoked() {
@@ -140,7 +140,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   void markHeavy() {
-    heavy = true;
+    heavy |= holder != Holder.NOBODY;
   }
 
   /** The network keeps the time of the calls that it has. */
@@ -255,11 +255,17 @@ final class Delivery extends QueryCall implements Call {
 
   private void settle(Failure unknown) {
     calls++;
+    // It may still be running, and its host asks about its token.
+    deliveries.add(attempt, this);
     Futures.on(
         loop,
         callSettle(),
-        settlement -> onSettled(settlement, unknown),
+        settlement -> {
+          deliveries.remove(attempt);
+          onSettled(settlement, unknown);
+        },
         failure -> {
+          deliveries.remove(attempt);
           if (failure.code() == Code.OUTCOME_UNKNOWN) {
             onAttemptFailed(unknown);
           } else {

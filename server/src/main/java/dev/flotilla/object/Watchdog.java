@@ -26,7 +26,8 @@ import java.util.TreeMap;
  *   <li>The edges are asked which requests anyone still waits for, and the others are dropped if
  *       they have committed nothing. A queued {@code BEGIN} whose client has gone would get the
  *       lock, and hold it for the whole idle limit while more clients gave up behind it. One whose
- *       token is dead is dropped in any case, with the commits that it has yet to log.
+ *       token is dead is dropped in any case, with the commits that it has yet to log. So is one
+ *       whose edge has not vouched for its token for long, since only the edge can tell.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
  *       for hours. A request that outlasts its time is answered without its worker.
  * </ul>
@@ -36,6 +37,10 @@ final class Watchdog {
   private static final int HEAVY_TICKS = 2;
   private static final int ASK_TICKS = 2;
   private static final int GRACE_TICKS = 50;
+
+  /** 8 s, which outlasts a pause of the edge, and ends within the 10 s that a fault excuses. */
+  private static final int UNVOUCHED_TICKS = 400;
+
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final class Watched {
@@ -43,6 +48,7 @@ final class Watchdog {
     final Engine engine;
     final Runnable abandon;
     int ticks;
+    int vouchedTick;
     int runningTicks;
     int overdueTicks;
 
@@ -146,15 +152,24 @@ final class Watchdog {
   private static void dropUnwanted(Attempts answer, List<Watched> requests) {
     Set<Attempt> awaited = new HashSet<>(answer.getAttemptsList());
     Set<Attempt> revoked = new HashSet<>(answer.getRevokedList());
+    Set<Attempt> vouchedFor = new HashSet<>(answer.getVouchedForList());
     Failure cause = Code.UNAVAILABLE.because("a slow request lost touch with its client");
     for (Watched it : requests) {
       Request request = it.request;
-      if (it.isOver() || awaited.contains(request.call.toAttempt())) {
+      if (it.isOver()) {
         continue;
       }
-      boolean isRevoked = revoked.contains(request.call.toAttempt());
+      Attempt attempt = request.call.toAttempt();
+      if (awaited.contains(attempt) || vouchedFor.contains(attempt)) {
+        it.vouchedTick = it.ticks;
+      }
+      if (awaited.contains(attempt)) {
+        continue;
+      }
+      boolean isRevoked = revoked.contains(attempt) || it.ticks - it.vouchedTick > UNVOUCHED_TICKS;
       if (isRevoked) {
-        request.permit.withdraw(Code.UNAVAILABLE.because("the request's token is no longer good"));
+        request.permit.withdraw(
+            Code.UNAVAILABLE.because("the request's token is no longer known to be good"));
         request.permit.enforce();
       }
       if (request.state != State.HELD

@@ -31,6 +31,9 @@ public final class EdgeInquiries {
     /** Whether the attempt's token has been rotated or has expired. */
     boolean isRevoked(Attempt attempt);
 
+    /** Whether it still has the attempt, and so would notice that. */
+    boolean knows(Attempt attempt);
+
     /** The attempt has kept a worker for long. */
     void onHeavy(Attempt attempt);
   }
@@ -78,6 +81,8 @@ public final class EdgeInquiries {
           answer.addAttempts(attempt);
         } else if (own.stream().anyMatch(edge -> edge.isRevoked(attempt))) {
           answer.addRevoked(attempt);
+        } else if (own.stream().anyMatch(edge -> edge.knows(attempt))) {
+          answer.addVouchedFor(attempt);
         }
       }
       return completedFuture(answer.build());

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,8 @@ class DeliveryTest {
   private final String token = rig.token(peers.create("app", 1000));
   private final List<Attempt> settled = new ArrayList<>();
 
+  private Function<Attempt, CompletableFuture<?>> beforeSettling = _ -> completedFuture(null);
+
   @BeforeEach
   void settleAllAsNotApplied() {
     peers.queryTime = Duration.ofMillis(100);
@@ -35,8 +39,10 @@ class DeliveryTest {
         (_, settle) -> {
           settled.add(settle.getAttempt());
           peers.queryFailure = Optional.empty();
-          return completedFuture(
-              Settlement.newBuilder().setNotAppliedWithinNanos(Long.MAX_VALUE).build());
+          return beforeSettling
+              .apply(settle.getAttempt())
+              .thenApply(
+                  _ -> Settlement.newBuilder().setNotAppliedWithinNanos(Long.MAX_VALUE).build());
         });
   }
 
@@ -66,6 +72,23 @@ class DeliveryTest {
   void aStreamWithoutTheLockIsLeftToExpire() {
     hangUpBeforeTheAnswer();
     assertThat(settled).isEmpty();
+  }
+
+  @Test
+  void anAttemptThatIsBeingSettledIsVouchedForButNotAwaited() {
+    List<Attempts> answers = new ArrayList<>();
+    peers.queryFailure = Optional.of(Code.OUTCOME_UNKNOWN.because("the connection broke"));
+    beforeSettling =
+        attempt ->
+            host.call(
+                    "edge",
+                    EdgeCalls.AWAITED,
+                    Attempts.newBuilder().addAttempts(attempt).build(),
+                    Duration.ofSeconds(1))
+                .thenAccept(answers::add);
+
+    assertThat(send().receive().status()).isEqualTo(200);
+    assertThat(answers).containsExactly(Attempts.newBuilder().addAllVouchedFor(settled).build());
   }
 
   private void hangUpBeforeTheAnswer() {

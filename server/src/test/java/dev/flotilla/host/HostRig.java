@@ -77,6 +77,8 @@ final class HostRig {
   boolean clientsWait = true;
 
   /** One whose client has gone, or whose token is dead. */
+  boolean edgeHasRestarted;
+
   Attempt unawaited = Attempt.getDefaultInstance();
 
   /** Whether the tokens of all requests have been rotated. */
@@ -327,7 +329,11 @@ final class HostRig {
     if (areTokensDead) {
       return Attempts.newBuilder().addAllRevoked(asked.getAttemptsList()).build();
     }
+    if (edgeHasRestarted) {
+      return Attempts.getDefaultInstance();
+    }
     return Attempts.newBuilder()
+        .addAllVouchedFor(asked.getAttemptsList())
         .addAllAttempts(
             asked.getAttemptsList().stream()
                 .filter(it -> clientsWait && !it.equals(unawaited))

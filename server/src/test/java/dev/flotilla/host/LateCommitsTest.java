@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits that were allowed when they were made, and no longer are when they could be logged. */
 class LateCommitsTest extends OneDatabase {
@@ -169,6 +170,23 @@ class LateCommitsTest extends OneDatabase {
 
     assertThat(world.awaitFailure(script).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(rows()).isEqualTo(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aScriptOutlivesItsClientOnlyWhileItsEdgeVouchesForItsToken(boolean edgeHasRestarted) {
+    var script = rig.send(query(randomRows(5_000), INSERT, LONG_READ));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    rig.duringNextTurn(() -> {
+      rig.clientsWait = false;
+      rig.edgeHasRestarted = edgeHasRestarted;
+      world.runFor(Duration.ofSeconds(9));
+    });
+    world.runUntil(script::isDone);
+
+    rig.clientsWait = true;
+    rig.edgeHasRestarted = false;
+    assertThat(rows()).isEqualTo(edgeHasRestarted ? 5_000 : 5_001);
   }
 
   private CompletableFuture<Answer> sendSlowly(int rows) {
