@@ -268,7 +268,9 @@ final class Engine {
       version = pages.stored();
     }
     request.turnVersion = version.number;
-    request.connection.beginTurn(version, /* mayWrite= */ true);
+    // One that ends a transaction and may leave the next one open queues again between the two.
+    boolean yields = request.connection.isWriting() && parked.size() > 0 && !request.closesStream();
+    request.connection.beginTurn(version, /* mayWrite= */ !yields);
     request.connection.setQueueing(request.granted, request.wasKeptWaiting);
     return Math.min(version.number, pages.stored().number);
   }

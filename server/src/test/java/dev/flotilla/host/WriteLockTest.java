@@ -20,6 +20,21 @@ class WriteLockTest extends OneDatabase {
           + " SELECT count(*) FROM n";
 
   @Test
+  void aRequestThatCommitsAndBeginsAgainLetsTheWaitingWritersIn() {
+    String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE", INSERT)).getBaton();
+    var waiting = queue(rig.query(database, INSERT));
+
+    Answer next =
+        rig.run(rig.open(database, INSERT, "COMMIT", "BEGIN IMMEDIATE", INSERT).setBaton(baton));
+
+    assertThat(next.getResultsList()).allMatch(StreamResult::hasOk);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(waiting).isCompleted();
+    rig.run(rig.query(database, "COMMIT").setBaton(next.getBaton()));
+    assertThat(rig.number(database, COUNT)).isEqualTo(4);
+  }
+
+  @Test
   void aLongReadAfterAWriteLetsTheNextWriterIn() {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     var both = queue(rig.query(database, INSERT, LONG_READ, "INSERT INTO t VALUES (3)"));
