@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import static com.google.common.collect.Comparators.max;
+import static com.google.common.collect.Comparators.min;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -75,6 +77,9 @@ final class StreamHandoff {
   /** The databases that are held for their own long requests. */
   private final Map<Long, Delay> slow = new TreeMap<>();
 
+  /** Whether the transactions behind the shard's gate have had their time, and get no more. */
+  private boolean isShardOverdue;
+
   private Supplier<Duration> timeLeft = () -> Duration.ZERO;
   private Loop.@Nullable Timer reopening;
 
@@ -85,13 +90,25 @@ final class StreamHandoff {
     this.gate = new CutOverGate(context.loop());
   }
 
-  /** Whether a query must wait for the hand-over. One that the hand-over waits for does not. */
+  /**
+   * Whether a query must wait for the hand-over. One in a transaction does not, unless that has had
+   * its time and is rolled back here. Or its requests could be in the way one after another.
+   */
   boolean holds(QueryCall call) {
     if (!gate.isClosed(gateOf(call)) || DatabaseObject.isSimple(call)) {
       return false;
     }
     DatabaseObject object = awake.get(call.route.getSequence());
+    if (object != null && isOverdue(call.route.getSequence())) {
+      object.endTransaction(call.baton);
+    }
     return object == null || !object.isInTransaction(call.baton);
+  }
+
+  private boolean isOverdue(long sequence) {
+    Delay delay = slow.get(sequence);
+    return isShardOverdue
+        || (delay != null && context.loop().nanoTime() - delay.sinceNanos() > PATIENCE.toNanos());
   }
 
   /** Completes once the hand-over has happened or been given up. */
@@ -110,7 +127,9 @@ final class StreamHandoff {
       reopening.cancel();
     }
     this.timeLeft = timeLeft;
-    return drain()
+    slow.clear();
+    isShardOverdue = false;
+    return drain(/* endsTransactions= */ false)
         .thenCompose(ready -> unlessOver(ready, this::awaitLongRequests))
         .thenCompose(ready -> unlessOver(ready, () -> holdSlowDatabases(FIRST_EXTENSION)))
         .thenCompose(ready -> ready ? sendStreams(successor) : leaveInTime(successor))
@@ -121,6 +140,8 @@ final class StreamHandoff {
   }
 
   void stop() {
+    slow.clear();
+    isShardOverdue = false;
     gate.openAll();
   }
 
@@ -144,15 +165,18 @@ final class StreamHandoff {
   }
 
   /** Holds the whole shard, and so never waits for long. True if the leader may go. */
-  private CompletableFuture<Boolean> drain() {
+  private CompletableFuture<Boolean> drain(boolean endsTransactions) {
     gate.close(SHARD);
-    return waitFor(PATIENCE, this::isQuiet).thenCompose(_ -> waitFor(LAST_WAIT, this::mayCutOff));
+    return waitFor(PATIENCE, this::isQuiet)
+        .thenRun(() -> isShardOverdue = endsTransactions)
+        .thenCompose(_ -> waitFor(LAST_WAIT, this::mayCutOff));
   }
 
   /** Saves the streams whatever is half done, and leaves that the rest of the time. */
   private CompletableFuture<Void> leaveInTime(String successor) {
     gate.close(SHARD);
     return poll(timeLeft.get().minus(LAST_WAIT), this::isQuiet)
+        .thenRun(() -> isShardOverdue = true)
         .thenCompose(_ -> poll(SEND_BACK, () -> onAll(DatabaseObject::sendBackLongOnes)))
         .thenCompose(_ -> sendStreams(successor))
         .thenCompose(_ -> poll(timeLeft.get(), this::mayCutOff))
@@ -166,18 +190,25 @@ final class StreamHandoff {
     return waitFor(
             longest,
             () -> awake.values().stream().noneMatch(DatabaseObject::hasLongHalfDoneRequest))
-        .thenCompose(over -> over ? drain() : completedFuture(false));
+        .thenCompose(over -> over ? drain(/* endsTransactions= */ false) : completedFuture(false));
   }
 
   /** For long requests that follow each other with no gap. Only their own databases wait. */
   private CompletableFuture<Boolean> holdSlowDatabases(Duration extension) {
-    slow.clear();
     stop();
     return waitFor(REST, () -> false)
         .thenCompose(_ -> waitFor(extension, this::haveSlowOnesStopped))
-        .thenCompose(stopped -> stopped ? drain() : completedFuture(false))
         .thenCompose(
-            ready -> unlessOver(ready, () -> holdSlowDatabases(extension.multipliedBy(2))));
+            stopped -> stopped ? drain(/* endsTransactions= */ true) : completedFuture(false))
+        .thenCompose(ready -> unlessOver(ready, () -> holdSlowDatabases(longer(extension))));
+  }
+
+  /**
+   * No request is in the way for longer than its time, and those that are held have little more.
+   */
+  private Duration longer(Duration extension) {
+    Duration longest = max(FIRST_EXTENSION, Duration.ofMillis(context.limits().requestMillis()));
+    return min(extension.multipliedBy(2), longest);
   }
 
   /** One that has stopped waits for the others only for as long as they have waited for it. */

@@ -214,7 +214,9 @@ class StreamHandoffTest extends OneDatabase {
 
     // Long requests overlap, until the hand-over has held their database for some time.
     for (int second = 3; second < 43; second++) {
-      stubborn = rig.run(rig.open(database, COUNT).setBaton(stubborn)).getBaton();
+      if (second <= 33) {
+        stubborn = rig.run(rig.open(database, COUNT).setBaton(stubborn)).getBaton();
+      }
       if (second == 20) {
         var _ = sendScriptThatWaitsAfterLongWork();
       }
@@ -223,8 +225,28 @@ class StreamHandoffTest extends OneDatabase {
       assertThat(batch).as("at second %s", second).isCompleted();
     }
     assertThat(rig.leads("a")).isTrue();
-    rig.run(rig.query(database, "COMMIT").setBaton(stubborn));
     world.runUntil(() -> rig.leads("b"));
+  }
+
+  @Test
+  void aTransactionThatIsNeverIdleDoesNotPutTheHandOverOffForEver() {
+    world.runFor(Duration.ofSeconds(10));
+    var next = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.await(next);
+    moveLeader();
+
+    for (int second = 0; second < 90 && !next.isCompletedExceptionally(); second++) {
+      if (second % 20 == 0) {
+        var _ = sendScriptThatWaitsAfterLongWork();
+      }
+      if (next.isDone()) {
+        next = rig.send(rig.open(database, COUNT).setBaton(next.join().getBaton()));
+      }
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(world.awaitFailure(next).code()).isEqualTo(Code.STREAM_EXPIRED);
+    assertThat(rig.leads("b")).isTrue();
   }
 
   @Test
