@@ -235,6 +235,35 @@ class RestoreTest extends OneDatabase {
     assertThat(rig.number(database, COUNT)).isZero();
   }
 
+  /** The open transaction fails the move's cut-over, at some point of the restore. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void aMoveDoesNotLetTheWaitingQueriesIn(int afterMillis) {
+    rig.run(database, INSERT);
+    Snapshot before = rig.snapshot(database);
+    rig.run(rig.open(database, "BEGIN", INSERT));
+    MoveRig moves = new MoveRig(rig);
+    CompletableFuture<?> restore = restore(before);
+    world.runFor(Duration.ofMillis(afterMillis));
+    var _ = moves.start(database, HostRig.OTHER_SHARD);
+    HOSTS.forEach(host -> world.machine(host).disk().setSyncTime(Duration.ofMillis(5)));
+
+    List<CompletableFuture<Answer>> reads = new ArrayList<>();
+    while (!restore.isDone()) {
+      reads.add(rig.send(rig.query(database, COUNT)));
+      world.runFor(Duration.ofMillis(1));
+    }
+
+    for (CompletableFuture<Answer> read : reads) {
+      world.runUntil(read::isDone);
+      if (read.isCompletedExceptionally()) {
+        assertThat(world.awaitFailure(read).code()).isEqualTo(Code.MOVED);
+      } else {
+        assertThat(HostRig.number(read.join())).isOne();
+      }
+    }
+  }
+
   private CompletableFuture<?> startSlowRestore() {
     rig.run(database, fill(8_000));
     Snapshot before = rig.snapshot(database);
