@@ -11,6 +11,7 @@ import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
 import dev.flotilla.object.Activity;
+import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * answers for periods, and gives up those that are too old.
  */
 final class Billing {
+  private static final int MAX_SCANS = 8;
   private static final int HOURS_BETWEEN_SWEEPS = 24;
 
   /** Old hours are given up by this clock, so no jump may take more than a tenth of them. */
@@ -57,7 +59,12 @@ final class Billing {
     this.clock = services.historyClock();
     this.leader = leader;
     this.load = load;
-    this.turns = new ScanTurns(context.loop());
+    this.turns =
+        new ScanTurns(
+            context.loop(),
+            MAX_SCANS,
+            MAX_SCANS,
+            "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
     this.reads = new ReadTally(leader::propose);
   }
 

@@ -9,6 +9,8 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
@@ -28,12 +30,22 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Answers questions about accounts' databases, and shards. */
 final class Listings {
   private static final int MAX_PAGE_DATABASES = 1_000;
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofMillis(1_500);
 
+  // For the scans that read all of an account's names, however short their answer is.
+  private static final int MAX_SCANS = 2;
+  private static final int MAX_WAITING_SCANS = 4_096;
+  private static final Duration SCAN_PATIENCE = Duration.ofSeconds(1);
+  private static final String BACKLOG =
+      "too many calls of this organization are searching its databases";
+
+  private final Loop loop;
+  private final ScanTurns turns;
   private final CatalogLog log;
   private final CatalogMap map;
   private final ShardClient shards;
@@ -43,12 +55,15 @@ final class Listings {
   private final VacatedShards vacated;
 
   Listings(
+      Loop loop,
       CatalogLog log,
       Rounds rounds,
       ShardRounds shardRounds,
       Freshness freshness,
       ShardClient shards,
       VacatedShards vacated) {
+    this.loop = loop;
+    this.turns = new ScanTurns(loop, MAX_SCANS, MAX_WAITING_SCANS, BACKLOG);
     this.vacated = vacated;
     this.freshness = freshness;
     this.shardRounds = shardRounds;
@@ -59,24 +74,37 @@ final class Listings {
   }
 
   CompletableFuture<DatabasePage> databases(ListDatabases query) {
-    int limit =
-        query.getLimit() <= 0 ? MAX_PAGE_DATABASES : Math.min(query.getLimit(), MAX_PAGE_DATABASES);
     return rounds
         .join()
         .thenCompose(complete -> {
           if (!complete) {
             throw Rounds.tooFewSites();
           }
-          return filterOf(query);
-        })
-        .thenCompose(filter ->
-            gather(
-                query.getAccount(),
-                query.getAfterName(),
-                filter,
-                limit + 1,
-                new ArrayList<>(),
-                limit));
+          return query.getParentId().isEmpty()
+              ? list(query, _ -> true)
+              : inTurn(
+                  query.getAccount(), () -> branchFilter(query).thenCompose(it -> list(query, it)));
+        });
+  }
+
+  private CompletableFuture<DatabasePage> list(ListDatabases query, Predicate<Database> filter) {
+    int limit =
+        query.getLimit() <= 0 ? MAX_PAGE_DATABASES : Math.min(query.getLimit(), MAX_PAGE_DATABASES);
+    return gather(
+        query.getAccount(), query.getAfterName(), filter, limit + 1, new ArrayList<>(), limit);
+  }
+
+  /** A caller soon asks another replica or gives up, so a scan that has waited long is not run. */
+  private <T> CompletableFuture<T> inTurn(long account, Supplier<CompletableFuture<T>> scan) {
+    long sinceNanos = loop.nanoTime();
+    return turns.run(
+        account,
+        () -> {
+          if (loop.nanoTime() - sinceNanos > SCAN_PATIENCE.toNanos()) {
+            throw Code.OVERLOADED.because(BACKLOG);
+          }
+          return scan.get();
+        });
   }
 
   CompletableFuture<Sources> shardsOf(long account) {
@@ -84,8 +112,11 @@ final class Listings {
     return vacatedBy(account)
         .thenCompose(left -> {
           found.addAll(left.getShardsList());
-          return map.databases(
-              account, "", it -> found.add(it.getRoute().getShard()), Integer.MAX_VALUE);
+          return inTurn(
+              account,
+              () ->
+                  map.databases(
+                      account, "", it -> found.add(it.getRoute().getShard()), Integer.MAX_VALUE));
         })
         .thenApply(_ -> Sources.newBuilder().addAllShards(found).build());
   }
@@ -106,11 +137,8 @@ final class Listings {
   }
 
   /** A parent that has been deleted is known only by its id. */
-  private CompletableFuture<Predicate<Database>> filterOf(ListDatabases query) {
+  private CompletableFuture<Predicate<Database>> branchFilter(ListDatabases query) {
     String id = query.getParentId();
-    if (id.isEmpty()) {
-      return completedFuture(_ -> true);
-    }
     return map.databases(query.getAccount(), "", it -> it.getRoute().getId().equals(id), 1)
         .thenApply(found -> {
           Database parent =

@@ -129,6 +129,7 @@ public final class RoutingClient {
     private final long deadlineNanos;
     private int next;
     private int attempts;
+    private Code code = Code.UNAVAILABLE;
     private String reason = "no routing replica is within reach";
 
     private final Predicate<A> enough;
@@ -160,7 +161,7 @@ public final class RoutingClient {
       long leftNanos = deadlineNanos - context.loop().nanoTime();
       if (next == replicas.size() || attempts == MAX_ATTEMPTS || leftNanos <= 0) {
         if (fallback == null) {
-          result.completeExceptionally(Code.UNAVAILABLE.because(reason));
+          result.completeExceptionally(code.because(reason));
         } else {
           result.complete(fallback);
         }
@@ -199,6 +200,7 @@ public final class RoutingClient {
         }
         case UNAVAILABLE, OVERLOADED -> {
           attempts++;
+          code = failure.code();
           reason = failure.getMessage();
           tryNextReplica();
         }

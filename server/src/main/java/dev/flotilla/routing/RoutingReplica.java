@@ -116,7 +116,8 @@ public final class RoutingReplica {
     Lookups lookups = new Lookups(context.loop(), log.map(), hints, rounds, shardRounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
     VacatedShards vacated = new VacatedShards(context.store());
-    Listings listings = new Listings(log, rounds, shardRounds, freshness, shards, vacated);
+    Listings listings =
+        new Listings(context.loop(), log, rounds, shardRounds, freshness, shards, vacated);
     AccountViews accounts =
         new AccountViews(log, hints, rounds, shardRounds, freshness, new Announcer(context, log));
 

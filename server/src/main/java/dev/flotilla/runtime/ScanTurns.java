@@ -1,9 +1,8 @@
-package dev.flotilla.host;
+package dev.flotilla.runtime;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,16 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Lets accounts take turns at scanning a shard's records. An account has one scan running at a
- * time, and is refused only for its own backlog.
+ * Lets accounts take turns at long scans of the store. An account has one scan running at a time,
+ * and is refused only for its own backlog.
  */
-final class ScanTurns {
-  /** Scans share their threads with reads of pages. */
-  private static final int MAX_RUNNING = 8;
-
-  static final int MAX_OF_ACCOUNT = 8;
-
+public final class ScanTurns {
   private final Loop loop;
+  private final int maxRunning;
+  private final int maxOfAccount;
+  private final String refusal;
 
   /** The first of each is running, or its account is in {@link #line}. */
   private final Map<Long, Queue<CompletableFuture<Void>>> turns = new HashMap<>();
@@ -29,15 +26,18 @@ final class ScanTurns {
   private final Queue<Long> line = new ArrayDeque<>();
   private int running;
 
-  ScanTurns(Loop loop) {
+  /** Scans share their threads with reads of pages, which {@code maxRunning} leaves room for. */
+  public ScanTurns(Loop loop, int maxRunning, int maxOfAccount, String refusal) {
     this.loop = loop;
+    this.maxRunning = maxRunning;
+    this.maxOfAccount = maxOfAccount;
+    this.refusal = refusal;
   }
 
-  <T> CompletableFuture<T> run(long account, Supplier<CompletableFuture<T>> scan) {
+  public <T> CompletableFuture<T> run(long account, Supplier<CompletableFuture<T>> scan) {
     Queue<CompletableFuture<Void>> own = turns.computeIfAbsent(account, _ -> new ArrayDeque<>());
-    if (own.size() == MAX_OF_ACCOUNT) {
-      throw Code.OVERLOADED.because(
-          "a shard is already summing usage for " + MAX_OF_ACCOUNT + " calls of this organization");
+    if (own.size() == maxOfAccount) {
+      throw Code.OVERLOADED.because(refusal);
     }
     CompletableFuture<Void> turn = new CompletableFuture<>();
     own.add(turn);
@@ -62,7 +62,7 @@ final class ScanTurns {
   }
 
   private void startNext() {
-    if (running < MAX_RUNNING && !line.isEmpty()) {
+    if (running < maxRunning && !line.isEmpty()) {
       running++;
       requireNonNull(turns.get(line.remove())).element().complete(null);
     }
