@@ -3,7 +3,9 @@ package dev.flotilla.usage;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -14,7 +16,9 @@ import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -47,18 +51,24 @@ final class RelayClient {
 
   /** Makes the next call go to another relay. */
   void passOver() {
-    if (passedOver++ == 0) {
-      detourEndNanos = context.loop().nanoTime() + DETOUR.toNanos();
-    }
+    passedOver++;
+    detourEndNanos = context.loop().nanoTime() + DETOUR.toNanos();
   }
 
-  /** Each site counts on from itself, so that a fleet's detours do not all end at one relay. */
+  /**
+   * Each site counts on from itself, so that a fleet's detours do not all end at one relay. A
+   * site's relays share its links, so no site has a second turn before each has had its first.
+   */
   private List<Node> nearestFirst() {
     Node self = context.self();
     List<Node> relays = new ArrayList<>(context.topology().with(Role.ROUTING));
     Collections.rotate(
         relays, -Math.max(0, Iterables.indexOf(relays, it -> it.site().equals(self.site()))));
     relays.sort(comparingInt(relay -> Math.max(SAME_SITE, self.distanceTo(relay))));
+    Multiset<String> seen = HashMultiset.create();
+    Map<Node, Integer> turns = new HashMap<>();
+    relays.forEach(relay -> turns.put(relay, seen.add(relay.site(), 1)));
+    relays.sort(comparingInt(relay -> turns.getOrDefault(relay, 0)));
     return relays;
   }
 

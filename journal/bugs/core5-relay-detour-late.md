@@ -1,0 +1,14 @@
+# With one link between two sites cut, usage was late at a third site
+
+- **Promise:** B12, U1
+- **State:** fixed
+- **Test:** `RelayClientTest`
+- **Cost:** While a site's first relay is down, its nodes use another site's.
+
+An independent test of the core found it. The lag was 6.8 s with three routing replicas in the site, and 11.1 s with five.
+
+**Cause.** A host tried its own site's relays in turn, for 2.2 s each, though they share the cut link. It began again 10 s after the first failure, even in the middle of that walk.
+
+**Fix.** Each site's first relay comes before any site's second, and the 10 s count from the last failure.
+
+**Set aside.** A relay that refuses at once while its ledger is silent would have every host ask every relay ten times a second during a failover. Skipping the rest of a site would never try its second relay when no other site is in reach.
