@@ -2,12 +2,14 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.move.ShardLoad;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,21 @@ class FullDisksTest {
 
     shards.spareBytes.clear();
     fleet.drain(List.of("site-3-a"));
+  }
+
+  @Test
+  void theStatusNamesAWaitForRoomThoughAnotherRegionHasSome() {
+    List<Node> nodes = new ArrayList<>(Topologies.fleet(3, 2, 1).nodes());
+    nodes.add(ElasticRig.site("far-1", "far-away"));
+    ElasticRig fleet = new ElasticRig(new Topology(nodes), List.of());
+    fleet.rig.shards.spareBytes.put("site-3-b", 50L << 20);
+    fleet.rig.shards.load =
+        shard -> ShardLoad.newBuilder().setShard(shard).setBytes(100 << 20).build();
+    fleet.rig.runSeconds(5);
+    fleet.put("site-3-a", State.DRAINING);
+    fleet.rig.runSeconds(60);
+
+    assertThat(fleet.rig.stuck()).anyMatch(line -> line.contains("room for its 100 MiB"));
   }
 
   private void report(IntFunction<ShardLoad.Builder> load) {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -50,6 +51,7 @@ final class ReplicaRebalancer {
   private final Pins pins;
   private final Relocations relocations;
   private final SharedRun<Void> reviews;
+  private final Set<Integer> unplaced = new HashSet<>();
   private long nextBalanceNanos;
   private boolean isRepairing;
 
@@ -109,26 +111,19 @@ final class ReplicaRebalancer {
     }
   }
 
-  /** Whether hosts could take a member's place, in the sites that are left for it, but for room. */
+  /** Whether the last review found no host for a member's place, and one nearby lacks the room. */
   private boolean waitsForRoom(Placement placement) {
-    Topology topology = epoch.context.topology();
-    List<String> members = Spread.target(placement);
-    List<Node> staying =
-        members.stream()
-            .filter(member -> topology.isActive(member) && !hostReports.isLost(member))
-            .map(topology::node)
-            .toList();
-    if (staying.size() == members.size()) {
+    if (!unplaced.contains(placement.getShard())) {
       return false;
     }
-    List<Node> others =
-        topology.active(Role.HOST).stream()
-            .filter(host -> hostReports.isPresent(host.name()))
-            .filter(host -> staying.stream().noneMatch(it -> it.site().equals(host.site())))
-            .toList();
+    Topology topology = epoch.context.topology();
+    List<String> members = Spread.target(placement);
+    List<String> regions = members.stream().map(it -> topology.node(it).region()).toList();
     long bytes = hostReports.copyBytes(placement.getShard());
-    return !others.isEmpty()
-        && others.stream().noneMatch(host -> hostReports.fits(host.name(), bytes));
+    return topology.active(Role.HOST).stream()
+        .filter(host -> regions.contains(host.region()) && !members.contains(host.name()))
+        .anyMatch(
+            host -> hostReports.isPresent(host.name()) && !hostReports.fits(host.name(), bytes));
   }
 
   /** The shards that have two members in one site, though the candidates offer a further site. */
@@ -169,6 +164,7 @@ final class ReplicaRebalancer {
     if (epoch.isOver()) {
       return completedFuture(null);
     }
+    unplaced.clear();
     Review review = new Review();
     if (!review.leaving.isEmpty()) {
       review.repair();
@@ -231,15 +227,18 @@ final class ReplicaRebalancer {
       for (Placement placement : placements) {
         String home = placement.getHomeSite();
         spread.require(host -> fits(placement, host.name()));
-        balancer
-            .repair(
+        Optional<List<Node>> repaired =
+            balancer.repair(
                 members(placement),
                 home,
                 node -> leaving.contains(node.name()),
-                leaver -> hostReports.isPresent(leaver.name()) ? expectedOrPresent : expected)
-            .ifPresent(next ->
-                begin(
-                    placement, next, homes.contains(home) ? home : next.getFirst().site(), spread));
+                leaver -> hostReports.isPresent(leaver.name()) ? expectedOrPresent : expected);
+        if (Spread.target(placement).stream().anyMatch(leaving::contains)
+            && repaired.filter(next -> isAllowed(placement, next)).isEmpty()) {
+          unplaced.add(placement.getShard());
+        }
+        repaired.ifPresent(next ->
+            begin(placement, next, homes.contains(home) ? home : next.getFirst().site(), spread));
       }
     }
 
@@ -294,7 +293,7 @@ final class ReplicaRebalancer {
       List<String> wanted = next.stream().map(Node::name).toList();
       List<String> newcomers = newcomers(Spread.target(placement), wanted);
       if (relocations.mayBegin(shard)
-          && pins.forbidden(placement, newcomers).isEmpty()
+          && isAllowed(placement, next)
           && newcomers.stream().allMatch(host -> fits(placement, host))
           && !shardFeeder.isStuck(shard)
           && (waitsForAbsentee(placement)
@@ -306,6 +305,11 @@ final class ReplicaRebalancer {
         underWay++;
         begun.add(relocations.begin(placement, wanted, home));
       }
+    }
+
+    private boolean isAllowed(Placement placement, List<Node> next) {
+      List<String> wanted = next.stream().map(Node::name).toList();
+      return pins.forbidden(placement, newcomers(Spread.target(placement), wanted)).isEmpty();
     }
 
     private void countCopies(Placement placement, List<String> hosts) {
