@@ -103,7 +103,7 @@ public final class CatalogRestore {
   /**
    * A log can have a gap only where it has been trimmed, so all of the backup is trimmed here. A
    * store that belongs to the new fleet already holds an attempt that failed, and is cleared. Nodes
-   * of {@code newFleet} that the backup does not know are added.
+   * of {@code newFleet} that the backup does not know, or has forgotten, are added.
    */
   public void writeTo(CatalogStore store, Collection<NodeRecord> newFleet) {
     CatalogStore.Head head = store.head().join();
@@ -133,9 +133,11 @@ public final class CatalogRestore {
     }
     Tallies.inBlocks(lasts).forEach(block -> added.add(Entry.newBuilder().setLastEntries(block)));
     for (NodeRecord node : newFleet) {
-      if (!nodes.containsKey(node.getName())) {
-        added.add(
-            Entry.newBuilder().setNode(node.toBuilder().setSequence(trimmed + 1 + added.size())));
+      NodeRecord known = nodes.get(node.getName());
+      if (known == null || known.getState() == NodeRecord.State.REMOVED) {
+        Entry.Builder entry =
+            Entry.newBuilder().setNode(node.toBuilder().setSequence(trimmed + 1 + added.size()));
+        added.add(known == null ? entry : entry.addReplaces(known.getSequence()));
       }
     }
     for (int i = 0; i < added.size(); i++) {

@@ -268,6 +268,18 @@ class RestoreTest {
     assertThat(last.getNode().getSequence()).isEqualTo(last.getSequence());
   }
 
+  @Test
+  void andThoseThatTheLostFleetHadForgotten() {
+    NodeRecord node = NodeRecord.newBuilder().setName("again").build();
+    var forgotten = node.toBuilder().setSequence(3).setState(NodeRecord.State.REMOVED);
+    catalog.add(2_000, entry(3).clearShard().setNode(forgotten).build().toByteString());
+
+    Entry last = restoreCatalog(List.of(node)).getLast();
+
+    assertThat(last.getNode()).isEqualTo(node.toBuilder().setSequence(last.getSequence()).build());
+    assertThat(last.getReplacesList()).containsExactly(3L);
+  }
+
   private List<Entry> restoreCatalog(List<NodeRecord> nodes) {
     try (var central = new JdbcCatalogStore("jdbc:sqlite:" + folder.resolve("catalog.db"), "new")) {
       new CatalogRestore(backup).writeTo(central, nodes);
