@@ -96,6 +96,26 @@ it("the CLI imports the commits that are still in a file's log", async () => {
   assert.equal(await sqlite3(copy, "SELECT count(*) FROM kinds"), "6\n");
 });
 
+it("an import keeps the rowids of a file in the legacy format", async () => {
+  const rows = `CREATE TABLE t (a); CREATE INDEX i ON t (a DESC);
+    INSERT INTO t (rowid, a) VALUES (5, 'x'), (9, 'y')`;
+  for (const [name, setting] of [
+    ["small-pages", "PRAGMA page_size = 1024"],
+    ["with-log", "PRAGMA journal_mode = WAL"],
+  ] as const) {
+    const file = scratch(".db");
+    const options = [".dbconfig legacy_file_format on", ".dbconfig no_ckpt_on_close on"];
+    await sqlite3(file, ...options, setting, rows);
+    await cli("import", name, file);
+    const copy = scratch(".db");
+    await cli("export", name, copy);
+    assert.equal(
+      await sqlite3(copy, "SELECT rowid FROM t ORDER BY a", "PRAGMA integrity_check"),
+      "5\n9\nok\n",
+    );
+  }
+});
+
 it("a broken input changes nothing, and the error says where", async () => {
   const broken = "CREATE TABLE t (a);\nINSERT INTO t VALUES (1);\nINSERT INTO u VALUES (2);\n";
   const database = await account.create("retried");
