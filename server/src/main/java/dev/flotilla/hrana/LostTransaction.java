@@ -21,7 +21,8 @@ import java.util.regex.Pattern;
 
 /**
  * Answers a pipeline in a transaction that no host will go on with. Its statements fail, but for a
- * {@code ROLLBACK} by itself, which ends the transaction, and a {@code close}.
+ * {@code ROLLBACK} by itself, which ends the transaction, and a {@code close}. A refusal outside a
+ * transaction is answered as if that had just ended.
  */
 public final class LostTransaction {
   private static final int MAX_ROLLBACK_BYTES = 1_024;
@@ -43,6 +44,7 @@ public final class LostTransaction {
    */
   public static Buffer answer(Buffer requests, SqlError error, String baton) {
     LostTransaction lost = new LostTransaction(error);
+    lost.ended = baton.startsWith(BatonMarks.AUTOCOMMIT);
     Buffer answer = new Buffer();
     WireReader all = new WireReader().open(requests);
     for (WireReader one = new WireReader(); all.next(PipelineRequest.REQUESTS_FIELD_NUMBER); ) {

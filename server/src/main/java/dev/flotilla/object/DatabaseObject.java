@@ -556,8 +556,15 @@ public final class DatabaseObject {
               + (session.hasForeignKeysOff() ? BatonMarks.KEYS_OFF : "")
               + (session.isTied() ? BatonMarks.TIED : "")
               + (stream.holdsLock ? BatonMarks.WRITING : "");
-    } else if (stream.state.getStoredSqlCount() > 0) {
-      stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
+    } else {
+      if (stream.state.getStoredSqlCount() > 0) {
+        stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
+      }
+      boolean isTied = stream.connection != null;
+      if ((isTied || stream.state.getForeignKeysOff())
+          && node.resources.peek.asksAutocommit(request.requests)) {
+        stream.mark = BatonMarks.AUTOCOMMIT + (isTied ? BatonMarks.TIED : BatonMarks.KEYS_OFF);
+      }
     }
     streams().issueBaton(stream, request.turn);
   }

@@ -194,6 +194,28 @@ class DeduplicatorTest extends OneDatabase {
   }
 
   @Test
+  void andAStreamWithASettingThatIsAskedAbout() {
+    assertThat(asked("", INSERT)).doesNotStartWith(BatonMarks.TRACKED);
+    assertThat(BatonMarks.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
+        .isEqualTo(BatonMarks.DEAD);
+
+    String baton = asked("", "PRAGMA foreign_keys = OFF");
+    for (int refusals = 0; refusals < 3; refusals++) {
+      assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
+      assertThat(asked(baton, INSERT)).startsWith(BatonMarks.AUTOCOMMIT);
+      baton = BatonMarks.afterRollback(baton);
+    }
+    assertThat(foreignKeys(baton)).isZero();
+    assertThat(rig.number(database, COUNT)).isEqualTo(4);
+  }
+
+  private String asked(String baton, String sql) {
+    Query.Builder asks = rig.open(database, sql).setBaton(baton);
+    asks.addRequestsBuilder().getGetAutocommitBuilder();
+    return rig.run(asks).getBaton();
+  }
+
+  @Test
   void aBatonThatHasWrittenIsRefusedByEveryLaterLeader() {
     String first = rig.run(rig.open(database, COUNT)).getBaton();
     String second = rig.run(rig.open(database, INSERT).setBaton(first)).getBaton();

@@ -51,23 +51,31 @@ final class QueryBodies {
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .whenComplete((_, _) -> onDecoded.run())
         .thenCompose(baton ->
-            baton.startsWith(BatonMarks.LOST) && QueryShortcut.takes(endpoint.format())
+            baton.startsWith(BatonMarks.LOST)
+                    && QueryShortcut.takes(endpoint.format())
+                    && !TrackedTransactions.isRepeat(baton, caller.idempotencyKey(), requests)
                 ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
                 : run(endpoint, caller, baton, requests));
   }
 
   private CompletableFuture<Response> run(
       QueryEndpoint endpoint, Queries.Caller caller, String baton, Buffer requests) {
+    String sent =
+        QueryShortcut.takes(endpoint.format()) ? TrackedTransactions.original(baton) : baton;
     return budget
         .holding(
             endpoint.account(),
             requests.array().length,
-            () -> clientLoop.run(endpoint.access().checkCurrent(), baton, requests, caller))
+            () -> clientLoop.run(endpoint.access().checkCurrent(), sent, requests, caller))
         .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return TrackedTransactions.covers(baton, requests, failure)
-              ? refuse(endpoint, baton, requests, failure)
+              ? refuse(
+                  endpoint,
+                  TrackedTransactions.batonAfter(baton, caller.idempotencyKey(), requests, failure),
+                  requests,
+                  failure)
               : failedFuture(failure);
         });
   }
@@ -77,7 +85,7 @@ final class QueryBodies {
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
     if (!EncodedResult.batonIn(answer).startsWith(BatonMarks.LOST)) {
-      clientLoop.close(endpoint.access(), baton.replace(BatonMarks.LOST, ""));
+      clientLoop.close(endpoint.access(), TrackedTransactions.original(baton));
     }
     return budget.encode(
         endpoint.account(), answer.size(), () -> encode(endpoint, requests, answer));

@@ -1,7 +1,10 @@
 package dev.flotilla.edge.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.LostTransaction;
@@ -21,7 +24,8 @@ import java.util.regex.Pattern;
 /**
  * Refuses within a 200 the clients that leave it to the server to know if a transaction is open.
  * Such a client, as {@code @tursodatabase/serverless} is, ends each request by asking. It takes an
- * HTTP error for a return to autocommit, and would run the rest of its transaction so.
+ * HTTP error for a return to autocommit, and would run the rest of its transaction so. It also goes
+ * on in a new stream then, and would do so without its settings.
  *
  * <p>The refusal ends the transaction, even if its host would go on. The refused statement may have
  * been the {@code ROLLBACK}, and what followed would then be acknowledged and never committed.
@@ -30,6 +34,8 @@ final class TrackedTransactions {
   private static final String OPENING = "{\"baton\":\"";
   private static final byte[] START = (OPENING + BatonMarks.TRACKED).getBytes(US_ASCII);
   private static final Pattern BATON = Pattern.compile(Pattern.quote(OPENING) + "([\\w.-]+)\"");
+  private static final Pattern LOST =
+      Pattern.compile("^" + Pattern.quote(BatonMarks.LOST) + "([0-9a-f]{16}\\.)?");
   private static final int MAX_START_BYTES = 256;
 
   /**
@@ -49,6 +55,7 @@ final class TrackedTransactions {
   static boolean covers(String baton, Buffer requests, Failure failure) {
     return baton.startsWith(BatonMarks.TRACKED)
         && mayPass(failure)
+        && !(baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED)
         && new PipelinePeek().asksAutocommit(requests);
   }
 
@@ -58,8 +65,41 @@ final class TrackedTransactions {
             .setMessage(failure.getMessage())
             .setCode(failure.code().forClients().name())
             .build();
-    return LostTransaction.answer(
-        requests, error, baton.startsWith(BatonMarks.LOST) ? baton : BatonMarks.LOST + baton);
+    boolean isOpen = !baton.startsWith(BatonMarks.LOST) && !baton.startsWith(BatonMarks.AUTOCOMMIT);
+    return LostTransaction.answer(requests, error, isOpen ? BatonMarks.LOST + baton : baton);
+  }
+
+  /**
+   * The baton under which to refuse a request. If a keyed one may have committed its transaction,
+   * only its host can tell a repeat what became of it, so the baton names that request.
+   */
+  static String batonAfter(String baton, String key, Buffer requests, Failure failure) {
+    return key.isEmpty()
+            || !failure.mayHaveApplied()
+            || baton.startsWith(BatonMarks.LOST)
+            || baton.startsWith(BatonMarks.AUTOCOMMIT)
+        ? baton
+        : lostTo(key, requests) + baton;
+  }
+
+  /** Whether a lost transaction's baton comes with the very request that it names. */
+  static boolean isRepeat(String baton, String key, Buffer requests) {
+    return !key.isEmpty() && baton.startsWith(lostTo(key, requests));
+  }
+
+  private static String lostTo(String key, Buffer requests) {
+    HashCode hash =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putString(key, UTF_8)
+            .putBytes(requests.array(), 0, requests.size())
+            .hash();
+    return BatonMarks.LOST + hash + ".";
+  }
+
+  /** The baton that the host last gave. */
+  static String original(String baton) {
+    return LOST.matcher(baton).replaceFirst("");
   }
 
   /** For a request that was refused before it was read. Empty if that is to be an HTTP error. */

@@ -6,9 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,8 +64,45 @@ class TrackedTransactionsTest {
     JsonNode end = post(script("t.lost.t.k.w.open", "ROLLBACK")).json();
     wire.runFor(Duration.ofSeconds(1));
 
-    assertThat(end.get("baton").asText()).isEqualTo("n.open");
+    assertThat(end.get("baton").asText()).startsWith(BatonMarks.NEW_WITH_KEYS_OFF);
     assertThat(rig.peers.queries).singleElement().matches(it -> it.getRequests(0).hasClose());
+  }
+
+  @Test
+  void refusalsOutsideATransactionKeepForeignKeysOff() {
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+    Set<String> batons = new HashSet<>();
+    String baton = "t.a.k.open";
+
+    for (String token : List.of(token, "bad", token)) {
+      JsonNode answer = wire.call("POST", PIPELINE, token, script(baton, "DROP TABLE t")).json();
+      assertThat(answer.at("/results/0/type").asText()).isEqualTo("error");
+      assertThat(answer.at("/results/1/response/is_autocommit").asBoolean()).isTrue();
+      baton = answer.get("baton").asText();
+      assertThat(baton).startsWith(BatonMarks.NEW_WITH_KEYS_OFF).matches(batons::add);
+    }
+    assertThat(post(script("t.a.k.s.open", "INSERT")).json().get("baton").asText())
+        .isEqualTo(BatonMarks.DEAD);
+    wire.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost() {
+    rig.peers.queryFailure = Optional.of(Code.INTERNAL.because("who knows"));
+    String lost = assertRefused(postKeyed(script(OPEN, "COMMIT"), "key"), "INTERNAL");
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+    assertThat(assertRefused(postKeyed(script(lost, "COMMIT"), "key"), "OVERLOADED"))
+        .isEqualTo(lost);
+    rig.peers.queryFailure = Optional.empty();
+    rig.peers.queries.clear();
+
+    assertRefused(postKeyed(script(lost, "INSERT"), "key"), "STREAM_EXPIRED");
+    assertRefused(postKeyed(script(lost, "COMMIT"), "other"), "STREAM_EXPIRED");
+    assertRefused(post(script(lost, "COMMIT")), "STREAM_EXPIRED");
+    assertThat(rig.peers.queries).isEmpty();
+
+    postKeyed(script(lost, "COMMIT"), "key");
+    assertThat(rig.peers.queries).singleElement().matches(it -> it.getBaton().equals(OPEN));
   }
 
   @Test
@@ -148,6 +189,11 @@ class TrackedTransactionsTest {
 
   private Wire.Received post(String body) {
     return wire.call("POST", PIPELINE, token, body);
+  }
+
+  private Wire.Received postKeyed(String body, String key) {
+    wire.send(Wire.request("POST", PIPELINE, token, body, "Idempotency-Key: " + key));
+    return wire.receive();
   }
 
   private static String script(String baton, String sql) {
