@@ -82,3 +82,27 @@ Another non-author read these diffs, and did not run them.
 
 In 7 minutes of `pairs` with 33 faults, `usage-on-time` made 2,454 checks, and 1,332 when the faults' nodes and the statuses were left out of the same record. `available` made 46,318 and 38,494.
 That run shared its cores and failed, but the narrower excuses added no violation.
+
+## The narrower judges, and tests changed from 94ae9a3 to 9086f24
+
+A review by a non-author read these diffs. It ran only the two cases marked *run*.
+
+| Judge or harness, 923f892 to 94ae9a3 | Verdict |
+|---|---|
+| `Timeline`, `LivenessRules`, `Reach` | Stricter: each excused span lies within an old one, and every call that was judged still is. |
+| `NetworkFaults`, `Stage`, `UsageRules` | As strict: the same faults, times and random draws. Only the record and the messages changed. |
+| `FeedInvariants` | Stricter: no restored object passes as a repeat. |
+| `shared-store.test.ts` | Stricter once the edge answers (40 s for 90), but **looser in all**: 90 s and then 40, where 0.2.0 had 90 for both and its forerunner 40. No promise names that time. |
+
+| Test, 94ae9a3 to 9086f24 | Verdict |
+|---|---|
+| The simulator's seed 1774, now a case of `LongOutageTest` | The new case is as strict on the deadline, but the seed was **dropped** and not made ordinary. It passes (*run*). |
+| The known bugs on a stale external index, a mistyped column and a unique index, now in `IndexUpgradeTest` | As strict. The first has a new fixture; its old case passes too (*run*). |
+| `anUpdateKeepsAnOlderStoredColumnInItsIndex`, now `noUpdatePartsAnOlderStoredColumnFromItsIndex` | As strict on the index, but **weaker** on the `UPDATE`: it had to succeed, and now must be refused. No test that is expected to fail shows that refusal of valid SQL. |
+| `ConversionTest` | Stricter on integrity. The comparison of schemas leaves out only the added triggers of two tables. |
+| `aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` | Sound: nothing tells one flipped copy from one sound one, and the sound one must stay. |
+| The stay elsewhere, now in `RestartRuleTest`; `Format1MoveTest`, `CommitTimeTest`, `BirthTimeTest`, `OverrideTest` | As strict or stricter, and now ordinary. |
+| `core4-frozen-move-waits.mjs`, now a case of `MovesTest` | As strict: 2 simulated seconds for 5 real ones. |
+| `TrackedTransactionsTest`, which asserts only the baton's mark | Sound: the rest is a hash, and a new case demands that it differs each time. |
+| `backup.test.ts`, `backup-s3.test.ts` | Stricter. |
+| All others | New signatures, helpers or cases. No expectation changed. |

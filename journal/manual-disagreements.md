@@ -21,3 +21,25 @@ A reading of 0.2.0's manual, by a model that had not written it, found 17 places
 | X15 | A pinned group stays at its site, or in its region | Its leaders are at the site, and the other replicas in the region, since three in one site would not outlive it. Only a region of under three hosts has followers outside. |
 | X16 | A failover takes 1, 2, 4 or 10 s | The promise is 2 s. One is usual, and 4 and 10 are what judges allow. |
 | X17 | The override undoes deletes, and a restore does not | [Neither does now.](bugs/disk-known-override-delete.md) |
+
+## A check of those arguments
+
+A review by a non-author read them at 9086f24. It built none of the fixes that it names.
+
+| | Verdict |
+|---|---|
+| X4 | Sound for the exact hours. The shards' own hours go by commit, so they would change hours that are over. |
+| X7, X13 | Sound. |
+| X8 | Sound for uploads and dumps, but **incomplete**: a restore in place may take 30 minutes (`CopyCalls.RESTORE_TIME`), and the guarantees still give it 35 s. |
+| X11 | **Not shown.** An edge could wait for room and fetch the answer again, as it does when a node has no room for it. The limits now also say that every 504 of theirs has run, which is false of an abandoned statement. |
+| X14 | Sound across regions. **Not shown** for a restore to a database's own past: a branch gets that content in the same shard without writing a page, so the cost is this design's. |
+
+| Open bug | Verdict on "no fix is possible" |
+|---|---|
+| [Two old disks](bugs/two-old-disks.md) | Sound for the lost write, **unsound for "unnoticed"**. A mark that is ahead of the store proves that the disk is old, and `LoggedStore.firstPoint` takes that for a mere reboot. Such a replica could answer no probe until it has caught up, as an empty one does, so two would stop the shard. That leaves disks swapped with a reboot. The simulator's `Disk.restore` always erases the mark. |
+| [The backup's last seconds](bugs/backup-last-seconds.md), [a power cut after a loss](bugs/history-power-cut-after-loss.md), [line ends](bugs/import-line-ends-in-values.md), [the lock's queue](bugs/record-lock-queue-busy.md) | Sound. |
+| [A second fault](bugs/history-second-fault-no-vote.md) | Sound for a fleet of three hosts. In a larger one, a quorum of other nodes could witness the return, and be asked at a recovery. That was not weighed. |
+| [A stored column's conflict](bugs/stored-column-conflict.md) | Sound for two rows with one value. **Unsound for a chain:** a right state exists, and passes that go on while a row changes would reach it. |
+| [A clean restart](bugs/known-clean-restart-race.md) | **No proof, and no try.** It names two fixes itself, and it breaks O14, though it lists no promise. Its script has no second edge to go to, so it asks more than O14, and does not show the race over HTTP. |
+
+The guarantees have lost no promise of 0.2.0 but the 35 s of X8. "Those led elsewhere see no error" is no longer stated there, and follows only from the table of excuses.
