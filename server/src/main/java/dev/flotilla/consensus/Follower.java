@@ -202,6 +202,7 @@ final class Follower implements Role {
         HeartbeatReply.newBuilder()
             .setRound(heartbeat.getRound())
             .setLastIndex(log.lastIndex())
+            .setBaseIndex(log.base().getIndex())
             .setWantsSnapshot(!isSound)
             .addAllSources(raft.sources())
             .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);

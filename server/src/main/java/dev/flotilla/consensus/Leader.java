@@ -142,6 +142,13 @@ final class Leader implements Role {
     }
   }
 
+  void onChunkTaken(String member) {
+    Progress progress = followers.get(member);
+    if (progress != null) {
+      progress.onStored();
+    }
+  }
+
   void release(long through) {
     released = through;
   }
@@ -230,7 +237,7 @@ final class Leader implements Role {
       progress.onAppendReply(message.getAppendReply());
       advanceCommit();
     } else if (message.hasHeartbeatReply() && message.getHeartbeatReply().getRound() != 0) {
-      progress.onHeartbeatReply(message.getHeartbeatReply());
+      progress.onHeartbeatReply(message.getHeartbeatReply(), keptForBackup());
       countRounds();
     } else if (message.hasConfirmed()) {
       progress.onConfirmed(message.getConfirmed());

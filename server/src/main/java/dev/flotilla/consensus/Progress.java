@@ -19,6 +19,12 @@ final class Progress {
   /** A voter that is silent for this long loses its vote. It outlasts a restart of the process. */
   private static final int AWAY_TICKS = 150;
 
+  /** A follower that stores nothing for this long is not catching up, though it may answer. */
+  private static final int STALL_TICKS = 50;
+
+  /** How long a follower counts as unfit for lacking entries that the backup has yet to take. */
+  private static final int BACKUP_TICKS = 100;
+
   private record Flight(long lastIndex, int bytes) {}
 
   private final Raft raft;
@@ -42,6 +48,10 @@ final class Progress {
   private int fitTicks;
 
   private int unfitTicks;
+  private int stalledTicks;
+
+  /** For how many heartbeats in a row its log has begun after the backup's end. */
+  private int pastBackupTicks;
 
   /** Until the follower has said, its copy may have come from the leader. */
   private List<String> sources;
@@ -115,17 +125,19 @@ final class Progress {
   /** The index after which the log should be kept for this follower, if it is worth keeping. */
   long keepAfter() {
     long needed = Math.max(match, log.base().getIndex());
-    int allowed = isSilent() ? raft.absentSegments() : raft.node.tuning().catchUpSegments();
+    boolean isAbsent = isSilent() || stalledTicks > STALL_TICKS;
+    int allowed = isAbsent ? raft.absentSegments() : raft.node.tuning().catchUpSegments();
     return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
   }
 
   void tick() {
     quietTicks++;
+    stalledTicks = match == log.lastIndex() ? 0 : stalledTicks + 1;
     behindTicks = Math.min(behindTicks + 1, Timing.SILENCE_TICKS);
     if (++silentTicks > Timing.HANDOVER_TICKS) {
       fitTicks = 0;
     }
-    unfitTicks = fitTicks > 0 ? 0 : unfitTicks + 1;
+    unfitTicks++;
   }
 
   /** Sends one message of entries, if there are any and the window has room. */
@@ -163,7 +175,10 @@ final class Progress {
       restartAfter(log.lastPossibleMatch(reply.getRetryFrom()).getIndex());
       return;
     }
-    match = Math.max(match, reply.getMatched());
+    if (reply.getMatched() > match) {
+      match = reply.getMatched();
+      onStored();
+    }
     if (isKnownSound && match == log.lastIndex()) {
       behindTicks = 0;
     }
@@ -172,14 +187,26 @@ final class Progress {
     }
   }
 
-  void onHeartbeatReply(HeartbeatReply reply) {
+  /** The follower has got further, with entries or with a snapshot. */
+  void onStored() {
+    stalledTicks = 0;
+  }
+
+  /**
+   * The backup goes on after {@code backupEnd}, so the next leader must have the log from there.
+   */
+  void onHeartbeatReply(HeartbeatReply reply, long backupEnd) {
     silentTicks = 0;
     onConfirmed(reply.getRound());
     wantsSnapshot = reply.getWantsSnapshot();
     isKnownSound = !wantsSnapshot;
     sources = reply.getSourcesList();
     boolean keepsUp = match > 0 && match >= earlierCommit;
-    fitTicks = reply.getFit() && keepsUp ? fitTicks + 1 : 0;
+    boolean isFit = reply.getFit() && keepsUp;
+    unfitTicks = isFit ? 0 : unfitTicks;
+    pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
+    boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < BACKUP_TICKS;
+    fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
     }

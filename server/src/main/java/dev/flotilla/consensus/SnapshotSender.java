@@ -205,6 +205,9 @@ final class SnapshotSender {
           context.network().call(follower, PeerCalls.SNAPSHOT, chunk, CHUNK_TIMEOUT),
           reply -> {
             unanswered--;
+            if (!chunk.hasHeader() && reply.getWantsMore()) {
+              leader.onChunkTaken(follower);
+            }
             if (reply.getWantsMore() && isCurrent()) {
               onWantsMore.accept(reply);
               advance();

@@ -67,6 +67,20 @@ final class HealingTest {
   }
 
   @Test
+  void aFollowerWhoseDiskHangsIsKeptLittleMoreLogThanADeadOne() {
+    Rig control = Rig.ofThree();
+    control.machine("c").crash();
+    rig.machine("c").disk().setSyncTime(Duration.ofSeconds(70));
+    int writesOfFiveSeconds = 250;
+    assertThat(longestLogUnderLoad(rig))
+        .isLessThanOrEqualTo(longestLogUnderLoad(control) + writesOfFiveSeconds);
+
+    rig.machine("c").disk().setSyncTime(Duration.ofMillis(1));
+    int written = rig.tally("a").count();
+    rig.world.runUntil(() -> rig.tally("c", SHARD).filter(it -> it.count() > written).isPresent());
+  }
+
+  @Test
   void aSnapshotWaitsForRoomOnTheDisk() {
     rig.machine("d").disk().setRoom(90 << 20, 1_000 << 20);
     rig.world.await(rig.changeMembers(SHARD, List.of("a", "b", "d")));
@@ -302,6 +316,16 @@ final class HealingTest {
     rig.write(40);
     rig.runSeconds(40);
     assertThat(rig.status("a").getStuckList()).isEmpty();
+  }
+
+  private static long longestLogUnderLoad(Rig rig) {
+    rig.keepWriting(Duration.ofMillis(20), new CompletableFuture<>());
+    long longest = 0;
+    for (int second = 0; second < 60; second++) {
+      rig.runSeconds(1);
+      longest = Math.max(longest, rig.replica("b").getLogEntries());
+    }
+    return longest;
   }
 
   private void corrupt(String node, int value) {

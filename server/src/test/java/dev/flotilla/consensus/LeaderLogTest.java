@@ -10,6 +10,8 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a backup, and a restore from it, need of a group. */
 class LeaderLogTest {
@@ -33,6 +35,56 @@ class LeaderLogTest {
     assertThat(next.read(uploaded.getIndex(), Integer.MAX_VALUE))
         .filteredOn(entry -> !Restoration.commandOf(entry).isEmpty())
         .hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot(boolean leaderCrashes) {
+    Position uploaded = fallBehindWithBackup();
+    rig.world.await(rig.changeMembers(SHARD, List.of("d", "b", "c")));
+    rig.runSeconds(4);
+    assertThat(rig.replica("d").getRole()).isEqualTo("learner");
+    if (leaderCrashes) {
+      rig.machine("a").crash();
+      rig.runSeconds(2);
+    }
+
+    LeaderLog leader = log(rig.awaitLeader());
+    assertThat(leader.continues(uploaded)).isTrue();
+    Position later = leader.applied();
+    leader.release(later.getIndex());
+    rig.runSeconds(2);
+    assertThat(rig.replica("d").getMembersList()).containsExactly("b", "c", "d");
+    assertThat(log(rig.awaitLeader()).continues(later)).isTrue();
+  }
+
+  @Test
+  void leaderThatStopsPassesOverARefilledMember() {
+    Position uploaded = fallBehindWithBackup();
+    rig.world.await(rig.changeMembers(SHARD, List.of("b", "a", "c")));
+    rig.restartEmpty("b");
+    rig.runSeconds(2);
+    rig.world.await(rig.driver("a").handOver());
+
+    assertThat(log(rig.awaitLeaderOtherThan("a")).continues(uploaded)).isTrue();
+  }
+
+  @Test
+  void backupThatNeverComesHoldsUpNoMoveForLong() {
+    fallBehindWithBackup();
+    rig.world.await(rig.changeMembers(SHARD, List.of("d", "b", "c")));
+    rig.runSeconds(13);
+
+    assertThat(rig.replica("d").getMembersList()).containsExactly("b", "c", "d");
+  }
+
+  private Position fallBehindWithBackup() {
+    List.of("a", "b", "c", "d").forEach(node -> rig.driver(node).keepLogsUntilReleased());
+    Position uploaded = log("a").applied();
+    log("a").release(uploaded.getIndex());
+    rig.runSeconds(1);
+    rig.write(20);
+    return uploaded;
   }
 
   @Test
