@@ -3,7 +3,7 @@
 - **Promise:** B8, B9, F3
 - **State:** partly fixed
 - **Test:** `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail
-- **Cost:** After a reboot, a shard of one replica waits for the sequencer, so in a central outage it serves only after the override. Shards of three are not touched.
+- **Cost:** After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched.
 
 The manual admitted it (known bug 1.1), and an independent test of disks showed it. A fleet grew from one host to three. The first got its old disk and fleet file back,
 reached no other host, read an old value, and took a write that was then lost.

@@ -85,6 +85,7 @@ public final class Control {
   private final StoreQueue store;
   private final int operationsPerSecond;
   private final Policy policy;
+  private final NodeNames names;
   private @Nullable Standby standby;
   private @Nullable ActiveSequencer active;
   private @Nullable Epoch lastTerm;
@@ -94,6 +95,7 @@ public final class Control {
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
     this.context = context;
+    this.names = new NodeNames(context);
     this.orders = new OrderReceiver(context);
     this.log = new CatalogLog(context, Space.CONTROL);
     this.trimmer = new Trimmer(context.loop(), log);
@@ -143,6 +145,7 @@ public final class Control {
         active -> active.accounts::revokeToken,
         _ -> true);
     context.network().serve(FleetCalls.NODES, (_, _) -> nodes());
+    context.network().serve(FleetCalls.WITNESSED_NODES, (_, _) -> names.witnessed());
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(context, log, trimmer);
     context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));
@@ -210,7 +213,7 @@ public final class Control {
     // Callers have been told that entries which never reached the store will not be applied.
     log.dropTail();
     active = null;
-    standby = new Standby(context, log, store, this::takeOver);
+    standby = new Standby(context, log, store, names::onSequencer, this::takeOver);
     standby.start();
   }
 
@@ -244,6 +247,7 @@ public final class Control {
     Sequencer sequencer = new Sequencer(epoch);
     sequencer.open(() -> {
       LOG.info("Now the sequencer of epoch {}", epoch.number);
+      names.onInOffice();
       active = new ActiveSequencer(epoch, sequencer, operationsPerSecond, policy);
       active.start(storeHorizon);
     });
@@ -307,8 +311,7 @@ public final class Control {
   /** A standby's roster may be behind. */
   private CompletableFuture<FleetNodes> nodes() {
     var _ = active();
-    return CompletableFuture.completedFuture(
-        FleetNodes.newBuilder().addAllNodes(context.topology().records()).build());
+    return names.all();
   }
 
   private ActiveSequencer active() {

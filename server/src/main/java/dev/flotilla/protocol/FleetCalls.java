@@ -41,6 +41,14 @@ public final class FleetCalls {
   public static final Method<Empty, FleetNodes> NODES =
       new Method<>(143, "control.nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
 
+  /**
+   * A control node names at least the nodes that it has added itself, with or without the central
+   * store. So the answers of all of them together are as good as the sequencer's.
+   */
+  public static final Method<Empty, FleetNodes> WITNESSED_NODES =
+      new Method<>(
+          149, "control.witnessed_nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
+
   /** One-way, from a host whose disk is short of room, or has just stopped being so. */
   public static final Method<DiskReport, Empty> DISK =
       new Method<>(397, "host.disk", Lane.REQUEST, DiskReport.parser(), Empty.parser());

@@ -4,6 +4,7 @@ import static dev.flotilla.consensus.Rig.SHARD;
 import static dev.flotilla.consensus.Rig.carries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Image;
@@ -407,6 +408,33 @@ final class RestartRuleTest {
     all.subList(1, 3).forEach(host -> grown.machine(host).restart());
     grown.awaitAgreement(SHARD, all);
     assertThat(grown.tally(first).count()).isEqualTo(6);
+  }
+
+  @Test
+  void withNoSequencerItNeedsTheWordOfEveryControlNode() {
+    String first = "site-1-a";
+    Rig lone = new Rig(1, Rig.SMALL, Topologies.fleet(3, 1, 2));
+    lone.found(SHARD, first);
+    lone.write(3);
+    lone.machine("site-2-a").crash();
+    lone.machine(first).setFleetFile(Topologies.fleet(1, 1, 2));
+    lone.reboot(first);
+
+    witness(lone, "central-a", Topologies.fleet(1, 1, 2));
+    lone.runSeconds(10);
+    assertThat(lone.status(first).getStuck(0)).contains("waits to hear from the sequencer");
+
+    witness(lone, "central-b", lone.world.topology());
+    lone.runSeconds(10);
+    assertThat(lone.status(first).getStuck(0)).contains("waits to hear from site-2-a");
+  }
+
+  private static void witness(Rig rig, String control, Topology known) {
+    FleetNodes nodes = FleetNodes.newBuilder().addAllNodes(known.records()).build();
+    rig.world
+        .context(control)
+        .network()
+        .serve(FleetCalls.WITNESSED_NODES, (_, _) -> CompletableFuture.completedFuture(nodes));
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.flotilla.wire.catalog.Quorum;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class Standby {
   private final CatalogLog log;
   private final FeedReader reader;
   private final StoreQueue store;
+  private final Consumer<String> onSequencer;
   private final LongConsumer onTurn;
 
   /** Null while a poll, or the takeover, is under way. */
@@ -63,12 +65,18 @@ public final class Standby {
   private boolean over;
 
   /** {@code onTurn} is given an epoch that is above all that are known, and ends the standby. */
-  public Standby(NodeContext context, CatalogLog log, StoreQueue store, LongConsumer onTurn) {
+  public Standby(
+      NodeContext context,
+      CatalogLog log,
+      StoreQueue store,
+      Consumer<String> onSequencer,
+      LongConsumer onTurn) {
     this.context = context;
 
     this.log = log;
     this.reader = new FeedReader(context, log);
     this.store = store;
+    this.onSequencer = onSequencer;
     this.onTurn = onTurn;
   }
 
@@ -152,6 +160,9 @@ public final class Standby {
             .findFirst()
             .orElse("");
     resigned = "";
+    if (!sequencer.isEmpty()) {
+      onSequencer.accept(sequencer);
+    }
     reachesEnough = isEnough(poll);
     if (!sequencer.isEmpty() || !context.topology().isInService(context.name())) {
       vacantSurveys = 0;
