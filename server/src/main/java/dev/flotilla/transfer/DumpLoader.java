@@ -137,6 +137,7 @@ final class DumpLoader {
     long previousOffset = statementOffset;
     statementOffset = windowStart + script.offset();
     lastCompiledOffset = statementOffset;
+    text.refuseSwallowedLines(statementOffset);
     effects = new Effects();
     Statement compiled;
     try {

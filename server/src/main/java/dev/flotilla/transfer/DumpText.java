@@ -18,11 +18,21 @@ final class DumpText {
   private static final Pattern SPACE_AND_COMMENTS =
       Pattern.compile("(?:[\\s;]++|\\xef\\xbb\\xbf|--[^\\n]*+|/\\*.*?\\*/)*+", Pattern.DOTALL);
 
+  private static final Pattern QUOTE_OR_COMMENT =
+      Pattern.compile(
+          "'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|\\[[^]]*+]?|/\\*.*?(?:\\*/|\\z)|(--[^\\n]*+)",
+          Pattern.DOTALL);
+
+  private static final Pattern SQL_AFTER_RETURN = Pattern.compile("\\r[ \\t]*+(?!--)\\S");
+
   /** The shell's own command at the top of what its {@code .recover} writes. */
   private static final String SHELL_PREAMBLE = ".dbconfig defensive off";
 
   private final DiskFile file;
   private final int statementBytes;
+
+  /** Whether a CR is left that no LF follows. */
+  private boolean hasLoneReturn;
 
   DumpText(DiskFile file, int statementBytes) {
     this.file = file;
@@ -47,6 +57,7 @@ final class DumpText {
         hasReturn |= next == '\r';
         hasFeed |= next == '\n';
         hasLoneFeed |= next == '\n' && previous != '\r';
+        hasLoneReturn |= previous == '\r' && next != '\n';
         previous = next;
         offset++;
       }
@@ -54,6 +65,31 @@ final class DumpText {
     String lineEnd = hasFeed ? "\r\n" : "\r";
     if (hasReturn && !hasLoneFeed && endsALineOfSql(lineEnd)) {
       replaceWithFeeds(lineEnd);
+      hasLoneReturn &= hasFeed;
+    }
+  }
+
+  /**
+   * Only LF ends a {@code --} comment, so one would swallow the lines after it that end in CR. But
+   * a schema keeps its comments, and a dump with LF has them as they are, whatever they hold.
+   */
+  void refuseSwallowedLines(long offset) throws IOException {
+    if (!hasLoneReturn) {
+      return;
+    }
+    String statement = statementAt(offset);
+    int gap = gapBefore(statement);
+    boolean isDumpedSchema = statement.startsWith("\nCREATE ", gap - 1);
+    for (Matcher found = QUOTE_OR_COMMENT.matcher(statement); found.find(); ) {
+      String comment = found.group(1);
+      if (comment != null
+          && SQL_AFTER_RETURN.matcher(comment).find()
+          && (!isDumpedSchema || found.start() < gap || comment.contains(";\r"))) {
+        long at = offset + found.start();
+        throw Code.BAD_REQUEST.because(
+            "the dump mixes line ends: the comment at line %s, byte %s ends in CR, so it would hide the SQL after it; save the dump with LF throughout"
+                .formatted(lineAt(at), at));
+      }
     }
   }
 

@@ -1,0 +1,60 @@
+package dev.flotilla.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.sqlite.Sqlite;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Dumps with both CR and LF, which are loaded as they are. */
+class LineEndsTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (a);\r-- rows\rINSERT INTO t VALUES (1);\n",
+        "CREATE TABLE t (a);\r-- rows\rINSERT INTO t VALUES (1);\r\n",
+        "CREATE TABLE t (a);\rINSERT INTO t VALUES ('a\nb');\r-- more\rINSERT INTO t VALUES (1);\r",
+        "CREATE TABLE t (a);\n-- rows\r-- of t\r\rINSERT INTO t VALUES (1);\r",
+        "CREATE TABLE t (a);\nINSERT INTO t VALUES (1) -- first\r, (2)\n;",
+        "CREATE TABLE t (a, -- first\rb,\nc);\r",
+        "CREATE TABLE t (a);\nCREATE VIEW v AS SELECT 1 -- one\r;\rINSERT INTO t VALUES (1);\r"
+      })
+  void aCommentThatWouldSwallowLinesIsRefused(String dump) {
+    assertThatThrownBy(() -> loadAndDump(dump))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("mixes line ends");
+  }
+
+  @Test
+  void aReturnThatHidesNothingIsKept() throws IOException {
+    String dump =
+        loadAndDump(
+            """
+            -- twice converted\r\r
+            -- one\r-- two
+            CREATE TABLE t ("--\ra", [--\rb] /* --\rc */ -- of\rold
+            );\rINSERT INTO t VALUES (hex('--\rd'), 'it''s --\re');
+            """);
+
+    assertThat(dump).contains("2D2D0D64", "-- of\rold");
+    assertThat(loadAndDump(dump)).isEqualTo(dump);
+  }
+
+  private String loadAndDump(String dump) throws IOException {
+    Conversions convert =
+        new Conversions(
+            () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+    return new String(convert.dump(convert.load(dump.getBytes(UTF_8))), UTF_8);
+  }
+}
