@@ -46,6 +46,9 @@ final class Conversation {
    */
   private static final int REQUESTS_BEHIND_LOCK = 3;
 
+  /** How much the lock's holder may add to the answers of a socket that is backed up. */
+  private static final int HOLDERS_ANSWER_BYTES = 1 << 20;
+
   /** For its messages and its stored SQL. */
   final Charge charge;
 
@@ -70,6 +73,9 @@ final class Conversation {
 
   /** Whether the client has so much to read that no more is asked of hosts. */
   private boolean backedUp;
+
+  /** The streams that have sent all the same, with how much they had been answered by then. */
+  private final Map<SocketStream, Long> answeredBefore = new HashMap<>();
 
   Conversation(
       Limits limits, ClientLoop clientLoop, Budget budget, Address address, Queries.Caller caller) {
@@ -133,16 +139,25 @@ final class Conversation {
     boolean resumes = backedUp && !now;
     backedUp = now;
     if (resumes) {
+      answeredBefore.clear();
       dispatch();
     }
   }
 
   /** A stream that may not send yet comes again in a later {@link #dispatch}. */
   private boolean maySend(SocketStream stream) {
-    if (backedUp) {
+    boolean may = !backedUp || mayGoOnWithLock(stream);
+    if (!may) {
       touched.add(stream);
     }
-    return !backedUp;
+    return may;
+  }
+
+  /** Its transaction would expire while the client reads, and keep other writers waiting. */
+  private boolean mayGoOnWithLock(SocketStream stream) {
+    long answered = stream.answeredBytes();
+    return stream.holdsLock()
+        && answered - answeredBefore.computeIfAbsent(stream, _ -> answered) < HOLDERS_ANSWER_BYTES;
   }
 
   void dispatch() {

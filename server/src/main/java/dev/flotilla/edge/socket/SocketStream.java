@@ -49,6 +49,7 @@ final class SocketStream {
 
   private String baton = "";
   private boolean busy;
+  private long answeredBytes;
   private @Nullable Failure lost;
 
   /** Set once it takes no more requests, though those that wait still run. */
@@ -86,6 +87,10 @@ final class SocketStream {
 
   boolean holdsLock() {
     return baton.contains(BatonMarks.WRITING);
+  }
+
+  long answeredBytes() {
+    return answeredBytes;
   }
 
   boolean isIdle() {
@@ -144,6 +149,7 @@ final class SocketStream {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
+          answeredBytes += result.answer().size();
           return results;
         })
         .whenComplete((results, thrown) -> {

@@ -259,6 +259,39 @@ class SocketTest {
   }
 
   @Test
+  void butTheLocksHolderCommitsBehindALargeAnswer() {
+    greet();
+    rig.peers.batonMark = BatonMarks.WRITING;
+    send(OPEN, execute("BEGIN IMMEDIATE"), on(2, OPEN), on(3, OPEN));
+    receive(4);
+    wire.setReading(false);
+    send(on(2, execute("x".repeat(2_000_000))));
+    wire.runFor(Duration.ofSeconds(1));
+
+    for (String request : List.of(on(3, execute("other")), execute("INSERT"), execute("COMMIT"))) {
+      send(request);
+      wire.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(statements().subList(2, statements().size())).containsExactly("INSERT", "COMMIT");
+    wire.setReading(true);
+    receive(4);
+  }
+
+  @Test
+  void whileItsOwnAnswersStayBounded() {
+    greet();
+    rig.peers.batonMark = BatonMarks.WRITING;
+    wire.setReading(false);
+    send(OPEN);
+    send(Collections.nCopies(500, execute("x".repeat(20_000))).toArray(String[]::new));
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(statements()).hasSize(256);
+
+    wire.setReading(true);
+    receive(501);
+  }
+
+  @Test
   void aCursorKeepsOnlyItsOwnPartOfAnAnswer() {
     greet();
     send(OPEN);
