@@ -14,4 +14,4 @@ SQLite keeps such comments in the schema, and a database's own dump must load.
 
 **Dropped.** Converting such a file: with both kinds of line end in it, nothing tells which CRs are data.
 
-Seven of the test's files were accepted, or refused for another reason, without the fix.
+Seven of the test's files were accepted, or refused for another reason, without the fix. On a real cluster the file above gave no row before it, and the error after.

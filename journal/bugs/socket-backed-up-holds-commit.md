@@ -12,4 +12,4 @@ and on a slow link its transaction expired, having kept the write lock for 10 s.
 
 A client that waits for an answer before it sends `COMMIT` still waits behind the large one: a socket has one order.
 
-Both tests fail without the fix.
+Both tests fail without the fix. On a real cluster, with 20 MB unread for 14 s, the `COMMIT` got `STREAM_EXPIRED` before it, and succeeded after.
