@@ -19,10 +19,11 @@ async function assertShutOut(store: string, reason: RegExp): Promise<void> {
   ]);
   const up = second.up().catch(() => undefined);
   const stuck = async () => ok(await second.admin<Status>("/status")).stuck.join();
+  const end = performance.now() + 90_000;
   await eventually(() => second.load().then(stuck));
   await eventually(async () => {
     assert.match(await stuck(), reason);
-  }, 40_000);
+  }, Math.min(40_000, end - performance.now()));
   assertError(await second.admin("/organizations", { body: { slug: "second" } }), 503);
   await second.down();
   await up;

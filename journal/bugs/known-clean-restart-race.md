@@ -1,6 +1,6 @@
 # A clean restart can fail a request, and ends WebSockets
 
-- **Promise:** none listed; known bug 5.14
+- **Promise:** O14, X6; known bug 5.14
 - **State:** open
 - **Test:** `e2e/known/known-clean-restart-race.mjs`, expected to fail
 - **Cost:** none

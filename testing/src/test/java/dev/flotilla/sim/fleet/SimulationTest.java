@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** To look into a failure, run {@code bin/simulate --replay SEED}. */
 class SimulationTest {
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 100);
+    // The last one once had a rotation wait too long for its shard.
+    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(1774));
   }
 
   @ParameterizedTest

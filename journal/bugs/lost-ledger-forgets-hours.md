@@ -1,0 +1,11 @@
+# A ledger shard that is founded anew forgets its past hours
+
+- **Promise:** O25, X4
+- **State:** open
+- **Test:** `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail
+- **Cost:** none
+
+A reading of the manual found that two pages disagreed (X4). The totals come back, and a period that starts before the loss gets 400.
+
+**No fix is possible** for the exact hours. They go by when the ledger counted a write, which only its three lost disks and its backup knew. The data shards' hours go by commit, so
+taking those would change hours that are over. `shard restore` in place of the override keeps them.
