@@ -2,7 +2,7 @@
 
 - **Promise:** U25, F2
 - **State:** fixed
-- **Test:** `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `WrongClocksTest.anyWrongClocksExpireNothingEarly`
+- **Test:** `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `CommitTimeTest.clocksThatAllGoBackAndReturnLoseNoHistory`
 - **Cost:** After most of a shard's clocks have been set back and forth, history outstays its period by that much, or by one period at most
 
 An independent test of this round's fixes found it. It is what was left of [the slow start](core3-slow-start-expires-history.md), and needs all of a shard's hosts to have been slow.
@@ -11,5 +11,7 @@ An independent test of this round's fixes found it. It is what was left of [the 
 
 **Fix.** The stored time follows the wall clock back at once, and ahead only slowly. It governs expiry for a period after each jump ahead, as it did after a start.
 That also covers clocks that all go back and return with no restart, a lone host's included.
+
+`WrongClocksTest.anyWrongClocksExpireNothingEarly` guards it too, but its 25 seeds also pass without the fix.
 
 **Its limit.** What a host knows of its slow time stays with it. If most of a shard's clocks were slow, and the database moves to other hosts within the period, those go by the dates that its commits have.

@@ -15,6 +15,8 @@ A host dates nothing before its first comparison.
 
 A doubt used to reach back to the commit before it, so the state before a doubtful `DELETE` could not have been restored. One that is known as the commit is made now starts at the span's start.
 
+Of the 25 seeds of `WrongClocksTest` with one wrong clock, 11 gave a wrong past before the fix. `-DclockSeeds=N` runs more.
+
 **Set aside, by reasoning.**
 - Refusing a time only as the restore is asked for: the doubt is gone once the true time has passed the commit's date.
 - Believing the monotonic clock over a jump ahead: after a laptop's sleep, commits would be dated hours early.

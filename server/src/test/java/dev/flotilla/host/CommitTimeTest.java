@@ -34,6 +34,22 @@ class CommitTimeTest extends OneDatabase {
   }
 
   @Test
+  void clocksThatAllGoBackAndReturnLoseNoHistory() {
+    rig.run(database, INSERT);
+    Duration error = HostRig.HISTORY.multipliedBy(2);
+    world.runFor(error.plusSeconds(30));
+    HostRig.HOSTS.forEach(host -> world.machine(host).jumpWallClock(error.negated()));
+    long before = world.context("a").loop().wallMillis();
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(database, "DELETE FROM t");
+    HostRig.HOSTS.forEach(host -> world.machine(host).jumpWallClock(error));
+    world.runFor(Duration.ofSeconds(30));
+
+    var take = TakeSnapshot.newBuilder().setAtMillis(before);
+    assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT)).isOne();
+  }
+
+  @Test
   void aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast() {
     world.machine("c").crash();
     world.machine("a").jumpWallClock(Duration.ofHours(6));
