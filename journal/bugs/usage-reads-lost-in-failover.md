@@ -11,7 +11,7 @@ The manual stated it (known bug 2.7). There is no script.
 
 **Fix.** It logs all of them every second, and before a planned change of leader.
 
-**What is left.** A crash still loses the last second's. Only a log entry before each read's answer would close that, which was not tried.
+**What is left.** A crash still loses the last second's.
 
 A join's look-ups by key, and a whole table's `count(*)` inside a larger statement, are still missed. Neither is a loop, and SQLite's counters of a statement see only loops.
 
@@ -23,3 +23,15 @@ A join's look-ups by key, and a whole table's `count(*)` inside a larger stateme
 | Define `count` ourselves | Not built. It puts a call into Java on every counted row. |
 
 Each test named above was seen to fail with the fix switched off.
+
+**Tried for the crash: a log entry before each read's answer,** in place of the round that confirms the leader. The test then passes, so a fix is possible. It is not in the product.
+These are 100 reads in a row, in simulated time:
+
+| The followers' syncs take up to | A read now | With the entry | A follower's syncs now | With the entry |
+|---|---|---|---|---|
+| 0.4 ms | 4.9 ms | 5.2 ms | 0 | 100 |
+| 2 s | 4.9 ms | 1,609 ms | 0 | 108 |
+| 8 s | 4.9 ms | 8,591 ms | 0 | 140 |
+
+Every read becomes a write to three disks and to the backup. What that does to reads on a full disk (O20) was not tested, and the try left out a lone host's reads and those of a request that commits.
+A way with no write, not tried: send the count with the confirming round, for followers to keep in memory and hand to the next leader.
