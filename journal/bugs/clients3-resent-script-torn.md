@@ -11,7 +11,7 @@ Found by an independent test of clients. A script of 22 s met a drain after 12 s
 
 **Fix.** A request that may commit several times and has worked for half a second counts as half done, and [is waited for](record3-handover-stalls-shard.md).
 
-**What is left.** A single long statement is not waited for, since such requests are never held back and could put the hand-over off for good. It is run again with the time that it has left, and changes nothing if that is too little.
+A single long statement has [its own entry](record5-long-statement-rerun-at-drain.md).
 
 **Runs with the fix.** The script sizes its work to 23 s of the 30, and so needs a steady core. On shared cores, at a load of about 67, it failed twice: it ran out of time after 30.03 s, which is its own limit, where a request that was resent ends after 32.
 It then held twice, after 24 s in a copy that noted each step's time, and after 28 s at a load of about 22. The control took 20 s. Why it ran slower beside the drain was not established.

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Membership;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -57,9 +58,11 @@ final class Handover {
     this.preparation = preparation;
   }
 
-  /** How long a preparation may yet take if this leader is being stopped, or were from now on. */
+  /** How long a preparation may yet take, which has an end only if this leader is being stopped. */
   Duration timeLeft() {
-    return Timing.TICK.multipliedBy(Timing.LEAVING_TICKS - leavingTicks);
+    return leavingTicks == 0
+        ? ChronoUnit.FOREVER.getDuration()
+        : Timing.TICK.multipliedBy(Timing.LEAVING_TICKS - leavingTicks);
   }
 
   void tick() {

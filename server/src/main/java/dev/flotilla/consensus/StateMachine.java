@@ -57,7 +57,7 @@ public interface StateMachine {
    * This leader means to hand over, and is in no hurry. It waits for the future, which must not
    * fail or take long.
    *
-   * @param timeLeft until it goes without waiting. That runs down only once it is being stopped.
+   * @param timeLeft until it goes without waiting. That is for ever, unless it is being stopped.
    */
   default CompletableFuture<Void> prepareHandOver(String successor, Supplier<Duration> timeLeft) {
     return CompletableFuture.completedFuture(null);

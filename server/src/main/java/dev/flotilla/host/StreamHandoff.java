@@ -127,9 +127,9 @@ final class StreamHandoff {
       reopening.cancel();
     }
     this.timeLeft = timeLeft;
-    slow.clear();
-    isShardOverdue = false;
-    return drain(/* endsTransactions= */ false)
+    stop();
+    return awaitLongSimpleRequests()
+        .thenCompose(_ -> drain(/* endsTransactions= */ false))
         .thenCompose(ready -> unlessOver(ready, this::awaitLongRequests))
         .thenCompose(ready -> unlessOver(ready, () -> holdSlowDatabases(FIRST_EXTENSION)))
         .thenCompose(ready -> ready ? sendStreams(successor) : leaveInTime(successor))
@@ -181,6 +181,16 @@ final class StreamHandoff {
         .thenCompose(_ -> sendStreams(successor))
         .thenCompose(_ -> poll(timeLeft.get(), this::mayCutOff))
         .thenRun(() -> {});
+  }
+
+  /** Only once, and holding nothing back: a held one would lose the time that this is to save. */
+  private CompletableFuture<Boolean> awaitLongSimpleRequests() {
+    Duration longest = Duration.ofMillis(context.limits().requestMillis());
+    return waitFor(
+        longest,
+        () ->
+            timeLeft.get().compareTo(longest) < 0
+                || awake.values().stream().noneMatch(DatabaseObject::hasLongSimpleRequest));
   }
 
   /** Holds nothing back, for as long as a request may run. */

@@ -227,6 +227,11 @@ public final class DatabaseObject {
         .anyMatch(it -> nowNanos - it.admittedNanos >= LONG_NANOS && isHalfDone(it));
   }
 
+  /** Whether a simple request has run for so long that a second run could lack the time. */
+  public boolean hasLongSimpleRequest() {
+    return requests.stream().anyMatch(it -> it.workedNanos >= 2 * LONG_NANOS && isSimple(it.call));
+  }
+
   /** One that has run for long may have published nothing, but would not have time to run again. */
   private static boolean isHalfDone(Request request) {
     if (request.state == State.HELD) {

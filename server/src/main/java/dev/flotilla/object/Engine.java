@@ -298,7 +298,6 @@ final class Engine {
     } else if (refusal != null) {
       drop(request, refusal);
     } else if (request.keepsCommitsToItself()
-        && !connection.commits.isEmpty()
         && node.loop.nanoTime() - request.deadlineNanos >= 0) {
       drop(
           request,

@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect.Advice;
@@ -17,6 +18,10 @@ import org.junit.jupiter.api.Test;
 
 /** Streams, while their shard's leader moves from {@code a} to {@code b}. */
 class StreamHandoffTest extends OneDatabase {
+  private static final String LONG_READ =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 12000000) SELECT"
+          + " count(*) FROM n";
+
   @Test
   void anIdleStreamGoesOnUnderTheNewLeader() {
     String baton = rig.run(rig.open(database, fill(3))).getBaton();
@@ -250,6 +255,66 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void aSingleStatementThatHasRunForLongIsWaitedFor() {
+    world.runFor(Duration.ofSeconds(10));
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> statement = sendStatementThatWaitsAfterLongWork();
+
+    moveLeader();
+    world.runFor(Duration.ofSeconds(5));
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+
+    assertThat(world.await(statement).getResultsList()).allMatch(StreamResult::hasOk);
+    world.runUntil(() -> rig.leads("b"));
+  }
+
+  @Test
+  @ExpectedToFail("cut off")
+  void soAreThoseThatLeaveNoGap() {
+    world.runFor(Duration.ofSeconds(10));
+    var holder = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.await(holder);
+    List<CompletableFuture<Answer>> statements = new ArrayList<>();
+    for (int second = 0; second < 40 && rig.leads("a"); second++) {
+      if (second % 20 == 0) {
+        statements.add(sendStatementThatWaitsAfterLongWork());
+      }
+      if (second == 0) {
+        moveLeader();
+      }
+      if (holder.isDone() && !holder.isCompletedExceptionally()) {
+        holder = rig.send(rig.open(database, COUNT).setBaton(holder.join().getBaton()));
+      }
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(statements).as("cut off").noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  /** It looks like a read, and so is simple. */
+  private CompletableFuture<Answer> sendStatementThatWaitsAfterLongWork() {
+    CompletableFuture<Answer> sent =
+        rig.send(
+            rig.query(
+                database,
+                LONG_READ,
+                LONG_READ,
+                "WITH one AS (SELECT 1) INSERT INTO t SELECT * FROM one"));
+    world.runFor(Duration.ofMillis(10));
+    return sent;
+  }
+
+  @Test
+  void aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed() {
+    var read =
+        rig.sendAndMeanwhile(
+            rig.query(database, LONG_READ).setPatienceMillis(5_000),
+            () -> world.runFor(Duration.ofMillis(3_100)));
+
+    assertThat(world.awaitFailure(read).code()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
   void aWriteThatWasHeldBackRunsOnlyIfItsEdgeStillAwaitsIt() {
     Database neighbour = rig.create();
     rig.run(neighbour, "CREATE TABLE t(v)");
@@ -291,10 +356,7 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   private CompletableFuture<Answer> sendScriptThatWaitsAfterLongWork(Database to) {
-    String read =
-        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 12000000) SELECT"
-            + " count(*) FROM n";
-    CompletableFuture<Answer> script = rig.send(rig.query(to, read, INSERT));
+    CompletableFuture<Answer> script = rig.send(rig.query(to, LONG_READ, INSERT));
     world.runFor(Duration.ofMillis(10));
     return script;
   }
