@@ -34,6 +34,7 @@ final class Execution {
   private boolean counts;
   private boolean waiting;
   private boolean watched;
+  private boolean adopting;
 
   Execution(Connection connection, DatabaseFile file, Tally tally) {
     this.connection = connection;
@@ -116,7 +117,7 @@ final class Execution {
     // Charged first, because once a write has finished it is too late to refuse it.
     answer.charge(current.columnsCharge());
     var _ = file.takeRefusedLock();
-    Step step = watch(current) ? statement.step() : Step.BUSY;
+    Step step = adoptChanges(current) && watch(current) ? statement.step() : Step.BUSY;
     if (step == Step.BUSY) {
       checkWaitsForLock();
       return false;
@@ -161,6 +162,24 @@ final class Execution {
     if (count != 0) {
       WireWriter.number(out, field, count);
     }
+  }
+
+  /** False if that has to wait for the write lock, as the statement would. */
+  private boolean adoptChanges(Prepared current) {
+    if (!current.traits().callsChangesWhileChanging()) {
+      return true;
+    }
+    adopting = true;
+    try {
+      if (!connection.adoptChanges(/* inMain= */ !current.traits().writesOnlyTemporaryTables())) {
+        return false;
+      }
+    } finally {
+      adopting = false;
+      seen.clear();
+    }
+    lastChanges = connection.changes();
+    return true;
   }
 
   /**
@@ -263,8 +282,11 @@ final class Execution {
     return tally.total().plus(effect());
   }
 
-  /** False for a query, which can commit only from within a function, and then carries on. */
+  /**
+   * False for a query, which can commit only from within a function, and then carries on. So does a
+   * statement for which {@code changes()} is being set.
+   */
   boolean endsAtCommit() {
-    return prepared().writes() || prepared().kind().controlsTransaction();
+    return !adopting && (prepared().writes() || prepared().kind().controlsTransaction());
   }
 }

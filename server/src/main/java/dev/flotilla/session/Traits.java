@@ -52,6 +52,7 @@ final class Traits {
   private boolean readsDataVersionTable;
   private boolean readsTable;
   private boolean callsCount;
+  private boolean callsChanges;
   private boolean callsLike;
   private boolean callsGlob;
   private boolean makesLikeExact;
@@ -94,6 +95,11 @@ final class Traits {
 
   boolean callsCount() {
     return callsCount;
+  }
+
+  /** Whether it may call {@code changes()} while its triggers or cascades change rows. */
+  boolean callsChangesWhileChanging() {
+    return callsChanges && (kind.changesRows() || kind == Kind.DROP);
   }
 
   /** Whether it has a pattern whose fixed start an index of this schema might serve. */
@@ -187,6 +193,7 @@ final class Traits {
       }
       case FUNCTION -> {
         callsCount |= detail.equals("count");
+        callsChanges |= detail.equals("changes");
         callsLike |= detail.equals("like");
         callsGlob |= detail.equals("glob");
       }

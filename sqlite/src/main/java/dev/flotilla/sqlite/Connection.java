@@ -68,6 +68,8 @@ public final class Connection implements AutoCloseable {
   private static final int ALLOCATION_BYTES = 256;
 
   private static final int PREPARE_PERSISTENT = 1;
+  private static final long NOT_INHERITED = -1;
+  private static final String COUNTED = "temp.\"flotilla: changes\"";
   private static final String LONG_PATTERN = "LIKE or GLOB pattern too complex";
 
   private static final long DATABASE_NAME = Memory.constant(Vfs.DATABASE_NAME);
@@ -100,7 +102,10 @@ public final class Connection implements AutoCloseable {
   private @Nullable RuntimeException denial;
   private long allocationsUntilCheck = ALLOCATIONS_PER_CHECK;
   private long forgottenChanges;
-  private History inherited = History.NONE;
+
+  /** While {@link #totalChanges} gives this, SQLite's own count of changes is not the stream's. */
+  private long inheritedAsOf;
+
   private long inheritedChanges;
   private boolean brief;
   private volatile boolean refusesPatterns;
@@ -357,14 +362,49 @@ public final class Connection implements AutoCloseable {
 
   /** The rows that the last INSERT, UPDATE or DELETE changed itself. */
   public long changes() {
-    return totalChanges() == inherited.totalChanges() ? 0 : api.changes64.callLeaf(handle, 0);
+    return totalChanges() == inheritedAsOf ? 0 : api.changes64.callLeaf(handle, 0);
   }
 
   /**
    * What SQL's {@code changes()} gives, whose last statement may have run on another connection.
    */
   long changesInSql() {
-    return totalChanges() == inherited.totalChanges() ? inheritedChanges : changes();
+    return totalChanges() == inheritedAsOf ? inheritedChanges : changes();
+  }
+
+  /**
+   * Makes SQLite's own count of changes the stream's. Within a statement, SQLite sets that count at
+   * each step of a trigger and puts it back afterward, which no copy of ours can follow. It can be
+   * set only by a write, which changes no page, and commits unless a transaction is open.
+   *
+   * @param inMain whether that write may take the main database's lock
+   * @return false if the lock is busy
+   */
+  public boolean adoptChanges(boolean inMain) {
+    long changes = changesInSql();
+    if (changes != api.changes64.callLeaf(handle, 0)) {
+      if (!inMain) {
+        writeTemporaryRows(changes);
+      } else if (!rollbackDetector.join(changes)) {
+        return false;
+      }
+    }
+    inheritedAsOf = NOT_INHERITED;
+    return true;
+  }
+
+  private void writeTemporaryRows(long rows) {
+    long lastInsertRowid = lastInsertRowid();
+    long totalChanges = totalChanges();
+    execute("CREATE TABLE IF NOT EXISTS " + COUNTED + " (x)");
+    try {
+      execute(
+          "WITH RECURSIVE n AS (SELECT 1 UNION ALL SELECT 1 FROM n LIMIT %s) REPLACE INTO %s (rowid) SELECT * FROM n"
+              .formatted(rows, COUNTED));
+    } finally {
+      setCounters(lastInsertRowid, totalChanges);
+    }
+    execute("DROP TABLE " + COUNTED);
   }
 
   /** Call it after each INSERT, UPDATE or DELETE, even one that changed nothing. */
@@ -397,7 +437,7 @@ public final class Connection implements AutoCloseable {
 
   public void setHistory(History history) {
     setCounters(history.lastInsertRowid(), history.totalChanges());
-    inherited = history;
+    inheritedAsOf = history.totalChanges();
     inheritedChanges = history.changes();
     configure(DBCONFIG_ENABLE_FKEY, history.foreignKeys());
   }
