@@ -16,7 +16,7 @@ The disk is shared by the rule of the other pools: an account may hold twice wha
 | Pages lie in a sparse file, at their offsets in the database | The index is one bit a page, and a page that is written again takes no more room. |
 | Log entries are encoded by the worker, into a second file | The loop only forwards them. Encoding needs the old pages, which may miss the cache. |
 | The pages' file stays until the commit is stored | The request's later statements read it. A reader that finds it closed goes to the store. |
-| Only a connection to a database over 8 MiB gets its journals from the VFS | A journal costs upcalls on every write, which small databases are spared. That cost was not measured. SQLite cannot change the mode once a transaction has written. |
+| Every connection gets its journals from the VFS | A journal costs upcalls on every write. Small databases were once spared them, but SQLite cannot change the mode once a transaction has written: see [the bug](bugs/large-statement-within-limits.md). |
 | The leader looks at its replicas' disks between parts | One commit can now be larger than a disk's reserve. |
 
 ## Measured
@@ -37,7 +37,6 @@ followers' 1.8 GB. A leader that was killed while it sent such a commit left eve
 
 - Time is now the limit. With the default `request_millis`, rewriting all 490 MB of padding got 504 at load 60, so the large run raises it. Giving a request more time
   as it changes more pages needs the edge's deadline, and the network's, to move too.
-- A stream that began while its database was small keeps its journals in SQLite's memory.
 
 ## Unread answers
 

@@ -353,17 +353,6 @@ final class DatabaseFile implements VfsFile {
     return same;
   }
 
-  /** Of the same snapshot or commit. */
-  int latestPageCount() {
-    if (reading) {
-      return backing.pageCount();
-    }
-    backing.beginRead();
-    int count = backing.pageCount();
-    backing.endRead();
-    return count;
-  }
-
   /** Takes note of that schema, and gives its bucket. */
   Bucket seeSchema() {
     if (!reading) {

@@ -32,7 +32,6 @@ final class Runner {
   private final ConnectionPool pool;
   private final ConnectionPool.Entry poolEntry = new ConnectionPool.Entry();
   private final Limits limits;
-  private final long smallPages;
   private final Sandbox sandbox;
   private final DatabaseFile file;
   private final Connection connection;
@@ -51,7 +50,6 @@ final class Runner {
   private Runner(Sessions.Shared shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
     this.limits = shared.limits();
-    this.smallPages = smallPages(shared);
     this.sandbox = sandbox;
     this.file = sandbox.database();
     try {
@@ -85,15 +83,9 @@ final class Runner {
     } finally {
       backing.endRead();
     }
-    boolean isLarge = pageCount > smallPages(shared);
     Runner runner = shared.connections().take(bucket);
-    if (runner != null && isLarge && !runner.sandbox.providesJournals()) {
-      // SQLite's own journals cost no upcalls, but cannot leave memory.
-      shared.connections().close(runner);
-      runner = null;
-    }
     if (runner == null) {
-      Sandbox sandbox = new Sandbox(shared, backing, terms, memo, isLarge);
+      Sandbox sandbox = new Sandbox(shared, backing, terms, memo);
       if (pageCount == 0) {
         // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
         sandbox.guard().spend();
@@ -102,21 +94,6 @@ final class Runner {
     }
     runner.sandbox.attach(backing, terms, memo);
     return runner;
-  }
-
-  private static long smallPages(Sessions.Shared shared) {
-    return shared.scratch().memoryShareBytes() / Backing.PAGE_BYTES;
-  }
-
-  /** SQLite can change where it keeps its journals only between transactions. */
-  private void spillJournalsIfGrown() {
-    if (!sandbox.providesJournals()
-        && !sandbox.terms().isBrief()
-        && connection.isAutocommit()
-        && file.latestPageCount() > smallPages) {
-      connection.useProvidedJournals();
-      sandbox.onJournalsProvided();
-    }
   }
 
   /** Ends the stream. The connection goes to the pool only if it is sound, and holds nothing. */
@@ -180,7 +157,6 @@ final class Runner {
     Prepared prepared;
     try {
       freshness.beforeStatement();
-      spillJournalsIfGrown();
       int hash = request.textHash();
       prepared = lost == null ? statements.get(request, hash) : null;
       if (prepared == null) {
@@ -204,7 +180,6 @@ final class Runner {
     Prepared prepared;
     try {
       freshness.beforeStatement();
-      spillJournalsIfGrown();
       prepared = compiler.next(script, lost == null);
     } catch (SqliteException e) {
       throw failCompiling(e, wasInTransaction);

@@ -34,19 +34,12 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private Backing backing;
   private Terms terms;
 
-  private boolean spillsJournals;
   private boolean enforced;
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
 
-  Sandbox(
-      Sessions.Shared shared,
-      Backing backing,
-      Terms terms,
-      SchemaMemo memo,
-      boolean spillsJournals) {
+  Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo) {
     this.shared = shared;
-    this.spillsJournals = spillsJournals;
     this.backing = backing;
     this.terms = terms;
     this.account = backing.account();
@@ -106,19 +99,14 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public boolean providesJournals() {
-    return spillsJournals;
-  }
-
-  void onJournalsProvided() {
-    spillsJournals = true;
+    // SQLite's own cannot leave memory, and any transaction may grow its database.
+    return true;
   }
 
   @Override
-  public VfsFile createJournal() throws IOException {
-    return spillsJournals
-        ? new Journal(
-            this::newScratchFile, shared.scratch().memoryShareBytes() / JOURNAL_SHARE_DIVISOR)
-        : createTemporaryFile();
+  public VfsFile createJournal() {
+    return new Journal(
+        this::newScratchFile, shared.scratch().memoryShareBytes() / JOURNAL_SHARE_DIVISOR);
   }
 
   private ScratchFile newScratchFile() {

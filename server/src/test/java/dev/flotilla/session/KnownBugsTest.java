@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Resources;
-import dev.flotilla.fleet.Limits;
 import dev.flotilla.known.ExpectedToFail;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class KnownBugsTest extends SessionFixture {
-  private static final int MIB = 1 << 20;
-
   @Test
   @ExpectedToFail("UNIQUE")
   void aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds() throws IOException {
@@ -57,22 +54,6 @@ class KnownBugsTest extends SessionFixture {
     assertThat(client.execute("SELECT 1, (SELECT count(*) FROM t)").getRowsRead())
         .as("rows read")
         .isEqualTo(1000);
-  }
-
-  @Test
-  @ExpectedToFail("on a stream's memory")
-  void aTransactionSpillsOnceItHasGrownASmallDatabase() {
-    limits =
-        new Limits(MIB, MIB, MIB, MIB, 100, 100, 30_000, 1, 1, 200 * MIB, 200 * MIB, 12 * MIB, MIB);
-    Client client = connect("CREATE TABLE t (n NOT NULL, padding)");
-
-    client.run(
-        "BEGIN",
-        NUMBERS.formatted(20_000) + "INSERT INTO t SELECT 1, randomblob(1000) FROM n",
-        "UPDATE t SET n = n + 1",
-        "COMMIT");
-
-    assertThat(client.query("SELECT sum(n) FROM t")).isEqualTo("40000");
   }
 
   @Test

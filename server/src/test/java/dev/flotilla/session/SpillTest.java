@@ -60,6 +60,15 @@ class SpillTest extends SessionFixture {
   }
 
   @Test
+  void transactionSpillsOnceItHasGrownASmallDatabase() {
+    Client client = connect("CREATE TABLE t (n NOT NULL, junk, padding)");
+
+    client.run("BEGIN", fill(20), "UPDATE t SET n = n + 1", "COMMIT");
+
+    assertThat(client.query(STATE)).isEqualTo("20000|40000|ok");
+  }
+
+  @Test
   void writeThatGetsNoScratchFileOnAFullDiskIsBlocked() {
     AtomicBoolean full = new AtomicBoolean();
     scratch =

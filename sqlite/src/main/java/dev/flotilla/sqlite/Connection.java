@@ -279,16 +279,6 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  /** From now on the supervisor makes the database's journals. No transaction may be open. */
-  public void useProvidedJournals() {
-    check(api.setAuthorizer.call(handle, NULL, NULL));
-    try {
-      execute("PRAGMA main.journal_mode = DELETE");
-    } finally {
-      check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
-    }
-  }
-
   /** Whether {@code PRAGMA defer_foreign_keys} is on, as it is only until the transaction ends. */
   public boolean defersForeignKeys() {
     try (Script script = Script.of("PRAGMA defer_foreign_keys");
