@@ -46,6 +46,7 @@ describe("the command line", () => {
     await fails(["shell", "shop"], /line 3: no such column: nope/, { input });
     await fails(["shell", "shop", "begin; delete from t;"], /without a COMMIT/);
     await fails(["shell", "shop"], /not UTF-8/, { input: Buffer.from("select 'é';", "latin1") });
+    await fails(["shell", "shop", "select 'caf\uFFFD'"], /not UTF-8/);
 
     const counted = await succeeds(["shell", "shop", "select count(*) n from t", "--json"]);
     assert.deepEqual(JSON.parse(counted), { columns: ["n"], rows: [[2]], affected_rows: 0 });

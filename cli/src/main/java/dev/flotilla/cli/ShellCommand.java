@@ -43,6 +43,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  flotilla shell shop < migration.sql"
     })
 final class ShellCommand implements Callable<Integer> {
+  /** What the JVM makes of an argument's bytes that are not UTF-8. */
+  private static final int UNDECODED = 0xFFFD;
 
   @Parameters(index = "0", paramLabel = "DB", description = "The database.")
   private String database;
@@ -61,6 +63,11 @@ final class ShellCommand implements Callable<Integer> {
       if (argument.startsWith("-") && !argument.contains("\n")) {
         throw new UnmatchedArgumentException(spec.commandLine(), List.of(argument));
       }
+    }
+    if (sql != null && sql.indexOf(UNDECODED) >= 0) {
+      throw new IOException(
+          "the SQL is not UTF-8 text, so nothing was run; if U+FFFD is meant, send it on standard"
+              + " input");
     }
     try (Shell shell = new Shell(target.database(database), target.isJson())) {
       if (sql != null) {

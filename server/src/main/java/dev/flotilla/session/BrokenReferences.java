@@ -41,8 +41,7 @@ record BrokenReferences(Map<String, Long> counts) {
     try {
       return sql.column(broken);
     } catch (SqlFailure failure) {
-      // A parent's key has no unique index, as while drizzle-kit has dropped them all.
-      if (failure.getMessage().startsWith("foreign key mismatch")) {
+      if (failure.isKeyMismatch()) {
         return List.of();
       }
       throw failure;

@@ -57,8 +57,8 @@ final class ColumnChange {
 
     define(after);
     checkLayout(layout);
-    sql.check("UPDATE main.%s SET %s = %<s".formatted(name(table), name(column)));
-    sql.check("INSERT INTO main.%s DEFAULT VALUES".formatted(name(table)));
+    checkCompiles("UPDATE main.%s SET %s = %<s".formatted(name(table), name(column)));
+    checkCompiles("INSERT INTO main.%s DEFAULT VALUES".formatted(name(table)));
     List<Affinity> affinities = affinities();
     // The last finds a new constraint that is broken, and values that an earlier release left.
     if (!affinities.equals(oldAffinities)
@@ -74,6 +74,17 @@ final class ColumnChange {
       }
     }
     BrokenReferences.around(sql, table).refuseMoreThan(oldBroken);
+  }
+
+  private void checkCompiles(String write) {
+    try {
+      sql.check(write);
+    } catch (SqlFailure failure) {
+      if (!failure.isKeyMismatch()) {
+        throw failure;
+      }
+      runner.runUnchecked("EXPLAIN " + write);
+    }
   }
 
   private void checkTable() {

@@ -79,6 +79,11 @@ final class SqlFailure extends RuntimeException {
     if (message.startsWith("too many columns")) {
       return message + ": the limit is " + limits.columns() + " columns";
     }
+    if (message.endsWith("_content may not be modified")) {
+      return message
+          + ": by its name, SQLite takes it for a part of a full-text table; if it is that table's"
+          + " content=, make the full-text table again under another name";
+    }
     return message;
   }
 
@@ -98,6 +103,11 @@ final class SqlFailure extends RuntimeException {
 
   boolean isSyntaxError() {
     return reason.startsWith("near ") && reason.endsWith(": syntax error");
+  }
+
+  /** Whether a parent's key has no unique index, as while drizzle-kit has dropped them all. */
+  boolean isKeyMismatch() {
+    return reason.startsWith("foreign key mismatch");
   }
 
   /** Whether a definition or a row is the cause, and no limit. */

@@ -134,7 +134,8 @@ final class LocalDatabase implements Supervisor, Closeable {
     return failure instanceof SqliteException error
         && List.of(ResultCode.ERROR, ResultCode.CONSTRAINT, ResultCode.TOOBIG)
             .contains(error.code())
-        && error.getCause() == null;
+        && (error.getCause() == null
+            || (error.getCause() instanceof SqliteException inFunction && isAboutData(inFunction)));
   }
 
   /** The ordinary ones. */

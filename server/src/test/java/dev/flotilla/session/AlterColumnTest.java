@@ -252,4 +252,18 @@ class AlterColumnTest extends SessionFixture {
     assertThat(waiting.advance()).isTrue();
     assertThat(client.error("UPDATE t SET c = NULL")).contains("NOT NULL");
   }
+
+  @Test
+  void worksWhileAParentsUniqueIndexIsDropped() {
+    client.run(
+        "CREATE TABLE users (email)",
+        "CREATE TABLE posts (author REFERENCES users (email), title)");
+    String alter = "ALTER TABLE posts ALTER COLUMN title TO title ";
+
+    assertThat(client.error(alter + "DEFAULT (missing())")).contains("missing");
+    client.run(alter + "text DEFAULT 'x'", "CREATE UNIQUE INDEX u ON users (email)");
+
+    assertThat(client.query("INSERT INTO posts DEFAULT VALUES RETURNING title")).isEqualTo("x");
+    assertThat(client.error("INSERT INTO posts VALUES ('nobody', '')")).contains("FOREIGN KEY");
+  }
 }

@@ -114,4 +114,20 @@ class GuardTest extends SessionFixture {
     }
     client.run("VACUUM", "VACUUM main");
   }
+
+  @Test
+  void contentTableThatIsNamedAsAShadowSaysHowToFreeIt() {
+    Client app =
+        connect(
+            "CREATE TABLE p_content (body); INSERT INTO p_content VALUES ('a'); CREATE VIRTUAL"
+                + " TABLE p USING fts5 (body, content = p_content)");
+
+    assertThat(app.error("INSERT INTO p_content VALUES ('b')")).contains("under another name");
+    app.run(
+        "DROP TABLE p",
+        "CREATE VIRTUAL TABLE q USING fts5 (body, content = p_content)",
+        "INSERT INTO p_content VALUES ('b')");
+
+    assertThat(app.query("SELECT count(*) FROM q")).isEqualTo("2");
+  }
 }

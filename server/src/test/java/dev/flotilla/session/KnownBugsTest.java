@@ -47,6 +47,17 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
+  @ExpectedToFail("may not be modified")
+  void aContentTableCanBeWrittenWhateverItsName() {
+    Client client =
+        connect(
+            "CREATE TABLE p_content (body); CREATE VIRTUAL TABLE p USING fts5 (body, content ="
+                + " p_content)");
+
+    assertThat(client.execute("INSERT INTO p_content VALUES ('a')").getAffectedRowCount()).isOne();
+  }
+
+  @Test
   @ExpectedToFail("rows read")
   void rowsReadHasACountInsideALargerStatement() {
     Client client = connect("CREATE TABLE t AS " + NUMBERS.formatted(1000) + "SELECT i FROM n");

@@ -552,6 +552,7 @@ class ConversionTest {
         "length AS (doc ->> 'a')",
         "end AS (doc ->> 'a')",
         "x AS (doc ->> 'a')",
+        "patched AS (json_patch(doc, '{}'))",
         "big AS (zeroblob(length(doc) * 1000000000))"
       })
   void dumpComesBackWhateverItsFailingColumnIsCalled(String column) throws Exception {

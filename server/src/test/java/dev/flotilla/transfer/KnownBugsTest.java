@@ -24,4 +24,16 @@ class KnownBugsTest {
 
     assertThat(new String(convert.dump(file), UTF_8)).as("the value in hex").contains("610D0A62");
   }
+
+  @Test
+  @ExpectedToFail("no such collation sequence")
+  void aDumpWithACollationOfTheAppsIsImported(@TempDir Path dir) throws IOException {
+    Conversions convert =
+        new Conversions(
+            () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+
+    byte[] file = convert.load("CREATE TABLE t (a COLLATE LOCALIZED UNIQUE);".getBytes(UTF_8));
+
+    assertThat(new String(convert.dump(file), UTF_8)).contains("LOCALIZED");
+  }
 }

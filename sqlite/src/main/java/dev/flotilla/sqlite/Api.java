@@ -27,6 +27,8 @@ final class Api {
   final NativeFunction valueText;
   final NativeFunction resultValue;
   final NativeFunction valueBytes;
+  final NativeFunction valueType;
+  final NativeFunction valueEncoding;
   final NativeFunction userData;
   final NativeFunction setAuthorizer;
   final NativeFunction progressHandler;
@@ -91,6 +93,8 @@ final class Api {
     valueText = find(library, "sqlite3_value_text");
     resultValue = find(library, "sqlite3_result_value");
     valueBytes = find(library, "sqlite3_value_bytes");
+    valueType = find(library, "sqlite3_value_type");
+    valueEncoding = find(library, "sqlite3_value_encoding");
     userData = find(library, "sqlite3_user_data");
     setAuthorizer = find(library, "sqlite3_set_authorizer");
     progressHandler = find(library, "sqlite3_progress_handler");

@@ -6,8 +6,10 @@ import static dev.flotilla.sqlite.ResultCode.OK;
 
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in front of the SQL functions whose time can be the product of their first two arguments'
@@ -38,12 +40,16 @@ final class CostlyFunctions {
   private static final long FAILED = Memory.constant("the function failed");
   private static final int DETERMINISTIC = 0x800;
   private static final int RESULT_SUBTYPE = 0x1000000;
+  private static final int BLOB = 4;
+
+  /** In the order of SQLite's codes for them, which start at 1. */
+  private static final List<String> ENCODINGS = List.of("UTF-8", "UTF-16le", "UTF-16be");
+
   private static final long SMALL_PRODUCT = 1 << 14;
 
   private final Connection owner;
   private final Api api;
-  private final long[] statements = new long[FUNCTIONS.size()];
-  private long helper;
+  private final @Nullable Helper[] helpers = new Helper[ENCODINGS.size()];
 
   CostlyFunctions(Connection owner, Api api) {
     this.owner = owner;
@@ -76,17 +82,24 @@ final class CostlyFunctions {
     int index = (int) api.userData.callLeaf(result, 0);
     Function function = FUNCTIONS.get(index);
     checkCost(function, bytes(arguments, 0) * bytes(arguments, 1));
-    long statement = statement(index);
-    try {
-      for (int position = 0; position < function.arguments(); position++) {
-        expect(OK, api.bindValue.call(statement, position + 1, argument(arguments, position)));
-      }
-      expect(ResultCode.ROW, api.step.call(statement));
-      api.resultValue.call(result, api.columnValue.call(statement, 0));
-    } finally {
-      api.reset.call(statement);
-      api.clearBindings.call(statement);
+    int encoding = encodingOfBlobs(function, arguments);
+    Helper helper = helpers[encoding];
+    if (helper == null) {
+      helper = new Helper(ENCODINGS.get(encoding));
+      helpers[encoding] = helper;
     }
+    helper.evaluate(index, result, arguments);
+  }
+
+  /** SQLite reads a blob as text in the encoding of its connection's database. */
+  private int encodingOfBlobs(Function function, long arguments) {
+    for (int position = 0; position < function.arguments(); position++) {
+      long value = argument(arguments, position);
+      if ((int) api.valueType.callLeaf(value, 0) == BLOB) {
+        return Math.max(0, (int) api.valueEncoding.callLeaf(value, 0) - 1);
+      }
+    }
+    return 0;
   }
 
   private void checkCost(Function function, long product) {
@@ -111,49 +124,76 @@ final class CostlyFunctions {
     return (int) api.valueBytes.call(argument(arguments, position));
   }
 
-  private long statement(int index) {
-    if (statements[index] == NULL) {
-      Function function = FUNCTIONS.get(index);
-      String parameters = String.join(",", Collections.nCopies(function.arguments(), "?"));
-      try (Arena arena = Arena.ofConfined()) {
-        long out = arena.allocate(WORD_BYTES, WORD_BYTES).address();
-        long sql =
-            arena.allocateFrom("SELECT " + function.name() + "(" + parameters + ")").address();
-        openHelper(out);
-        expect(OK, api.prepare.call(helper, sql, -1, 0, out, NULL));
-        statements[index] = Memory.getLong(out);
+  void close() {
+    for (Helper helper : helpers) {
+      if (helper != null) {
+        helper.close();
       }
     }
-    return statements[index];
+    Arrays.fill(helpers, null);
   }
 
-  private void openHelper(long out) {
-    if (helper != NULL) {
-      return;
-    }
-    int code = (int) api.open.call(IN_MEMORY, out, Connection.OPEN_FLAGS, NULL);
-    if (code != OK) {
-      api.close.call(Memory.getLong(out));
-      throw new SqliteException(code, "out of memory", null);
-    }
-    helper = Memory.getLong(out);
-    int valueLimit = Connection.Limit.VALUE_BYTES.code;
-    api.limit.call(helper, valueLimit, api.limit.call(owner.handle(), valueLimit, -1));
-  }
+  /** An empty connection, which has the real functions. */
+  private final class Helper {
+    private final long[] statements = new long[FUNCTIONS.size()];
+    private long handle;
 
-  private void expect(int expected, long code) {
-    if ((int) code != expected) {
-      throw new SqliteException((int) code, Memory.getString(api.errmsg.call(helper)), null);
+    Helper(String encoding) {
+      try (Arena arena = Arena.ofConfined()) {
+        long out = arena.allocate(WORD_BYTES, WORD_BYTES).address();
+        int code = (int) api.open.call(IN_MEMORY, out, Connection.OPEN_FLAGS, NULL);
+        handle = Memory.getLong(out);
+        if (code != OK) {
+          throw new SqliteException(code, "out of memory", null);
+        }
+        // Compiling it is what applies it.
+        api.finalizeStatement.call(prepare("PRAGMA encoding = " + Quote.text(encoding)));
+      } catch (RuntimeException e) {
+        close();
+        throw e;
+      }
+      int valueLimit = Connection.Limit.VALUE_BYTES.code;
+      api.limit.call(handle, valueLimit, api.limit.call(owner.handle(), valueLimit, -1));
     }
-  }
 
-  void close() {
-    if (helper != NULL) {
+    void evaluate(int index, long result, long arguments) {
+      Function function = FUNCTIONS.get(index);
+      if (statements[index] == NULL) {
+        String parameters = String.join(",", Collections.nCopies(function.arguments(), "?"));
+        statements[index] = prepare("SELECT " + function.name() + "(" + parameters + ")");
+      }
+      long statement = statements[index];
+      try {
+        for (int position = 0; position < function.arguments(); position++) {
+          expect(OK, api.bindValue.call(statement, position + 1, argument(arguments, position)));
+        }
+        expect(ResultCode.ROW, api.step.call(statement));
+        api.resultValue.call(result, api.columnValue.call(statement, 0));
+      } finally {
+        api.reset.call(statement);
+        api.clearBindings.call(statement);
+      }
+    }
+
+    private long prepare(String sql) {
+      try (Arena arena = Arena.ofConfined()) {
+        long out = arena.allocate(WORD_BYTES, WORD_BYTES).address();
+        expect(OK, api.prepare.call(handle, arena.allocateFrom(sql).address(), -1, 0, out, NULL));
+        return Memory.getLong(out);
+      }
+    }
+
+    private void expect(int expected, long code) {
+      if ((int) code != expected) {
+        throw new SqliteException((int) code, Memory.getString(api.errmsg.call(handle)), null);
+      }
+    }
+
+    void close() {
       for (long statement : statements) {
         api.finalizeStatement.call(statement);
       }
-      api.close.call(helper);
-      helper = NULL;
+      api.close.call(handle);
     }
   }
 }
