@@ -12,6 +12,8 @@ The simulator's seeds 1234 and 2285 show it. It is the price of [the fix for an 
 **Fix, for an outage of the store.** The control nodes now tell it together (`control/NodeNames`). One takes part if its present process has been the sequencer, or has had the names from one.
 The host needs all of them, including those that their answers name.
 
+On real processes, with the embedded store locked, the rebooted host served nothing before the fix and serves now.
+
 **Safety.** Some control node added each host. If it did so in its present process, it knows of the host. If in an earlier one, it has since been in office or been told by a node in office, which is the old rule.
 A control node that was itself added later is named in the same way, and then asked. No disk of a control node is trusted, since those may lose anything.
 
