@@ -1,9 +1,11 @@
-// Promise: a rotated token never works again. Trigger: the fleet is lost just after the rotation, and restored.
+// Promise: a rotated token never works again.
+// Trigger: the backup's store is out of reach from before the rotation until the fleet is lost.
 import { call, repro } from "./lib/cluster.mjs";
 import { loseFleet } from "./lib/lost-fleet.mjs";
 await repro(async () => {
   let token;
   const org = await loseFleet({
+    storeIsAway: true,
     async prepare(org) {
       token = (await org.manage("POST", "/databases/app/auth/tokens")).json.jwt;
     },

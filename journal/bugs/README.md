@@ -8,55 +8,46 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
+There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
-| [After its target's failover, a frozen database waits behind older stuck moves](core4-frozen-move-waits.md) | C31, F8 | open | `e2e/known/core4-frozen-move-waits.mjs`, expected to fail | none |
-| [A member that was away trusts a disk that its node has left](core4-old-mark-unknown-life.md) | B8, B9, F3 | open | `consensus.KnownBugsTest.aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft`, expected to fail | none |
-| [With one host down, one slow clock backdates every new database](core4-one-slow-host-backdates.md) | C16, C17 | open | `BirthTimeTest.oneSlowHostDoesNotBackdateItWhileAnotherIsDown`, expected to fail | none |
-| [A restart after slow clocks were put right expires history early](core4-restart-after-slow-clock.md) | U25, F2 | open | `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, expected to fail | none |
-| [A restore in place has a long script run again with too little time](core4-restore-tears-script.md) | C22, D9 | open | `e2e/known/core4-restore-tears-script.mjs`, expected to fail | none |
-| [A leader's clock that jumps ahead while a member is down gives a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | open | `CommitTimeTest.aLeadersJumpAheadWhileAMemberIsDownGivesNoWrongPast`, expected to fail | none |
-| [A bit that flips in memory can spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | open | `consensus.KnownBugsTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy`, expected to fail | none |
+| [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | open | `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
+| [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
 | [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | open | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
-| [After a newer SQLite, a database whose indexes cannot be rebuilt fails every request](index-rebuild-fails-every-request.md) | O19, D8 | open | `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueIndexNoLongerHolds`, expected to fail | none |
 | [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | open | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
-| [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | none listed; known bug 5.14 | open | `e2e/known/known-clean-restart-race.mjs`, expected to fail | none |
+| [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | open | `e2e/known/known-clean-restart-race.mjs`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
 | [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
-| [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | open | `e2e/known/large-restore-refuses-queries.mjs`, expected to fail | none |
 | [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | open | `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail | none |
-| [Going over the storage limit ends other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | open | `e2e/known/late4-limit-ends-reads.mjs`, expected to fail | none |
-| [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | open | `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | none |
-| [A moved and deleted database is live again in the usage by database](ops4-deleted-database-stays-in-usage.md) | U9, U2 | open | `OverrideTest.aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage`, expected to fail | none |
-| [A dump cannot be imported if a failing virtual column is named like a type or function](ops4-dump-column-named-like-function.md) | P22, P24 | open | `e2e/known/ops4-dump-column-named-like-function.mjs`, expected to fail | none |
-| [The upgrade leaves a stale index in use beside a mistyped virtual column](ops4-upgrade-keeps-stale-index.md) | O19, D4 | open | `session.KnownBugsTest.anOlderIndexThatCannotBeRebuiltMissesNoSoundRow`, expected to fail | none |
+| [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
-| [A rotation can take over 3 s while its shard is out of reach](rotation-outlasts-deadline.md) | C5 | open | `sim.fleet.KnownBugsTest.aRotationIsAnsweredInTimeThoughItsShardIsOutOfReach`, expected to fail | none |
-| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | open | `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
-| [At a drain, a database that once had a slow read waits for another tenant's](streams4-drain-holds-bystander.md) | S15, F21 | open | `e2e/known/streams4-drain-holds-bystander.mjs`, expected to fail | none |
-| [One tenant's long read makes a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | open | `e2e/known/streams4-long-read-spoils-clean-stop.mjs`, expected to fail | none |
-| [A keyed repeat with stored SQL loses its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | open | `e2e/known/streams4-repeat-with-stored-sql.mjs`, expected to fail | none |
 | [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | open | `consensus.KnownBugsTest.twoOldDisksLoseNoWrite`, expected to fail | none |
-| [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key |
-| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer, so in a central outage it serves only after the override. Shards of three are not touched. |
+| [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
+| [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
+| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
 | [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
-| [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`; for what is left, `e2e/known/fleet-drained-audit.mjs`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. |
-| [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | partly fixed | Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgain`, expected to fail | A call that meets such a database asks the shards twice. Not measured. |
-| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anOlderExternalIndexFindsARealAsItIsNowSpelled`, expected to fail | not measured |
+| [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most. |
+| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured |
+| [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | partly fixed | Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted`, expected to fail | A call that meets such a database asks the shards twice. Not measured. |
+| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | partly fixed | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. |
+| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`; for what is left, `session.KnownBugsTest.anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, expected to fail | the upgrade scans each `content=` table once, and indexes its rows with such reals three times; not measured |
+| [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | partly fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue`; for what is left, `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, expected to fail | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
-| [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | partly fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`; for what is left, `session.KnownBugsTest.aTransactionSpillsOnceItHasGrownASmallDatabase`, expected to fail | on a worker, one look at a small database's length before each statement outside a transaction; not measured |
+| [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
+| [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
 | [A growing write landed over 10 s after its account went over the limit](record3-growth-lands-after-limit.md) | B15, U12 | partly fixed | `LateCommitsTest`, the cases `OVER_LIMIT`; for what is left, `norDoesARowLandOverTheLimitThatNeedsNoPage`, expected to fail | such a request runs a second time, or gets 504 if it has earlier commits stored. Not measured. |
-| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times; not measured |
-| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anUpdateKeepsAnOlderStoredColumnInItsIndex`, expected to fail | not measured |
+| [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
+| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
+| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
+| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
 | [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
@@ -90,6 +81,15 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [A drain had a long script run again with too little time](clients3-resent-script-torn.md) | D7, D9, F21 | fixed | `StreamHandoffTest.aScriptThatHasRunForLongIsNotSentBackToStartAgain` | a hand-over waits for such a script |
 | [A lost transaction's ROLLBACK turned foreign keys on again](clients3-rollback-resets-foreign-keys.md) | D16, D17, P2 | fixed | `DeduplicatorTest.aLostTransactionsStreamGoesOnWithItsForeignKeysOrNotAtAll`, `TrackedTransactionsTest.theRollbackKeepsForeignKeysOffAndFreesTheLock` | none |
 | [A small upload did not outlast a failover](clients3-upload-lost-at-failover.md) | P23, D7 | fixed | `LostUploadTest` | after a lost last part, the edge may read the database back once |
+| [A 503 outside a transaction turned foreign keys on again, and a migration's retry deleted child rows](clients5-503-resets-foreign-keys.md) | D17, D5, P2 | fixed | `TrackedTransactionsTest.refusalsOutsideATransactionKeepForeignKeysOff`, `DeduplicatorTest.andAStreamWithASettingThatIsAskedAbout` | Such a stream of `@tursodatabase/serverless` gets its 429 or 503 as an error within a 200, and its requests leave the edge's shortcut. Not measured. |
+| [ALTER COLUMN failed while a parent's unique index was dropped](clients5-alter-mismatch.md) | P17 | fixed | `AlterColumnTest.worksWhileAParentsUniqueIndexIsDropped` | none |
+| [Inside a trigger, `changes()` gave an earlier request's count](clients5-changes-in-trigger.md) | D16, D17, P15 | fixed | `ChangesTest` | a stream's first write on a borrowed connection, if it calls `changes()`, first makes an empty write of as many rows as the count; not measured |
+| [A database could not be dumped if a virtual column failed in `json_patch`](clients5-dump-json-patch.md) | P22 | fixed | `ConversionTest.dumpComesBackWhateverItsFailingColumnIsCalled` | none |
+| [An import renumbered the rowids of a file in the legacy format](clients5-import-renumbers-rowids.md) | P19, D4 | fixed | `ConversionTest.repackedFileKeepsItsFormatAndItsRowids` | none |
+| [The keyed repeat of a COMMIT that was applied was told that its transaction had failed](clients5-keyed-commit-after-unknown.md) | D6, D23, D24 | fixed | `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | none |
+| [The schema of an imported file with reserved bytes was misread](clients5-reserved-bytes-schema.md) | D16, D4, C14, P19, U14 | fixed | `SchemaReaderTest` | none |
+| [The shell changed a byte of its argument that was not UTF-8](clients5-shell-latin1.md) | P30 | fixed | `e2e/src/api/cli.ts`, the shell's refusals | an argument that means U+FFFD is refused too; standard input takes it |
+| [In a UTF-16 database, some functions read a blob as UTF-8](clients5-utf16-blob.md) | P15 | fixed | `EncodingTest` | none |
 | [The console doubled a write that it called safe to repeat](console-doubled-write.md) | S25 | fixed | `e2e/src/watch/console.ts`, "keeps a write that is in doubt under its key, whatever is touched or left" | none |
 | [The console's guard missed quoted pragmas, and refused an alias named temp](console-guard-quoted-names.md) | S25 | fixed | `e2e/src/watch/console.ts` | none |
 | [The console wrote to a later database of the same name](console-later-database.md) | S25 | fixed | `e2e/src/watch/console.ts`, "does not write to a later database of the same name" | none |
@@ -111,6 +111,15 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [With a slow leader's clock, a branch had writes sent 0.6 s after its time](core3-slow-leader-restore.md) | C16, C20 | fixed | `CommitTimeTest` | none |
 | [Hosts that started with a slow clock lost history when it was put right](core3-slow-start-expires-history.md) | U25, F2 | fixed | `CommitTimeTest.hostsThatStartWithSlowClocksLoseNoHistoryWhenThoseArePutRight` | none |
 | [Over HTTPS, a paused edge carried out a delete whose client had given up](core3-tls-late-delete.md) | B8, C2 | fixed | `e2e/src/late-changes.test.ts`, "is no younger for the bytes that follow it" | each loop that serves clients wakes 10 times a second. A change that is followed by other bytes counts as up to 0.2 s older than it is, or as old as the loop's stall. |
+| [After its target's failover, a frozen database waited behind older stuck moves](core4-frozen-move-waits.md) | C31, F8 | fixed | `host.MovesTest.aNewLeaderGoesOnWithAFrozenMoveBeforeOlderOnes` | none |
+| [A member that was away trusted a disk that its node had left](core4-old-mark-unknown-life.md) | B8, B9, F3 | fixed | `RestartRuleTest.aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft` and the three after it, `RandomFaultsTest.staysSafeAndHealsWhenNodesMoveWhileAnotherIsLongAway` | A name and up to 7 bytes in each membership, for each node that has ever recovered in that shard. Not timed. |
+| [With one host down, one slow clock backdated every new database](core4-one-slow-host-backdates.md) | C16, C17 | fixed | `BirthTimeTest` | A branch of a commit that is dated ahead has no history until that time |
+| [A restart after slow clocks were put right expired history early](core4-restart-after-slow-clock.md) | U25, F2 | fixed | `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `CommitTimeTest.clocksThatAllGoBackAndReturnLoseNoHistory` | After most of a shard's clocks have been set back and forth, history outstays its period by that much, or by one period at most |
+| [A restore in place had a long script run again with too little time](core4-restore-tears-script.md) | C22, D9 | fixed | `RestoreTest.aScriptThatIsSentAgainWithTooLittleTimeChangesNothing` | a request that was held up for over 2 s keeps the write lock during the reads that follow its writes |
+| [One account's lists of branches stalled other accounts' writes and lists](core5-branch-lists-stall-neighbours.md) | S15, S16, D9 | fixed | `BranchListsTest` | A routing replica runs two such scans at a time, and one for an account. A scan that has waited for 1 s goes to the next replica, and after three gets 429. |
+| [In a fleet of two regions, a drain that waited for room said nothing](core5-drain-waits-silently-two-regions.md) | O9, O4 | fixed | `FullDisksTest.theStatusNamesAWaitForRoomThoughAnotherRegionHasSome` | none |
+| [One hung disk filled the sound hosts' disks](core5-hung-follower-fills-peers.md) | F3, F8, O20 | fixed | `HealingTest.aFollowerWhoseDiskHangsIsKeptLittleMoreLogThanADeadOne` | A follower that stores nothing for 5 s may need a snapshot where the log would have done. |
+| [With one link between two sites cut, usage was late at a third site](core5-relay-detour-late.md) | B12, U1 | fixed | `RelayClientTest` | While a site's first relay is down, its nodes use another site's. |
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
 | [An export broke off when its database changed leader or moved](disk-export-failover.md) | P23, C29, F21, U26 | fixed | `HeldHistoryTest.anExportOutlasts`, `theHistoryOfAnExportWhoseEdgeIsSilentGoesInTheEnd` | an export of over 512 KiB makes a call every 5 s, and two small log entries. After a failover or a move during an export, that database keeps all its history for a minute. A new call, two new commands and a field of the volume. |
@@ -134,6 +143,7 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [Over HTTPS, a client that shut down its sending side got no answer](edge-tls-half-close.md) | P10 | fixed | `e2e/src/deployment.test.ts`, "answers a client that ends its side of TLS after the request" | clients' TLS runs on the JDK's engine, not BoringSSL; not measured |
 | [Half an emoji in a cursor closed the whole WebSocket](edge-unusable-cursor.md) | P7 | fixed | `SocketTest.orItsOwnCursor` | none |
 | [A rotated group token could still fill a database by upload](edge-upload-after-rotation.md) | S8 | fixed | `LongTransfersTest.noPartPassesAfterAGroupsRotation`, `norAfterItsTokensExpiry` | an upload fails if its token expires before its last part |
+| [A leader's clock that jumped ahead while a member was down gave a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | fixed | `CommitTimeTest`, `WrongClocksTest`, `backup.RestoreTest.timeThatAWrongClockLeavesInDoubtIsRefused` | A host's first term after its start serves one round trip later, or 1 s if two clocks disagree and the third is silent. A doubtful commit makes restores to the time between the two clocks get 400. |
 | [Three routing replicas in one or two sites could not spare one](fleet-clean-status-no-spare.md) | O10, F8 | fixed | `QuorumsTest` | in one site a create waits for two disks, not one. In two sites of which one has a single replica, an entry can be published without reaching that one, so it cannot answer a list alone. Not measured. |
 | [A forgotten routing node captured the edge of its site](fleet-forgotten-replica.md) | S8, O4, O6, O9 | fixed | `StaleRoutingTest.anEdgeTurnsToTheNextReplicaForRotationsAndRevocations`, `aNodeHearsOfTheFleetFromACurrentReplicaAndThenAsksThatFirst` | while replicas are out of date, a question about an account or the shards goes to up to three. Not measured. |
 | [In a fleet that grew from one host, the first did not heal a corrupt store](fleet-grown-corrupt-store.md) | O22, O6 | fixed | See [disk-corrupt-old-file](disk-corrupt-old-file.md) | The same |
@@ -141,7 +151,6 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [A restarted edge refused API tokens just after it was ready](fleet-ready-before-tokens.md) | B7 | fixed | `StaleRoutingTest`, as in [the main entry](routing-revoked-token-after-pause.md) | none of its own |
 | [A refused fleet apply had been half carried out](fleet-refused-apply.md) | O5, O4 | fixed | `e2e/src/elastic.alone.ts` | none |
 | [One site's loss stopped a shard for good, if a replica was moving between two of its hosts](fleet-site-lost-in-move.md) | F8, F9, B7 | fixed | `HealingTest.aLeaverAndItsReplacementMayFailTogether`, `MembershipsTest`, the simulator's `OUTLASTS_A_SITE` | A new field in a shard's membership, which older releases would misread: one reason for protocol 3 and store format 3 |
-| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo` | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured |
 | [A second routing node in one of three sites made that site's loss stop all changes](fleet-uneven-sites.md) | F8, F9, O4 | fixed | `VotersTest.aSecondReplicaInOneOfThreeSitesDoesNotMakeThatSiteIndispensable`, `thatReplicaTakesTheVoteOfItsNeighbourWhenThatIsAway`, `QuorumsTest` | none |
 | [The systemd unit did not let a control node write the embedded store](fleet-unit-embedded-store.md) | none listed; the default of `catalog_url` | fixed | none: it takes a machine that runs systemd | a node may write its own folder in `/etc/flotilla` |
 | [flotilla up overwrote an operator's fleet folder](fleet-up-in-fleet-folder.md) | O2, O5 | fixed | `e2e/src/elastic.alone.ts`, "keeps `flotilla up` out of its folder" | none |
@@ -149,7 +158,10 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [FTS5's `cont=` was taken for a table that keeps its own text](fts-abbreviated-content.md) | D2, D4 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone` | none |
 | [A write that was resent with its baton was applied twice](history-baton-twice.md) | D2, D22 | fixed | `DeduplicatorTest.aBatonThatHasWrittenIsRefusedByEveryLaterLeader`, `norDoesAHandOverThatWasGivenUpBringItBack` | each replica reads and writes one small record for a write on an open stream outside a transaction, and keeps it for up to two days; not measured |
 | [A site's loss during a drain stopped shards until it returned](history-site-lost-in-move.md) | F8, F9, B7, F21 | fixed | See [fleet-site-lost-in-move](fleet-site-lost-in-move.md) | The same |
+| [A comment swallowed the rest of a dump that had CR line ends and one LF](import-comment-swallows-cr-lines.md) | P20, P21 | fixed | `LineEndsTest` | a dump that has a lone CR is scanned a second time, statement by statement; not measured |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
+| [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`, `transactionSpillsOnceItHasGrownASmallDatabase` | in `SessionBenchmark`, two runs each at a load average of 50, a small database's update went from 7.7 and 8.3 µs to 9.9 and 15.5, and from 14 KB of garbage to 39. One that changes over 256 KiB of its pages now uses a scratch file. |
+| [Going over the storage limit ended other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | fixed | `LateCommitsTest.otherStreamsOutliveACommitThatIsLost` and `theNextCommitsTakeThePlaceOfOneThatIsLost` | a deferred transaction that first reads while a large commit is being sent does not wait for it, so its later write gets `SQLITE_BUSY_SNAPSHOT` |
 | [Two leads about streams, both closed by other fixes](leads-of-streams.md) | S18, D22 | fixed | `SqlFuzzTest`, `DeduplicatorTest.norDoesAHandOverThatWasGivenUpBringItBack` | none |
 | [On a full disk, deletes were judged by what they could do](ledger-delete-blocked-on-full-disk.md) | O20, F20, B17 | fixed | `UsageTest.fullDiskJudgesADeleteByWhatItDid` | not measured |
 | [History stayed far over its bound after the account's storage fell](ledger-history-keeps-old-bound.md) | U25 | fixed | `HistoryTest.theBoundFallsWithTheAccountsStorage` | None seen |
@@ -186,6 +198,15 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [Under the systemd unit, a backup folder was never written](ops3-unit-read-only.md) | O2, O27 | fixed | `ServiceUnitTest` | outside `/usr`, `/boot`, `/etc` and the home folders, only file permissions keep a node from writing |
 | [One unreadable full-text table failed its whole database after the upgrade](ops3-upgrade-unusable-fts.md) | O17, O19 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `IndexUpgradeTest.fullTextTableWithoutItsTokenizerIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack` | an import does not check the index of an FTS4 table with `uncompress=` |
 | [A refused correction of a newcomer closed the way back](ops4-apply-corrected-newcomer.md) | O5 | fixed | `e2e/src/elastic.alone.ts`, "goes back to the earlier file after one that was refused halfway" | none |
+| [A moved and deleted database was live again in the usage by database](ops4-deleted-database-stays-in-usage.md) | U9, U2 | fixed | `OverrideTest.aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage` | A call that meets a database on its way, or one that its last shard forgot, makes one more look-up. Not measured. |
+| [A dump could not be imported if a failing virtual column was named like a type or function](ops4-dump-column-named-like-function.md) | P22, P24 | fixed | `ConversionTest.dumpComesBackWhateverItsFailingColumnIsCalled` | none |
+| [The upgrade left a stale index in use beside a mistyped virtual column](ops4-upgrade-keeps-stale-index.md) | O19, D4 | fixed | `IndexUpgradeTest.indexBesideAMistypedVirtualColumnMissesNoSoundRow`, `ConversionTest.uploadLeavesNoIndexStale` | none |
+| [Rows of a deleted database outstayed the backup's retention, in stored answers](ops5-deleted-answers-outstay-retention.md) | O34, S28 | fixed | `DeletedAnswersTest` | Two seeks for each database that is deleted or has left |
+| [A plain drain left gaps in the backup](ops5-drain-leaves-gap.md) | O27, O30, F21 | fixed | `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsPassesOverARefilledMember` | In a fleet with a backup, a newcomer gets its vote up to 4 s later, and 10 s later if the store is down. |
+| [A `fleet restore` that was cut short among the nodes' folders could not be run again](ops5-fleet-restore-cut-short.md) | O33 | fixed | `backup-s3.test.ts`, "brings back the fleet" | none |
+| [With one host on an old fleet file, the backup claimed writes that it lacked](ops5-old-file-splits-backup.md) | O27, O6, O29, O30 | fixed | `FleetStatusTest.aBackupThatGoesToTwoPlacesCoversNothing`, `VerifierTest.aLogThatEndsLongBeforeTheCatalogsIsAFault` | `backup verify` exits with 3 while a shard's backup is over 20 s behind the catalog's. |
+| [A restored fleet shut out a node that the lost fleet had forgotten](ops5-restore-with-forgotten-node.md) | O33 | fixed | `backup.RestoreTest.andThoseThatTheLostFleetHadForgotten` | none |
+| [`backup verify` reported faults in a sound backup while old objects expired](ops5-verify-races-retention.md) | O29 | fixed | `VerifierTest.whatExpiresMeanwhileIsNoFault` | one more look-up for each log |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -207,7 +228,12 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [A clean stop of the leader cut a script in half](record3-script-torn-at-clean-stop.md) | O14, D7 | fixed | see [the fix for stored SQL at a clean stop](streams-clean-stop-stored-sql.md) | the same |
 | [Usage by database left out a shard that a database had just left](record3-usage-by-database-falls.md) | U2, U9, U10 | fixed | `OverrideTest.usageByDatabaseHasShardsThatWereLeftBeforeTheLedgerHeardOfThem` | each routing replica writes a key at each delete and move, and keeps one for each account and shard. One database's usage in a period now takes a routing round. Not measured. |
 | [Writes landed seconds after `block_writes` was acknowledged](record3-write-lands-after-block.md) | C12, S7, S8 | fixed | `LateCommitsTest` | a change that forbids something takes one more call, to the database's leader, which waits up to 0.5 s for running requests and then for the log. It gets 504 if that leader cannot be reached. Dropping a commit that is being sent ends the database's open transactions, and a script that has earlier commits stored gets 504. Not measured. |
+| [A client that sent `COMMIT` and the next `BEGIN IMMEDIATE` in one request starved other writers](record5-chained-transactions-keep-lock.md) | D12, D9 | fixed | `WriteLockTest.aRequestThatCommitsAndBeginsAgainLetsTheWaitingWritersIn` | the answer to such a `COMMIT` waits for the next transaction's lock, and is 504 if the leader is lost meanwhile |
+| [A move's failed cut-over opened a restore's gate](record5-move-opens-restore-gate.md) | C22, C29, F21, D9 | fixed | `RestoreTest.aMoveDoesNotLetTheWaitingQueriesIn` | none |
+| [A script outlived its group's rotation if its edge had restarted](record5-rotation-after-edge-restart.md) | S8 | fixed | `LateCommitsTest.aScriptOutlivesItsClientOnlyWhileItsEdgeVouchesForItsToken`, `DeliveryTest.anAttemptThatIsBeingSettledIsVouchedForButNotAwaited` | a script that has stored some of its commits is stopped once its edge has been gone or silent for 8 s |
+| [Open read transactions put a drain off for ever](record5-transactions-put-off-handover.md) | D9, F21, D20 | fixed | `StreamHandoffTest.aTransactionThatIsNeverIdleDoesNotPutTheHandOverOffForEver` | none |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
+| [A rotation could wait over 3 s for a shard that was out of reach](rotation-outlasts-deadline.md) | C5 | fixed | `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach` | The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again. |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
 | [A region that was cut off expired history by the old period, after a longer one was acknowledged](routing-history-expires-after-raise.md) | U27, U25, C17 | fixed | `HistoryTest.aStaleRoutingReplicaExpiresOnlyWhatWasDueWhenItWasCurrent` | History does not expire by its period while the nearest routing replica is cut off. The bounds in bytes still hold. |
 | [A delete that had timed out deleted a later database of the same name](routing-late-delete-kills-new-database.md) | C2, B4, B8 | fixed | `LateOrdersTest`; the simulator's faults `LATE_ORDERS` and `LONG_PAUSE` | one more round trip to the centre for an edge's first change, and after some 10 s without one; a 504 for a lost answer comes at 2.3 s and no sooner. Not measured. |
@@ -222,6 +248,7 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [One hung follower stopped all of a leader's scrubs](scrub-waits-for-ever.md) | O23, F3 | fixed | `HealingTest.aFollowerThatNeverFinishesItsHashHoldsUpNoOtherShardsScrub` | a second scrub may start beside one that has taken over an hour |
 | [Three more bounds could be used up by one or two accounts](shared-places.md) | S15, S16, D9 | fixed | `SharedPlacesTest`, `LookupsTest` | an account gets fewer than 4 of an edge's uploads and dumps while others run some; twice as many names may wait for a look-up |
 | [A shell argument that starts with a comment was taken for an option](shell-argument-starts-with-comment.md) | P30 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
+| [A WebSocket with a large answer unread did not send its transaction's COMMIT](socket-backed-up-holds-commit.md) | D9, D20 | fixed | `SocketTest.butTheLocksHolderCommitsBehindALargeAnswer`, `whileItsOwnAnswersStayBounded` | a socket that is backed up may hold 1 MiB and one pipeline's answer more |
 | [ALTER COLUMN changed what old rows read as](sql-alter-changes-old-values.md) | P17 | fixed | `AlterColumnPropertyTest` | not measured |
 | [A new default rewrote other columns' values](sql-alter-default-rewrites-rows.md) | P17, D4 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
 | [A new default fired temporary triggers](sql-alter-fires-temp-trigger.md) | P17 | fixed | `AlterColumnTest.newTypeConvertsRowsAndKeepsWhatHangsOnThem` | not measured |
@@ -251,7 +278,10 @@ There are 258 files: 210 fixed, 15 partly fixed and 33 open. Some share a cause.
 | [A tenant's SELECT halted the node](streams-select-halts-node.md) | S18, D9, B7 | fixed | `SqlFuzzTest` | part of the cost of a warm read in [streams-failed-add-column](streams-failed-add-column.md) |
 | [A statement that met value_bytes kept the rows it had changed](streams-toobig-keeps-rows.md) | U16 | fixed | `LimitsTest.limitNeverLeavesAStatementHalfDone`, `LimitsTest.valueThatIsRefusedBeforeAnyRowHasChangedLeavesTheTransactionOpen` | such a statement now loses its transaction; time not measured |
 | [Streams that were not closed got every move called off](streams-unclosed-streams.md) | D17, C30 | fixed | `ManyIdleStreamsTest.plainOnesDoNotHoldAMoveOff` | none |
+| [At a drain, a database that once had a slow read waited for another tenant's](streams4-drain-holds-bystander.md) | S15, F21 | fixed | `StreamHandoffTest.aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers` | with several databases whose long requests leave no gap, a hand-over may take more attempts |
+| [One tenant's long read made a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | fixed | `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped` | such a stop holds the shard's streams twice, for up to 1.5 s each time |
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
+| [A keyed repeat with stored SQL lost its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | fixed | `DeduplicatorTest.aRepeatThatStoresSqlGetsAStreamOfItsOwn` and `aRepeatKeepsWhatItsStreamHadStoredAndSet` | the baton of a stream with stored SQL is a few bytes longer |
 | [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
 | [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
 | [A small cursor kept the large buffer that it was built in](tenant-cursor-pins-answer.md) | S15, O26 | fixed | `SocketTest.aCursorKeepsOnlyItsOwnPartOfAnAnswer`, which measures the heap | one copy of a cursor that fills under two thirds of its buffer; not measured |

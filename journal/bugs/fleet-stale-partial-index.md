@@ -1,8 +1,8 @@
 # A partial index from an older SQLite kept rows that it should not have
 
 - **Promise:** O19, D4
-- **State:** fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`
+- **State:** partly fixed
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes`, expected to fail
 - **Cost:** one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured
 
 **Found by** an independent test of upgrades.
@@ -22,3 +22,5 @@ be locked out by a rebuild that is too large: that look gets half of the request
 | The database's record in its shard | It would have to follow branches, moves, restores to the past and backups. |
 
 The script failed on 923f892 and holds now.
+
+**Left.** A database that 0.2.0 has used opens as it is if its second check passes a limit, and its host logs that. Failing would lock its owner out of a database that worked. A check in steps, apart from any request, was not tried.

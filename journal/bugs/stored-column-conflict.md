@@ -13,4 +13,5 @@ The cheap `UPDATE` now runs under a savepoint, and is undone at a conflict. Up t
 A row that kept its old value could still be given the taken one by an `UPDATE` of another column, behind the index's back. [A trigger](streams-stored-column-upgrade.md) now refuses that.
 
 **Left, and no fix is possible.** If two rows now compute one value, no state has both rows, the expression's values and the constraint. One keeps the value that was written, with a sound index, until its owner changes or deletes it.
-So does the end of a chain that four passes do not undo.
+
+So does the end of a chain that four passes do not undo. That has a right state, which passes without a bound would reach in quadratic time. It was not tried.

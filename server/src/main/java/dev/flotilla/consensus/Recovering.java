@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  * life}.
  *
  * <p>A lone voter has no other voters, but its disk may date from before the shard grew. So it asks
- * every host of the fleet. Its fleet file may be as old, so it has the centre name them. The
- * centre may share its disk, so it also gives the hosts that it does not know the time to call.
+ * every host of the fleet. Its fleet file may be as old, so it has the centre name them. The centre
+ * may share its disk, so it also gives the hosts that it does not know the time to call.
  */
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Resources;
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +86,31 @@ class KnownBugsTest extends SessionFixture {
     run.release();
 
     assertThat(taken).as("time to stop").isLessThan(Duration.ofMillis(1_500));
+  }
+
+  @Test
+  @ExpectedToFail("an older SQLite")
+  void anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames() throws IOException {
+    Client client = open("sqlite-3.40-named.db");
+
+    client.run("UPDATE stock SET count = 4");
+
+    assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("rows found")
+  void anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes() throws IOException {
+    byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-more.db"));
+    database.load(ByteBuffer.wrap(file).putInt(96, Sqlite.load().versionNumber()).array());
+    nanosPerClockReading = REQUEST_NANOS / 150;
+    connect().run("SELECT count(*) FROM item");
+    nanosPerClockReading = 0;
+
+    assertThat(
+            connect().query("SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67"))
+        .as("rows found")
+        .isEqualTo("pad");
   }
 
   private Client open(String stored) throws IOException {
