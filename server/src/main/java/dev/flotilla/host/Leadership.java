@@ -315,6 +315,11 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public @Nullable Restriction banOnGrowth(long account) {
+    return restrictions.onGrowth(account);
+  }
+
+  @Override
   public DeleteCeilings deleteCeilings() {
     return deleteCeilings;
   }

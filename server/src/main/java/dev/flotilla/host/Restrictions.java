@@ -82,6 +82,12 @@ final class Restrictions {
     return pressure == Pressure.IN_RESERVE ? DISK_IN_RESERVE : null;
   }
 
+  /** The storage limit counts here even under a stricter restriction. */
+  @Nullable Restriction onGrowth(long account) {
+    Restriction strictest = quotas.isOverLimit(account) ? OVER_LIMIT : on(account);
+    return strictest != null && strictest.kind() == Kind.NO_GROWTH ? strictest : null;
+  }
+
   /** Throws if the account's databases may not take a commit that writes whole pages. */
   void checkWrite(long account, boolean grows) {
     Restriction restriction = on(account);

@@ -41,6 +41,7 @@ final class CommitBuilder {
   private final Version previous;
   private final Before before;
   private final Runnable onProgress;
+  private final boolean grows;
   private final List<CommitEntry> parts = new ArrayList<>(1);
 
   /** By chain cost. A spill's pages share them, or millions would fill the heap. */
@@ -52,7 +53,9 @@ final class CommitBuilder {
   private int count;
 
   /** {@code onProgress} is called for each page of a commit that has spilled. */
-  CommitBuilder(WorkingCopy pages, Version previous, Before before, Runnable onProgress) {
+  CommitBuilder(
+      WorkingCopy pages, Version previous, Before before, Runnable onProgress, boolean grows) {
+    this.grows = grows;
     this.onProgress = onProgress;
     this.pages = pages;
     this.previous = previous;
@@ -98,7 +101,7 @@ final class CommitBuilder {
     Version.Changes changes = new Version.Changes(previous, numbers, changed, count, spill);
     Version version = new Version(revision, pages.newContentId(), schema, changes);
     version.header = header;
-    return new Commit(version, parts);
+    return new Commit(version, parts, grows);
   }
 
   /**

@@ -57,6 +57,7 @@ final class Connection implements Backing {
   private long seenVersion;
   private long committedBytes;
   private boolean published;
+  private boolean nextCommitGrows;
   private @Nullable DamagedPageException damage;
 
   Connection(Session.Factory sessions, Executor background, OpenDatabase database) {
@@ -216,10 +217,15 @@ final class Connection implements Backing {
   }
 
   @Override
+  public void beforeCommit(boolean grows) {
+    nextCommitGrows = grows;
+  }
+
+  @Override
   public void commit(StagedPages written, int pageCount, long rowsWritten, boolean schemaChanged) {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
     Commit commit =
-        new CommitBuilder(database.pages, latest, this::stored, this::onProgress)
+        new CommitBuilder(database.pages, latest, this::stored, this::onProgress, nextCommitGrows)
             .build(written, pageCount, rowsWritten, schema, database.nextTime());
     commits.add(commit);
     committedBytes += commit.version().weightBytes;

@@ -48,7 +48,7 @@ final class Permit {
 
   /** Notes whether the account may grow. Call it often while the request lasts. */
   void watchRestriction() {
-    if (database.shard.restriction(database.account) == null) {
+    if (database.shard.banOnGrowth(database.account) == null) {
       wasFreeToGrow = true;
       freeToGrowNanos = clock.nanoTime();
     }
@@ -76,12 +76,8 @@ final class Permit {
     if (!wasFreeToGrow || clock.nanoTime() - freeToGrowNanos < LATE_GROWTH_NANOS) {
       return null;
     }
-    Restriction restriction = database.shard.restriction(database.account);
-    return restriction != null
-            && restriction.kind() == Restriction.Kind.NO_GROWTH
-            && grows(commit.version())
-        ? Code.BLOCKED.because(restriction.reason())
-        : null;
+    Restriction ban = database.shard.banOnGrowth(database.account);
+    return ban != null && commit.grows() ? Code.BLOCKED.because(ban.reason()) : null;
   }
 
   private @Nullable Failure refusalByChange(Version version) {

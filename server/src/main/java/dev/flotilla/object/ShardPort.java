@@ -26,6 +26,9 @@ public interface ShardPort {
   /** What keeps the account's databases here from taking every commit, or null. For any thread. */
   @Nullable Restriction restriction(long account);
 
+  /** What keeps them from growing, whether or not something stricter holds too; or null. */
+  @Nullable Restriction banOnGrowth(long account);
+
   /** For any thread. */
   DeleteCeilings deleteCeilings();
 

@@ -63,6 +63,9 @@ public interface Backing {
 
   Lock beginWrite();
 
+  /** Says whether {@link Restriction.Kind#NO_GROWTH} would forbid the tenant's next commit. */
+  default void beforeCommit(boolean grows) {}
+
   /**
    * Commits a transaction, and moves the snapshot to it. The write lock stays held.
    *

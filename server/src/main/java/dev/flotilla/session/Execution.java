@@ -70,14 +70,13 @@ final class Execution {
    * Runs the statement to its end, and writes the fields of its result. False means that it waits
    * for the write lock. Unless it returns true, the caller drops what it wrote.
    */
-  boolean advance(Terms terms, boolean restricted) {
+  boolean advance(Terms terms) {
     if (waiting) {
       checkPatience(terms);
     }
-    // Counting costs an upcall for each row, and a restriction may arrive until the commit.
-    counts =
-        connection.hasTemporaryDatabase()
-            || (prepared().traits().mayAddOrUpdate() && (restricted || !connection.isAutocommit()));
+    // Counting costs an upcall for each row, and a restriction may arrive until the commit is
+    // logged.
+    counts = connection.hasTemporaryDatabase() || prepared().traits().mayAddOrUpdate();
     long chargedBytes = terms.answer().chargedBytes();
     boolean finished = false;
     try {

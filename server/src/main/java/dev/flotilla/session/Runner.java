@@ -346,7 +346,7 @@ final class Runner {
       } else {
         sandbox.enforce(execution);
       }
-      finished = execution.advance(terms, prepared.writes() && sandbox.isRestricted());
+      finished = execution.advance(terms);
     } catch (SqliteException e) {
       if (e.getCause() != null) {
         freshness.onCutShort();

@@ -186,10 +186,6 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     }
   }
 
-  boolean isRestricted() {
-    return backing.restriction() != null;
-  }
-
   /** Why nothing may be written now, or null. */
   @Nullable SqlFailure writeRefusal() {
     if (terms.isUpkeep()) {
@@ -226,6 +222,8 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   private void checkGrowth(Tally.Effect effect) {
+    int added = file.pagesInUseAdded();
+    backing.beforeCommit(effect.breaks(Restriction.Kind.NO_GROWTH, added));
     Restriction restriction = backing.restriction();
     long limitBytes = backing.sizeLimitBytes();
     boolean oversized = file.size() > limitBytes && file.bytesInUse() > limitBytes;
@@ -233,8 +231,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       backing.liftDeleteCeiling();
       return;
     }
-    int added = file.pagesInUseAdded();
-    if (restriction != null && (effect.breaks(restriction, added) || passesCeiling(added))) {
+    if (restriction != null && (effect.breaks(restriction.kind(), added) || passesCeiling(added))) {
       throw BLOCKED.because(restriction.reason());
     }
     if (oversized && (effect.grows(added) || passesCeiling(added))) {

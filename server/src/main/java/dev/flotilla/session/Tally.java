@@ -30,9 +30,8 @@ final class Tally {
     }
 
     /** A delete that frees pages is let through, whatever its triggers note down. */
-    boolean breaks(Restriction restriction, int pagesAdded) {
-      Change forbidden =
-          restriction.kind() == Restriction.Kind.ONLY_DELETES ? Change.WRITES : Change.ADDS;
+    boolean breaks(Restriction.Kind kind, int pagesAdded) {
+      Change forbidden = kind == Restriction.Kind.ONLY_DELETES ? Change.WRITES : Change.ADDS;
       Change judged = pagesAdded < 0 ? own : max(own, ofDeletes);
       return grows(pagesAdded) || judged.compareTo(forbidden) >= 0;
     }

@@ -3,7 +3,6 @@ package dev.flotilla.host;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -48,12 +47,34 @@ class LateCommitsTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("rows over the limit")
   void norDoesARowLandOverTheLimitThatNeedsNoPage() {
     var late = rig.sendAndMeanwhile(query(INSERT, LONG_READ), () -> make(Change.OVER_LIMIT));
     world.runUntil(late::isDone);
 
     assertThat(rows()).as("rows over the limit").isZero();
+  }
+
+  @Test
+  void norWhileADiskAllowsOnlyDeletes() {
+    var late =
+        rig.sendAndMeanwhile(
+            query(INSERT, LONG_READ),
+            () -> {
+              world.machine("c").disk().setRoom(50 << 20, 1_000 << 20);
+              make(Change.OVER_LIMIT);
+            });
+
+    assertThat(world.awaitFailure(late).code()).isEqualTo(Code.FENCED);
+    assertThat(rows()).isZero();
+  }
+
+  @Test
+  void theLimitSparesAnUpsertThatAddsNoRow() {
+    rig.run(database, INSERT);
+    String upsert = "INSERT INTO t (rowid, v) VALUES (1, 2) ON CONFLICT DO UPDATE SET v = 2";
+    world.await(rig.sendAndMeanwhile(query(upsert, LONG_READ), () -> make(Change.OVER_LIMIT)));
+
+    assertThat(rig.number(database, "SELECT sum(v) FROM t")).isEqualTo(2);
   }
 
   @Test
