@@ -64,7 +64,7 @@ async function create(name: string): Promise<(sql: string) => Promise<string>> {
 async function abandon(bytes: string, idleMillis: number): Promise<void> {
   const socket = await open();
   await sleep(idleMillis);
-  fleet.signal("a", "SIGSTOP");
+  await fleet.pause("a");
   await new Promise((written) => socket.write(bytes, written));
   await once(socket.destroy(), "close");
   fleet.signal("a", "SIGCONT");
@@ -110,7 +110,7 @@ describe("a change that comes late", () => {
       await create(name);
       const socket = await open();
       await sleep(100);
-      fleet.signal("a", "SIGSTOP");
+      await fleet.pause("a");
       socket.write(request(`DELETE ${DATABASES}/${name}`));
       await sleep(3500);
       socket.end(later);

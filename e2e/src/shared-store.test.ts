@@ -21,9 +21,12 @@ async function assertShutOut(store: string, reason: RegExp): Promise<void> {
   const stuck = async () => ok(await second.admin<Status>("/status")).stuck.join();
   const end = performance.now() + 90_000;
   await eventually(() => second.load().then(stuck));
-  await eventually(async () => {
-    assert.match(await stuck(), reason);
-  }, Math.min(40_000, end - performance.now()));
+  await eventually(
+    async () => {
+      assert.match(await stuck(), reason);
+    },
+    Math.min(40_000, end - performance.now()),
+  );
   assertError(await second.admin("/organizations", { body: { slug: "second" } }), 503);
   await second.down();
   await up;

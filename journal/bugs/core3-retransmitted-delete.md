@@ -25,3 +25,5 @@ The same goes for a client that closes just after it has acknowledged the byte, 
 A first try with an `Idempotency-Key` needs no clock at all.
 
 The script failed before the fix, and holds with it.
+
+**Its test failed once,** at a load of 40. By the code, the node must have read the request while its client was still there: `SIGSTOP` returns before the threads have stopped. The test now waits until they have.

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { LAUNCHER } from "./cluster.js";
 import { run, type Outcome } from "./command.js";
+import { eventually } from "./wait.js";
 
 /** A fleet from a topology file, run as an operator would run it: one command for each node. */
 export class Fleet {
@@ -49,6 +50,17 @@ export class Fleet {
 
   signal(name: string, signal: NodeJS.Signals): void {
     assert.ok(this.processes.get(name)?.kill(signal));
+  }
+
+  /** The signal only asks for it: on a busy machine, threads run on until one of them has taken it. */
+  async pause(name: string): Promise<void> {
+    this.signal(name, "SIGSTOP");
+    const tasks = `/proc/${this.processes.get(name)?.pid ?? 0}/task`;
+    await eventually(async () => {
+      for (const task of await readdir(tasks)) {
+        assert.match(await readFile(join(tasks, task, "status"), "utf8"), /^State:\s+T/m);
+      }
+    });
   }
 
   /** Runs a command that must succeed, and gives its output. */
