@@ -1,6 +1,6 @@
 // The checker judges deadlines, so this file runs while no other test competes for the processors.
 import assert from "node:assert/strict";
-import { cp, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 import { run } from "./support/command.js";
@@ -114,6 +114,17 @@ describe("a running fleet", () => {
     const { nodes, stuck } = await settled();
     assert.deepEqual(nodes.map(({ name }) => name).sort(), ["a", "b", "c"]);
     assert.deepEqual(stuck, []);
+  });
+
+  it("goes back to the earlier file after one whose folders could not be written", async () => {
+    const key = join(fleet.dir, "ca.key");
+    await rename(key, `${key}.away`);
+    const refused = await refusal(a, b, c, node("spare", 4, "nyc"));
+    await rename(`${key}.away`, key);
+
+    assert.match(await apply(a, b, c), /spare is removed/);
+    assert.match(refused, /Already changed: .*spare/);
+    assert.deepEqual((await settled()).stuck, []);
   });
 
   it("keeps `flotilla up` out of its folder", async () => {

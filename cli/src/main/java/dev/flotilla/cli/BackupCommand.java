@@ -73,7 +73,10 @@ final class BackupCommand {
   void restore(
       @Mixin Wanted wanted,
       @Parameters(index = "1", paramLabel = "NEW", description = "The new database.") String name,
-      @Option(names = "--group", paramLabel = "GROUP", description = "Its group.")
+      @Option(
+              names = "--group",
+              paramLabel = "GROUP",
+              description = "Its group (default: default).")
           @Nullable String group,
       @Mixin Target target)
       throws IOException {

@@ -39,7 +39,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
     Set<String> gone = new TreeSet<>(running.keySet());
     gone.addAll(hadFolders);
     fleet.nodes().forEach(node -> gone.remove(node.name()));
-    // An attempt that broke off added these. They got no folder, so they have never run.
+    // An attempt that broke off added these. Nobody was told to start them.
     ObjectNode newcomers = unfinished.newcomers().remove(hadFolders);
     List<String> abandoned = gone.stream().filter(newcomers::has).toList();
     abandoned.forEach(gone::remove);
@@ -69,7 +69,8 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
         changed.add(takeBack(name, newcomers.withObjectProperty(name)));
       }
       differing.stream().filter(NodeEntry::drains).forEach(node -> changed.add(put(node)));
-    } catch (RuntimeException e) {
+      folder.replace(fleet);
+    } catch (IOException | RuntimeException e) {
       if (!changed.isEmpty()) {
         System.err.printf(
             "Already changed: %s. Apply this file again, or the earlier one.%n",
@@ -77,7 +78,6 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
       }
       throw e;
     }
-    folder.write(fleet);
     unfinished.finish();
     return changed;
   }

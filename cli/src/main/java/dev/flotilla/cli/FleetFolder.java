@@ -61,10 +61,20 @@ record FleetFolder(Path dir) {
     return fleet.with("revision", Math.max(next, System.currentTimeMillis()));
   }
 
-  /** Writes every node's folder, with a fresh certificate. */
+  /** Writes the fleet's secrets, and then every node's folder, with a fresh certificate. */
   void write(FleetFile fleet) throws IOException {
     PrivateFiles.createFolder(dir);
     fleet.write(dir.resolve(FleetFile.NAME));
+    writeNodes(fleet);
+  }
+
+  /** The same for a change of nodes. If it fails, {@link #read} still gives the earlier fleet. */
+  void replace(FleetFile fleet) throws IOException {
+    writeNodes(fleet);
+    fleet.write(dir.resolve(FleetFile.NAME));
+  }
+
+  private void writeNodes(FleetFile fleet) throws IOException {
     Authority authority = new Authority(fleet, dir);
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (NodeEntry node : fleet.nodes()) {

@@ -71,8 +71,7 @@ record CatalogHistory(Archive archive) {
         atMillis == Long.MAX_VALUE ? Optional.empty() : newest.shortOf(atMillis);
     long account =
         account(newest, slug)
-            .orElseThrow(() ->
-                doubt.orElse(Code.NOT_FOUND.because("the backup has no organization " + slug)));
+            .orElseThrow(() -> doubt.orElse(lacks("organization " + slug, atMillis, newest)));
     NavigableMap<Long, Entry> about = new TreeMap<>();
     List<Chain> cutShort = new ArrayList<>();
     Point later = null;
@@ -100,13 +99,18 @@ record CatalogHistory(Archive archive) {
       throw doubt.get();
     }
     if (found.isEmpty()) {
-      throw Code.NOT_FOUND.because(
-          "the backup has no database %s of %s%s"
-              .formatted(name, slug, atMillis == Long.MAX_VALUE ? "" : " at that time"));
+      throw lacks("database %s of %s".formatted(name, slug), atMillis, newest);
     }
     // The name may have passed to another database in a gap.
     cutShort.forEach(chain -> chain.checkReaches(Long.MAX_VALUE));
     return new Found(stays(found), doubt);
+  }
+
+  private static Failure lacks(String what, long atMillis, Chain chain) {
+    String when = atMillis == Long.MAX_VALUE ? "" : " at that time";
+    String why =
+        atMillis < chain.snapshot().timeMillis() ? "; it starts at " + chain.snapshot().time() : "";
+    return Code.NOT_FOUND.because("the backup has no " + what + when + why);
   }
 
   private Optional<Long> account(Chain chain, String slug) {

@@ -7,11 +7,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.flotilla.runtime.Failure.Code;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
@@ -22,6 +26,10 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -68,7 +76,25 @@ final class S3Store implements BlobStore {
             // Each object has a checksum of its own, and many stores refuse the SDK's.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(it -> it.addExecutionInterceptor(new WholeAnswers()))
             .build();
+  }
+
+  /** Reads each body before it is parsed, since the SDK retries no failure of its parsers. */
+  private static final class WholeAnswers implements ExecutionInterceptor {
+    @Override
+    public Optional<InputStream> modifyHttpResponseContent(
+        Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+      return context
+          .responseBody()
+          .map(body -> {
+            try (body) {
+              return new ByteArrayInputStream(body.readAllBytes());
+            } catch (IOException e) {
+              throw RetryableException.create("its answer broke off: " + e.getMessage(), e);
+            }
+          });
+    }
   }
 
   @Override

@@ -67,6 +67,28 @@ final class CertificateWatch {
     return watched.stream().flatMap(one -> one.warnings().stream()).distinct().toList();
   }
 
+  /** Open connections outlast a certificate, so the node may look well. For any thread. */
+  List<String> expired() {
+    return watched.stream()
+        .flatMap(one -> one.certificates.stream())
+        .filter(this::isExpired)
+        .map(it -> describe(it, "expired"))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isExpired(X509Certificate certificate) {
+    return clock.instant().isAfter(end(certificate));
+  }
+
+  private static String describe(X509Certificate certificate, String verb) {
+    return "the certificate of %s %s on %s; renew it"
+        .formatted(
+            certificate.getSubjectX500Principal().getName(),
+            verb,
+            LocalDate.ofInstant(end(certificate), ZoneOffset.UTC));
+  }
+
   private double leastSecondsLeft() {
     return watched.stream()
         .mapToDouble(one -> one.left().toSeconds())
@@ -127,12 +149,8 @@ final class CertificateWatch {
     List<String> warnings() {
       List<String> warnings = new ArrayList<>(refusal.isEmpty() ? List.of() : List.of(refusal));
       for (X509Certificate certificate : certificates) {
-        if (isDue(certificate)) {
-          warnings.add(
-              "the certificate of %s expires on %s; renew it"
-                  .formatted(
-                      certificate.getSubjectX500Principal().getName(),
-                      LocalDate.ofInstant(end(certificate), ZoneOffset.UTC)));
+        if (isDue(certificate) && !isExpired(certificate)) {
+          warnings.add(describe(certificate, "expires"));
         }
       }
       return warnings;

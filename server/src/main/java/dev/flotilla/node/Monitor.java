@@ -57,7 +57,10 @@ final class Monitor {
   }
 
   void describe(NodeStatus.Builder status) {
-    status.setLoad(load).addAllWarnings(certificates.warnings());
+    status
+        .setLoad(load)
+        .addAllWarnings(certificates.warnings())
+        .addAllStuck(certificates.expired());
   }
 
   /** The node's status as it is now. It comes only if the loop is running. */

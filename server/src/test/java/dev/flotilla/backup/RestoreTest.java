@@ -79,6 +79,15 @@ class RestoreTest {
   }
 
   @Test
+  void timeBeforeTheBackupBeganIsRefusedWithItsStart() {
+    Backup late = new Backup(store, "late", Duration.ofDays(1));
+    new ArchivedLog(late.catalog()).snapshot(5_000);
+
+    assertThatThrownBy(() -> new CatalogHistory(late.catalog()).find("acme", "app", 1_000))
+        .hasMessageEndingWith("at that time; it starts at 1970-01-01T00:00:05Z");
+  }
+
+  @Test
   void timeAfterTheLastMarkIsRefused() throws IOException {
     shard.mark(5_000);
     catalog.mark(9_000);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** The two kinds of store, when what is behind them misbehaves. */
@@ -90,6 +93,27 @@ class StoresTest {
     S3Store store = bucket(exchange -> answer(exchange, page(true, "a")));
 
     assertThatThrownBy(() -> store.list("log", "").toList()).hasMessageContaining("cut a list");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void answerThatBreaksOffIsAskedForAgain(int bytesSent) {
+    String body = page(false, "a");
+    AtomicInteger requests = new AtomicInteger();
+    S3Store store =
+        bucket(exchange -> {
+          if (requests.incrementAndGet() % 3 == 0) {
+            answer(exchange, body);
+            return;
+          }
+          exchange.sendResponseHeaders(200, body.length());
+          exchange.getResponseBody().write(body.getBytes(UTF_8), 0, bytesSent);
+          exchange.getResponseBody().flush();
+          throw new IOException("the server hangs up");
+        });
+
+    assertThat(store.get("log", "a")).asString(UTF_8).isEqualTo(body);
+    assertThat(store.list("log", "").map(BlobStore.Listed::name)).containsExactly("a");
   }
 
   private S3Store bucket(HttpHandler handler) {

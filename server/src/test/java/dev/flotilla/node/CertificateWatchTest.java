@@ -42,6 +42,18 @@ class CertificateWatchTest {
   }
 
   @Test
+  void oneThatHasExpiredIsMoreThanAWarning() throws IOException {
+    new Authority(FLEET, operator).issue(NODE, node);
+    watch.betweenNodes(new Certificates(node), "a");
+
+    now = endOf(node);
+    assertThat(watch.expired()).isEmpty();
+    now = endOf(node).plusSeconds(1);
+    assertThat(watch.expired()).singleElement().asString().contains("CN=a expired on");
+    assertThat(watch.warnings()).isEmpty();
+  }
+
+  @Test
   void keepsItsCertificateWhileTheFilesAreHalfReplaced() throws IOException {
     Authority authority = new Authority(FLEET, operator);
     authority.issue(NODE, node);
