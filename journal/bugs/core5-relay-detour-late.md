@@ -9,6 +9,8 @@ An independent test of the core found it. The lag was 6.8 s with three routing r
 
 **Cause.** A host tried its own site's relays in turn, for 2.2 s each, though they share the cut link. It began again 10 s after the first failure, even in the middle of that walk.
 
-**Fix.** Each site's first relay comes before any site's second, and the 10 s count from the last failure.
+**Fix.** Each site's first relay comes before any site's second, and the walk does not begin again before the next relay has had its turn.
+
+**A try that failed.** Counting the 10 s from the last failure kept a new fleet's nodes at other sites' relays for longer, and `LargeFleetTest` objected to their traffic.
 
 **Set aside.** A relay that refuses at once while its ledger is silent would have every host ask every relay ten times a second during a failover. Skipping the rest of a site would never try its second relay when no other site is in reach.

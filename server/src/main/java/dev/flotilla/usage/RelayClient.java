@@ -51,8 +51,12 @@ final class RelayClient {
 
   /** Makes the next call go to another relay. */
   void passOver() {
-    passedOver++;
-    detourEndNanos = context.loop().nanoTime() + DETOUR.toNanos();
+    long now = context.loop().nanoTime();
+    if (passedOver++ == 0) {
+      detourEndNanos = now + DETOUR.toNanos();
+    } else if (detourEndNanos - now < TIMEOUT.toNanos()) {
+      detourEndNanos = now + TIMEOUT.toNanos(); // So that the next one has its turn.
+    }
   }
 
   /**
