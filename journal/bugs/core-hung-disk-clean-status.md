@@ -6,4 +6,4 @@
 - **Cost:** One sync every 5 s on each node
 
 An independent test of the core found it in the round's first session. Heartbeats need no disk, and nothing else tried it, so the operator was told that any one node could stop.
-`DiskProbe` now syncs every 5 s, and the status names a node whose sync is a period overdue. Such a host still keeps its vote, and is not replaced by itself.
+`DiskProbe` now syncs periodically, and the status names a node whose sync is overdue. A [later fix](core5-hung-follower-keeps-vote.md) made such a host count as absent.

@@ -14,4 +14,4 @@ An independent test of the core found it. One host's syncs hung. After 1.5 GB of
 **Safety.** Only applied entries are cut, and a follower that lacks them gets a snapshot, as before.
 
 **Not done.** Lowering the 1 GiB on a tight disk for a follower that does get further: a long snapshot of a busy shard might then never catch up.
-The hung follower also keeps its vote, so a peer that reboots waits for it, until the operator stops the host that the status names.
+The hung follower [loses its vote](core5-hung-follower-keeps-vote.md) by a separate fix.

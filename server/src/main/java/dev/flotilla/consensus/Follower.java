@@ -194,6 +194,11 @@ final class Follower implements Role {
     if (log.has(heartbeat.getCommit())) {
       log.commitTo(heartbeat.getCommit().getIndex());
     }
+    if (raft.isDiskHung()) {
+      // It can still vouch for the leader. In all else it counts as silent.
+      raft.send(leader, raft.message().setConfirmed(heartbeat.getRound()));
+      return;
+    }
     boolean isSound = raft.condition() == Condition.SOUND;
     if (isSound) {
       log.truncate(heartbeat.getKeepAfter());

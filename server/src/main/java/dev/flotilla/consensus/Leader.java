@@ -38,6 +38,10 @@ final class Leader implements Role {
   private volatile long confirmedRound;
   private int ticks;
   private int backedUpTicks;
+
+  /** For how long its disk has hung while the others could go on without it. */
+  private int needlessTicks;
+
   private boolean awaitsScrub;
 
   /** The backup has the entries up to here. */
@@ -177,10 +181,16 @@ final class Leader implements Role {
   @Override
   public void tick() {
     followers.values().forEach(Progress::tick);
-    boolean hasQuorum = reachedByQuorum(1, progress -> progress.isSilent() ? 0 : 1) == 1;
+    boolean hasQuorum = reachedByQuorum(1, progress -> progress.isWithinReach() ? 1 : 0) == 1;
+    boolean canCommit =
+        reachedByQuorum(raft.isDiskHung() ? 0 : 1, progress -> progress.isSilent() ? 0 : 1) == 1;
+    if (!canCommit) {
+      followers.values().forEach(Progress::excuse);
+    }
+    needlessTicks = raft.isDiskHung() && canCommit ? needlessTicks + 1 : 0;
     // A leader with no state cannot send one, so if nobody has taken over it lets another try.
     boolean isInTheWay = ++ticks > Timing.STUCK_TICKS && raft.condition() == Condition.ABSENT;
-    if (!hasQuorum || isInTheWay) {
+    if (!hasQuorum || isInTheWay || needlessTicks > Timing.HUNG_TICKS + Timing.STUCK_TICKS) {
       raft.become(new Follower(raft, ""));
       return;
     }
@@ -190,7 +200,9 @@ final class Leader implements Role {
       raft.avoidLeading();
     }
     awaitsScrub = false;
+    // A step that leaves a hung disk in every quorum would stop the group.
     if (mayChangeMembers()
+        && !raft.isDiskHung()
         && (!Memberships.isAtRest(log.membership())
             || followers.values().stream().anyMatch(Progress::isAway))) {
       Memberships.nextStep(

@@ -43,6 +43,7 @@ final class Progress {
   private boolean isKnownSound;
   private int silentTicks;
   private int quietTicks;
+  private int unheardTicks;
 
   /** For how many heartbeats in a row the follower has kept up. */
   private int fitTicks;
@@ -87,10 +88,21 @@ final class Progress {
 
   void onConfirmed(long answered) {
     round = Math.max(round, answered);
+    unheardTicks = 0;
   }
 
   int silentTicks() {
     return silentTicks;
+  }
+
+  /** A follower whose disk hangs is silent, but within reach: it still confirms rounds. */
+  boolean isWithinReach() {
+    return !isSilent() || unheardTicks <= Timing.SILENCE_TICKS;
+  }
+
+  /** The time for which the whole group stands still does not count towards being away. */
+  void excuse() {
+    silentTicks = Math.min(silentTicks, Timing.STUCK_TICKS + 1);
   }
 
   boolean isSilent() {
@@ -132,6 +144,7 @@ final class Progress {
 
   void tick() {
     quietTicks++;
+    unheardTicks++;
     stalledTicks = match == log.lastIndex() ? 0 : stalledTicks + 1;
     behindTicks = Math.min(behindTicks + 1, Timing.SILENCE_TICKS);
     if (++silentTicks > Timing.HANDOVER_TICKS) {

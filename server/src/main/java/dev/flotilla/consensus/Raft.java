@@ -69,6 +69,7 @@ final class Raft {
   private int discards;
   private boolean leaving;
   private int reluctantTicks;
+  private int hungTicks;
 
   /** Nanoseconds since the node started, at the input that is being handled. */
   private long now;
@@ -98,6 +99,11 @@ final class Raft {
   }
 
   // Inputs.
+
+  /** Call it before each tick. */
+  void noteDisk(boolean isHung) {
+    hungTicks = isHung ? hungTicks + 1 : 0;
+  }
 
   void tick(long now) {
     this.now = now;
@@ -264,12 +270,20 @@ final class Raft {
   }
 
   boolean wantsToLead() {
-    return !leaving && reluctantTicks == 0;
+    return !leaving && !isReluctant();
   }
 
   /** Whether it does not want to lead only because its node is being stopped. */
   boolean isOnlyLeaving() {
-    return leaving && reluctantTicks == 0;
+    return leaving && !isReluctant();
+  }
+
+  private boolean isReluctant() {
+    return reluctantTicks > 0 || hungTicks > Timing.HUNG_TICKS;
+  }
+
+  boolean isDiskHung() {
+    return hungTicks > 0;
   }
 
   boolean isLongLeaderless() {
@@ -333,6 +347,7 @@ final class Raft {
   boolean isEligible() {
     return (condition == Condition.SOUND || (isLongLeaderless() && log.lastIndex() > 0))
         && !leaving
+        && !isDiskHung()
         && !isBelowFloor()
         && Memberships.isVoter(log.membership(), node.name());
   }

@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,7 @@ public final class Replicas {
   private final Map<Integer, Member> members = new TreeMap<>();
   private final Map<Integer, Restoration> restorations = new HashMap<>();
   private boolean keepsLogs;
+  private BooleanSupplier isDiskHung = () -> false;
 
   /** Gauges are read on other threads, so each tick publishes them. */
   private final AtomicLong logEntries = new AtomicLong();
@@ -188,6 +190,15 @@ public final class Replicas {
   public void keepLogsUntilReleased() {
     keepsLogs = true;
     members.values().forEach(member -> member.raft.keepsLogUntilReleased = true);
+  }
+
+  /** While the disk hangs, the replicas hand over what they lead, and count as absent. */
+  public void watchDisk(BooleanSupplier isHung) {
+    isDiskHung = isHung;
+  }
+
+  public boolean isDiskHung() {
+    return isDiskHung.getAsBoolean();
   }
 
   public List<LeaderLog> leaderLogs() {
@@ -340,6 +351,7 @@ public final class Replicas {
     long now = driver.now();
     long entries = 0;
     for (Member member : members.values()) {
+      member.raft.noteDisk(isDiskHung());
       member.raft.tick(now);
       member.settle();
       sender.serve(member);

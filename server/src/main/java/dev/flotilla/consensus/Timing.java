@@ -34,6 +34,12 @@ final class Timing {
   /** A member that would rather not lead is asked again after this long. */
   static final int RELUCTANT_TICKS = 3_000;
 
+  /**
+   * A leader whose disk hangs waits this long before it hands over. By then a follower whose disk
+   * stalled at the same moment knows it, and is not chosen.
+   */
+  static final int HUNG_TICKS = 20;
+
   /** A hand-over holds back new proposals for at most this long. */
   static final int HANDOVER_TICKS = 5;
 

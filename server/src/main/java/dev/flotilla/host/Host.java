@@ -23,6 +23,7 @@ import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.Session;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.shard.ShardClient;
@@ -280,7 +281,11 @@ public final class Host {
         });
   }
 
+  /** A host whose disk hangs is absent to the placer, which gives it nothing and replaces it. */
   private HostSummary summary() {
+    if (replicas.isDiskHung()) {
+      throw Code.UNAVAILABLE.because("the disk of " + context.name() + " hangs");
+    }
     return HostSummary.newBuilder()
         .setShortOfDisk(services.disks().isShort())
         .setSpareBytes(services.disks().spareBytes())

@@ -10,12 +10,17 @@ import java.time.Duration;
 
 /** Syncs now and then. A node answers heartbeats without its disk, so nothing else may try it. */
 final class DiskProbe {
-  private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** Periods are counted, and no clock is read, so a pause of the whole process counts as one. */
+  private static final int HUNG_PERIODS = 8;
+
   private static final byte[] KEY = "probe".getBytes(UTF_8);
 
   private final NodeContext context;
-  private boolean isSyncing;
-  private int periodsWaited;
+
+  /** Any sync that completes resets it, so a slow disk with a queue is not hung. */
+  private int periodsBegun;
 
   DiskProbe(NodeContext context) {
     this.context = context;
@@ -25,21 +30,22 @@ final class DiskProbe {
     context.loop().repeat(PERIOD, PERIOD, this::probe);
   }
 
+  boolean isHung() {
+    return periodsBegun > HUNG_PERIODS;
+  }
+
   void describe(NodeStatus.Builder status) {
-    if (isSyncing && periodsWaited > 0) {
+    if (isHung()) {
       status.addStuck(
-          "the disk has not finished a sync for " + periodsWaited * PERIOD.toSeconds() + " s");
+          "the disk has not finished a sync for " + (periodsBegun - 1) * PERIOD.toSeconds() + " s");
     }
   }
 
   private void probe() {
-    if (isSyncing) {
-      periodsWaited++;
-      return;
+    periodsBegun++;
+    if (!isHung()) {
+      context.store().write(new Batch().put(Space.STORE, KEY, new byte[0]));
+      context.store().sync().thenRun(() -> periodsBegun = 0);
     }
-    isSyncing = true;
-    periodsWaited = 0;
-    context.store().write(new Batch().put(Space.STORE, KEY, new byte[0]));
-    context.store().sync().thenRun(() -> isSyncing = false);
   }
 }

@@ -72,7 +72,7 @@ public final class Roles {
       roles.startControl();
     }
     if (Stream.of(Role.ROUTING, Role.HOST, Role.EDGE).anyMatch(context.self()::has)) {
-      roles.startDataPlane();
+      roles.startDataPlane(disk);
     }
     context
         .network()
@@ -128,7 +128,7 @@ public final class Roles {
   }
 
   /** The roles of one node share their clients, and what those have learned. */
-  private void startDataPlane() {
+  private void startDataPlane(DiskProbe disk) {
     RoutingClient routing = new RoutingClient(context);
     ShardDirectory directory = new ShardDirectory(context, routing);
     ShardClient shards = new ShardClient(context, directory);
@@ -152,6 +152,7 @@ public final class Roles {
               shards,
               reporter,
               quotas);
+      host.replicas().watchDisk(disk::isHung);
       host.start();
       quotas.onNewEra(host::recount);
       replicas = host.replicas();
